@@ -24,7 +24,7 @@ pub enum Reach {
     MoreSoon,
 }
 
-/// Batches that the log has lost to damage, and that peers must give back, the latest first.
+/// Batches that the log lacks, and whose last hash it knows. Peers give them, the latest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
     pub publisher: NodeId,
@@ -32,18 +32,8 @@ pub struct Hole {
     pub after: Sequence,
     /// The latest of them, as the batch that follows it names it.
     pub last: Place,
-}
-
-/// What a log knew of a hole before it met it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum History {
-    /// It had the hole's last batch.
-    #[default]
-    Damaged,
-    /// It has long done without that batch, and asks for what may have been damaged before it.
-    EndsInGap,
-    /// An earlier run gave all of it up, or the log took its end as a gap and knows the batch before that.
-    GivenUp,
+    /// The log should still hold that batch. Otherwise it never had it, or has retired it, and so may its peers have.
+    pub is_damage: bool,
 }
 
 /// How many records have been appended since the node started.
@@ -57,7 +47,7 @@ pub enum Record {
     Signed(Batch),
     /// A batch handed over. It becomes the end of its publisher's chain: batches of that chain
     /// that end after its `previous.end` drop out of `read`. If the chain does not reach
-    /// `previous.end`, the batches between are past every peer's retention, and the chain starts afresh.
+    /// `previous.end`, the batches between are past every peer's retention, and are a gap.
     Batch { batch: Batch, arrived: WallTime, arrival: Arrival },
     /// If `rewind_to` is set, the batches past that end drop out of `read`, and the publisher's next one here follows it.
     Fork { fork: Box<Fork>, rewind_to: Option<Sequence> },
@@ -75,9 +65,6 @@ pub struct Word {
     pub acknowledged: Sequence,
     /// Where the last hole ends that this node has given up. An acknowledgement covers nothing before that.
     pub whole_from: Sequence,
-    /// What lies before that hole may still be read, and given to peers, unless a jump that the log knows of strands it.
-    /// It is false for a hole that a log of format 1 has.
-    pub keeps_past: bool,
     /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
     pub settled: Sequence,
     /// Peers say that the hole which this node is about to give up holds an opening with this jump.
@@ -195,18 +182,16 @@ pub trait Store: Send {
     /// False while the log knows of records that it cannot read, and that peers may yet give back.
     fn is_whole(&self) -> bool;
 
-    /// At most one for each publisher.
-    fn holes(&self) -> Vec<Hole>;
-
-    fn history_of(&self, _hole: Hole) -> History {
-        History::Damaged
+    /// False if `holes` is surely empty. It takes no lock.
+    fn may_have_holes(&self) -> bool {
+        !self.is_whole()
     }
 
-    /// Takes back the last batch of a hole. It is no new record, so no mark counts it.
-    fn mend(&mut self, batch: Batch, now: WallTime);
+    /// Those that a reader waits at. There is at most one for each publisher.
+    fn holes(&self) -> Vec<Hole>;
 
-    /// Takes a batch from inside a gap, which the next batch in the log builds on. No mark counts it either.
-    fn refill(&mut self, batch: Batch, now: WallTime);
+    /// Takes a batch that a later one in the log is known to build on. It is no new record, so no mark counts it.
+    fn fill(&mut self, batch: Batch, now: WallTime);
 
     /// No peer has the hole's last batch, so readers take that for a gap. It reaches back to `rest`, the last
     /// batch that peers do have, or else to the hole's start.

@@ -1,13 +1,12 @@
 //! How old the log's records are at least. Only the time for which a node has run counts, since a wall clock may jump.
-//! The `ages` file carries that across a restart, with what was confirmed, retired and given up. Without it, every record counts as new.
+//! The `ages` file carries that across a restart, with what was confirmed and retired. Without it, every record counts as new.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::Sequence;
 
-use crate::damage::GivenUp;
 use crate::entry::Salt;
 use crate::log::Patience;
 
@@ -15,8 +14,6 @@ use crate::log::Patience;
 const SAMPLES: u32 = 160;
 /// It is the same whatever the file holds, so that it can be written again on a full disk.
 const FILE_BYTES: usize = 4096;
-/// Where the room for samples ends.
-const GIVEN_UP_OFFSET: usize = 2816;
 
 /// The records before `position` were on disk, and `age` old, at `taken`.
 struct Sample {
@@ -40,7 +37,6 @@ pub struct Progress {
     pub start: u64,
     /// No own batch that is unconfirmed lies before this position.
     pub own_from: u64,
-    pub given_up: Vec<GivenUp>,
 }
 
 pub struct Ages {
@@ -90,11 +86,6 @@ impl Ages {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
         }
-        out.resize(GIVEN_UP_OFFSET, 0);
-        for GivenUp { publisher, after, end } in &progress.given_up {
-            out.put_u16_le(publisher.0);
-            [after, end].iter().for_each(|it| out.put_u64_le(it.0));
-        }
         out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>(), 0);
         out.put_u64_le(progress.own_from);
         out.put_u32_le(salt.checksum(0, &out));
@@ -102,17 +93,10 @@ impl Ages {
     }
 
     pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
-        let (bytes, own_from) = salt.checked(bytes)?.split_last_chunk()?;
-        let (mut bytes, mut holes) = bytes.split_at_checked(GIVEN_UP_OFFSET)?;
-        let hole = || {
-            let publisher = NodeId(holes.try_get_u16_le().ok()?);
-            let mut number = || holes.try_get_u64_le().ok().map(Sequence);
-            Some(GivenUp { publisher, after: number()?, end: number()? }).filter(|it| it.after < it.end)
-        };
-        let given_up = std::iter::from_fn(hole).collect();
+        let (mut bytes, own_from) = salt.checked(bytes)?.split_last_chunk()?;
         let own_from = u64::from_le_bytes(*own_from);
         let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
-        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from, given_up };
+        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from };
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })

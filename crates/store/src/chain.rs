@@ -21,6 +21,10 @@ struct Link {
 }
 
 impl Link {
+    fn exact(position: u64) -> Self {
+        Self { position, is_exact: true }
+    }
+
     fn back_from(entry: &Entry) -> Option<Self> {
         entry.back.map(|position| Self { position, is_exact: !entry.is_mend })
     }
@@ -31,10 +35,6 @@ fn show(entry: &Entry, visit: Visit<'_>) -> bool {
 }
 
 impl Shared {
-    pub fn floor(&self, publisher: NodeId) -> Sequence {
-        self.state.lock().index.chains.get(&publisher).map_or(Sequence::ZERO, |chain| chain.floor)
-    }
-
     /// Until the chain's next batch comes, those past this end are still linked, but they have been withdrawn.
     fn rewound_to(&self, publisher: NodeId) -> Sequence {
         self.state.lock().index.chains.get(&publisher).and_then(Chain::rewound_to).unwrap_or(Sequence::MAX)
@@ -49,7 +49,7 @@ impl Shared {
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
         let jump_over = |end| self.state.lock().index.missed_jump(publisher, end);
-        let (after, mut reached) = (after.max(self.floor(publisher)), None);
+        let mut reached = None;
         let mut after = jump_over(after + 1).map_or(after, |jump| jump.to - 1);
         loop {
             let stretch = self.standing_stretch(publisher, reached.unwrap_or(after))?;
@@ -106,12 +106,12 @@ impl Shared {
         end: Sequence,
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
-        let (floor, mut from) = (self.floor(publisher), Some(end));
-        while let Some(end) = from.take().filter(|&end| end > floor) {
+        let mut from = Some(end);
+        while let Some(end) = from.take().filter(|&end| end > Sequence::ZERO) {
             self.visit_chain_back(publisher, end, &mut |batch| {
                 let end = batch.header().end();
                 from = self.state.lock().index.missed_jump(publisher, end).map(|jump| jump.from);
-                if from.is_some() || end <= floor { ControlFlow::Break(()) } else { visit(batch) }
+                if from.is_some() { ControlFlow::Break(()) } else { visit(batch) }
             })?;
         }
         Ok(())
@@ -148,36 +148,28 @@ impl Shared {
         Ok(stretch)
     }
 
-    /// No batch names the last one before a gap, so damage there would pass for more of the gap. If there may be any
-    /// between `after` and `next`, peers are asked for all of it, and name what they have.
+    /// No batch names the last one before a gap, so damage there would pass for more of the gap. If the log has not noted
+    /// that batch, and there may be damage between `after` and `next`, peers are asked for all of it, and name what they have.
     fn check_before_gap(&self, after: Sequence, next: &Entry) -> Result<(), Unreadable> {
-        let (publisher, last, mut state) = (next.publisher(), next.header().previous, self.state.lock());
-        let chain = &state.index.chains[&publisher];
-        let gap = state.damage.gaps.around(publisher, last.end);
-        if state.damage.is_lost(publisher, last.end)
-            || gap.is_some_and(|gap| gap.last_after(after, state.start()).is_none())
-        {
-            return Ok(());
-        }
-        let skipped = chain.waypoint_after(after, 0).filter(|it| it.end <= last.end);
+        let (publisher, state) = (next.publisher(), self.state.lock());
+        let mut hole = Hole { publisher, after, last: next.header().previous, is_damage: false };
+        let (chain, start) = (&state.index.chains[&publisher], state.start());
         let sound = chain.last_waypoint(|it| it.end <= after).map_or(0, |it| it.position);
-        let span = state.damage.last_span_in(sound.max(state.start())..next.position);
-        if (skipped.is_some() || span.is_some())
-            && state.damage.lasting_holes().all(|it| it.publisher != publisher)
-        {
-            state.damage.searched_gaps.insert(publisher, last.end);
-        }
-        drop(state);
-        let link = |position| Link { position, is_exact: true };
-        match (skipped.map(|it| (it, self.find(publisher, it.end, link(it.position)))), span) {
-            (Some((waypoint, Err(fault))), _) => {
-                Err(self.open_hole(publisher, after, last, link(waypoint.position), &fault))
+        let mut damaged = state.damage.last_span_in(sound.max(start)..next.position);
+        match state.damage.gaps.around(publisher, hole.last.end) {
+            Some(gap) if gap.before.end <= after || gap.before_position < start => return Ok(()),
+            Some(gap) if gap.before.hash != Place::default().hash => {
+                (hole.last, hole.is_damage, damaged) = (gap.before, true, Some(gap.before_position));
             }
+            _ => {}
+        }
+        let skipped = chain.waypoint_after(after, 0).filter(|it| it.end <= hole.last.end);
+        drop(state);
+        match (skipped.map(|it| (it, self.find(publisher, it.end, Link::exact(it.position)))), damaged) {
+            (Some((waypoint, Err(fault))), _) => Err(self.open_hole(hole, waypoint.position, &fault)),
             // The error has just passed.
             (Some((waypoint, Ok(Some(entry)))), _) if entry.header().end() == waypoint.end => Err(Unreadable),
-            (_, Some(position)) => {
-                Err(self.open_hole(publisher, after, last, link(position), &Fault::Damaged))
-            }
+            (_, Some(position)) => Err(self.open_hole(hole, position, &Fault::Damaged)),
             _ => Ok(()),
         }
     }
@@ -251,40 +243,41 @@ impl Shared {
                         }
                         Ok(entry) => return (entry.header().end() == wanted.end).then_some(Ok(entry)),
                         Err(fault) => {
-                            return Some(Err(self.open_hole(publisher, sought, wanted, at, &fault)));
+                            return Some(Err(self.open_hole(
+                                Hole { publisher, after: sought, last: wanted, is_damage: true },
+                                at.position,
+                                &fault,
+                            )));
                         }
                     }
                 }
             })?;
             if let Ok(entry) = &entry {
                 wanted = entry.header().previous;
-                link = Link::back_from(entry).filter(|_| wanted.end > after);
+                let mend = || self.state.lock().index.chains[&publisher].mends.get(&wanted.end).copied();
+                link =
+                    Link::back_from(entry).or_else(|| mend().map(Link::exact)).filter(|_| wanted.end > after);
             }
             Some(entry)
         })
     }
 
-    fn open_hole(
-        &self,
-        publisher: NodeId,
-        sought: Sequence,
-        last: Place,
-        link: Link,
-        fault: &Fault,
-    ) -> Unreadable {
-        self.count_fault(link.position, fault);
+    /// `hole` begins where the reader is, and its last batch is at about `position`.
+    fn open_hole(&self, hole: Hole, position: u64, fault: &Fault) -> Unreadable {
+        let Hole { publisher, after: sought, last, .. } = hole;
+        self.count_fault(position, fault);
         let mut state = self.state.lock();
         let chain = &state.index.chains[&publisher];
         // The core may have closed this very hole during the read.
         let is_mended = chain.mends.get(&last.end).is_some_and(|&position| position >= state.recent_start());
-        if is_mended || state.damage.is_lost(publisher, last.end) {
+        if is_mended || hole.is_damage && state.damage.is_lost(publisher, last.end) {
             return Unreadable;
         }
         // The batches between a waypoint and the damage have lost their link, so they are fetched too.
         let after = chain.last_end(|it| it.end <= sought && it.end < last.end);
-        let failed_at = matches!(fault, Fault::Failed(_)).then_some(link.position);
-        let hole = Hole { publisher, after, last };
-        let wound = Wound { hole, position: link.position, failed_at, is_lasting: failed_at.is_none() };
+        let failed_at = matches!(fault, Fault::Failed(_)).then_some(position);
+        let wound =
+            Wound { hole: Hole { after, ..hole }, position, failed_at, is_lasting: failed_at.is_none() };
         self.change_damage(&mut state, |damage| damage.open(wound));
         Unreadable
     }
@@ -339,8 +332,7 @@ impl Shared {
                 return Some(Ok(chain.head.clone()));
             };
             drop(state);
-            let found =
-                self.find(publisher, waypoint.end, Link { position: waypoint.position, is_exact: true });
+            let found = self.find(publisher, waypoint.end, Link::exact(waypoint.position));
             Some(found.ok()?.filter(|entry| entry.header().end() == waypoint.end).ok_or(waypoint.end))
         };
         self.head(publisher).filter(|head| head.header().end() > after)?;

@@ -15,7 +15,7 @@ use crate::index::{Index, Waypoint};
 /// Far beyond any real log, and far enough below the limit that sums of positions cannot overflow.
 pub const POSITION_LIMIT: u64 = 1 << 62;
 
-/// It stands in place of a position, before what is known of a chain's gap and mends.
+/// It stands in place of a position, before a chain's mends and eight bytes that are no longer read.
 const CHAIN_NOTE: u64 = u64::MAX;
 /// And this before a chain's jumps.
 const JUMPS_NOTE: u64 = u64::MAX - 1;
@@ -45,12 +45,12 @@ impl Checkpoint {
             }
         }
         let mut chains: Vec<_> = self.index.chains.iter().collect();
-        chains.retain(|(_, chain)| chain.floor > Sequence::ZERO || !chain.mends.is_empty());
+        chains.retain(|(_, chain)| !chain.mends.is_empty());
         chains.sort_unstable_by_key(|(publisher, _)| **publisher);
         for (publisher, chain) in chains {
             out.put_u64_le(CHAIN_NOTE);
             out.put_u16_le(publisher.0);
-            out.put_u64_le(chain.floor.0);
+            out.put_u64_le(0);
             put_waypoints(&mut out, chain.mends.iter().map(|(&end, &position)| Waypoint { end, position }));
         }
         for (publisher, jumps) in &self.index.jumps.all {
@@ -97,7 +97,7 @@ impl Checkpoint {
             if let Some(rest) = bytes.strip_prefix(&CHAIN_NOTE.to_le_bytes()) {
                 bytes = rest;
                 let chain = index.chains.get_mut(&NodeId(bytes.try_get_u16_le().ok()?))?;
-                chain.floor = Sequence(bytes.try_get_u64_le().ok()?);
+                bytes.try_get_u64_le().ok()?;
                 chain.mends = waypoints(&mut bytes)?.into_iter().map(|it| (it.end, it.position)).collect();
                 continue;
             }

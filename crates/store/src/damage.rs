@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering;
 use evencast_proto::batch::Place;
 use evencast_proto::store::{Hole, Unreadable};
 use evencast_types::{NodeId, Sequence};
-use rustc_hash::FxHashMap;
 
 use crate::entry::{Entry, MAX_FRAME_BYTES};
-use crate::gaps::Gaps;
+use crate::gaps::{Gap, Gaps};
 use crate::segment::Fault;
 use crate::shared::{Shared, State};
 
@@ -26,17 +25,6 @@ pub struct Wound {
     pub is_lasting: bool,
 }
 
-/// As many as the file `ages` has room for.
-const MOST_GIVEN_UP: usize = 64;
-
-/// The core has found that no peer can give back the batches between these ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct GivenUp {
-    pub publisher: NodeId,
-    pub after: Sequence,
-    pub end: Sequence,
-}
-
 struct Span {
     end: u64,
     /// Every chain has been followed across it.
@@ -48,13 +36,7 @@ pub struct Damage {
     wounds: BTreeMap<NodeId, Wound>,
     /// What scans have had to skip, by its first position.
     spans: BTreeMap<u64, Span>,
-    /// The numbers that no peer could give back. That says nothing of earlier ones.
-    lost: FxHashMap<NodeId, Vec<Range<Sequence>>>,
-    /// The end of the last gap in each chain that a hole was opened over.
-    pub searched_gaps: FxHashMap<NodeId, Sequence>,
     pub gaps: Gaps,
-    /// They outlive a restart, after which peers are asked once more, but are not waited for.
-    pub given_up: Vec<GivenUp>,
 }
 
 /// Whether a batch that was at about `position` would have gone by now, in a log that begins at `start`.
@@ -82,22 +64,7 @@ impl Damage {
     }
 
     pub fn is_lost(&self, publisher: NodeId, end: Sequence) -> bool {
-        self.lost.get(&publisher).is_some_and(|lost| lost.iter().any(|it| it.start < end && end <= it.end))
-    }
-
-    /// What was given up before of `hole`, up to its end.
-    pub fn given_up_of(&self, hole: Hole) -> Option<GivenUp> {
-        self.given_up.iter().copied().rfind(|it| (it.publisher, it.end) == (hole.publisher, hole.last.end))
-    }
-
-    pub fn remember(&mut self, given_up: GivenUp) {
-        self.forget(given_up.publisher, given_up.end);
-        self.given_up.push(given_up);
-        self.given_up.drain(..self.given_up.len().saturating_sub(MOST_GIVEN_UP));
-    }
-
-    fn forget(&mut self, publisher: NodeId, end: Sequence) {
-        self.given_up.retain(|it| (it.publisher, it.end) != (publisher, end));
+        self.gaps.around(publisher, end).is_some()
     }
 
     /// The last position in `range` that a scan has had to skip.
@@ -126,21 +93,25 @@ impl Damage {
         let position = wound.position.saturating_sub(mend.frame_bytes() as u64);
         (wound.hole.last, wound.position) = (header.previous, position);
         let hole = wound.hole;
-        self.forget(header.publisher, header.end());
-        if header.previous.end <= hole.after {
+        if hole.last.end <= hole.after || hole.is_damage && self.is_lost(hole.publisher, hole.last.end) {
             self.wounds.remove(&header.publisher);
         } else if would_be_retired(position, start) {
-            self.give_up(hole, None);
+            self.give_up(hole, None, mend.position);
         }
         Some(position)
     }
 
-    pub fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
-        if let Some((wound, last)) = self.wounds.remove(&hole.publisher).zip(rest) {
-            self.open(Wound { hole: Hole { last, ..hole }, ..wound });
-        }
-        let from = rest.map_or(hole.after, |rest| rest.end);
-        self.lost.entry(hole.publisher).or_default().push(from..hole.last.end);
+    /// The log ends at `noted_at`. False if `hole` is none of the damage's.
+    pub fn give_up(&mut self, hole: Hole, rest: Option<Place>, noted_at: u64) -> bool {
+        let Some(wound) = self.wounds.get(&hole.publisher).copied().filter(|it| it.hole == hole) else {
+            return false;
+        };
+        self.wounds.remove(&hole.publisher);
+        rest.into_iter().for_each(|last| self.open(Wound { hole: Hole { last, ..hole }, ..wound }));
+        let before = rest.unwrap_or(Place { end: hole.after, ..Place::default() });
+        let gap = Gap { before, before_position: wound.position, end: hole.last.end, noted_at };
+        self.gaps.add(hole.publisher, gap);
+        true
     }
 }
 
@@ -163,7 +134,7 @@ impl Shared {
     /// An error counts as lasting only if the disk `reads_elsewhere`, or all the log would be fetched again.
     pub fn look_into_damage(&self, reads_elsewhere: bool) {
         let mut state = self.state.lock();
-        let start = state.start();
+        let (start, end) = (state.start(), state.end);
         self.change_damage(&mut state, |damage| damage.spans.retain(|_, span| span.end > start));
         let wounds: Vec<_> = state.damage.wounds.values().copied().collect();
         drop(state);
@@ -172,7 +143,7 @@ impl Shared {
                 failed_at.is_some_and(|position| self.entry(position).is_ok()) || self.is_passed_over(hole);
             self.change_damage(&mut self.state.lock(), |damage| {
                 if would_be_retired(position, start) {
-                    damage.give_up(hole, None);
+                    damage.give_up(hole, None, end);
                 } else if has_passed {
                     damage.wounds.remove(&hole.publisher);
                 } else {

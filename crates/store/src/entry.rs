@@ -148,14 +148,13 @@ impl Entry {
                 rewound_to,
                 bars,
                 is_final,
-                keeps_past,
             }) => {
                 out.put_u8(WORD);
                 out.put_u16_le(publisher.0);
                 [promised, acknowledged, whole_from, settled, &missed.from, &missed.to]
                     .iter()
                     .for_each(|it| out.put_u64_le(it.0));
-                out.put_slice(&[*bars, *is_final, *keeps_past].map(u8::from));
+                out.put_slice(&[*bars, *is_final, true].map(u8::from));
                 if *refused != Refused::default() {
                     [refused.after, refused.first, refused.end].iter().for_each(|it| out.put_u64_le(it.0));
                 }
@@ -207,8 +206,8 @@ impl Entry {
                 missed: Jump { from: Sequence(frame.get_u64_le()), to: Sequence(frame.get_u64_le()) },
                 bars: flag(frame.get_u8())?,
                 is_final: flag(frame.get_u8())?,
-                keeps_past: flag(frame.get_u8())?,
-                refused: refused(&mut frame)?,
+                // A flag that is no longer read comes first.
+                refused: flag(frame.get_u8()).and_then(|_| refused(&mut frame))?,
                 rewound_to: place(frame)?,
             }),
             _ => return None,

@@ -1,5 +1,6 @@
-//! The gaps that this log has taken. No batch names the last one before a gap, so without this note the log could not
-//! tell damage there from more of the gap. It is kept in the file `gaps`. Without that, peers must agree on the batch.
+//! The ranges that this log knows it lacks: gaps that it has taken, and damage that no peer could mend. No batch names
+//! the last one before such a range, so without this note the log could not tell damage there from more of the gap.
+//! It is kept in the file `gaps`.
 
 use std::collections::BTreeMap;
 
@@ -7,34 +8,32 @@ use bytes::{Buf, BufMut};
 use evencast_proto::batch::{Header, Place};
 use evencast_types::{NodeId, Sequence};
 
-use crate::entry::Salt;
+use crate::entry::{Entry, Salt};
 use crate::index::{Chain, Index};
 
+/// The log lacks the batches that end after `before.end`, and by `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
-    /// The last batch before it, and its position. They are the default if the chain began with the gap.
-    before: Place,
-    before_position: u64,
-    end: Sequence,
-    /// The position of the batch that was taken after it.
-    next_position: u64,
+    /// The last batch before it. Its hash is zero if it is not known.
+    pub before: Place,
+    /// About where that batch is.
+    pub before_position: u64,
+    pub end: Sequence,
+    /// The log's end when this was noted. It is forgotten once retention has come as far.
+    pub noted_at: u64,
+}
+
+#[derive(Default)]
+pub struct Gaps {
+    /// Those of one chain neither overlap nor touch.
+    all: BTreeMap<NodeId, Vec<Gap>>,
+    pub is_unsaved: bool,
 }
 
 impl Gap {
     fn holds(&self, end: Sequence) -> bool {
         self.before.end < end && end <= self.end
     }
-
-    /// The last batch before the gap, if it ends after `after` and belongs in a log that begins at `start`.
-    pub fn last_after(&self, after: Sequence, start: u64) -> Option<Place> {
-        (self.before.end > after && self.before_position >= start).then_some(self.before)
-    }
-}
-
-#[derive(Default)]
-pub struct Gaps {
-    all: BTreeMap<NodeId, Vec<Gap>>,
-    pub is_unsaved: bool,
 }
 
 impl Gaps {
@@ -43,8 +42,39 @@ impl Gaps {
         self.all.get(&publisher)?.iter().copied().find(|gap| gap.holds(end))
     }
 
-    /// The batch with this header is about to become the head of its chain, at `position`.
-    pub fn handle_head(&mut self, index: &Index, header: &Header, position: u64) {
+    pub fn add(&mut self, publisher: NodeId, new: Gap) {
+        let gaps = self.all.entry(publisher).or_default();
+        let join = |a: Gap, b: Gap| {
+            let first = if a.before.end < b.before.end { a } else { b };
+            Gap { end: a.end.max(b.end), noted_at: new.noted_at, ..first }
+        };
+        let joined =
+            gaps.extract_if(.., |it| it.before.end <= new.end && new.before.end <= it.end).fold(new, join);
+        gaps.push(joined);
+        self.is_unsaved = true;
+    }
+
+    /// `entry` is about to be applied to `index`.
+    pub fn follow(&mut self, index: &Index, entry: &Entry) {
+        match entry.batch() {
+            Some(batch) if entry.is_mend => {
+                let Header { publisher, previous, .. } = *batch.header();
+                let Some(gaps) = self.all.get_mut(&publisher) else { return };
+                let Some(at) = gaps.iter().position(|gap| gap.holds(batch.header().end())) else { return };
+                let (gap, before) = (gaps.swap_remove(at), batch.receipt().place());
+                let parts = [
+                    Gap { end: previous.end, ..gap },
+                    Gap { before, before_position: entry.position, ..gap },
+                ];
+                gaps.extend(parts.into_iter().filter(|part| part.before.end < part.end));
+                self.is_unsaved = true;
+            }
+            Some(batch) => self.follow_head(index, batch.header(), entry.position),
+            None => {}
+        }
+    }
+
+    fn follow_head(&mut self, index: &Index, header: &Header, noted_at: u64) {
         let (chain, end) = (index.chains.get(&header.publisher), header.previous.end);
         let reached = chain.map_or(Sequence::ZERO, Chain::standing_end);
         // A crash, an old copy of the segments or a fork has taken the chain back from the later ones.
@@ -54,17 +84,7 @@ impl Gaps {
         if reached < end && chain.is_none_or(|chain| chain.rewind.is_none()) {
             let (before, before_position) =
                 chain.map(|chain| (chain.last().receipt().place(), chain.head.position)).unwrap_or_default();
-            let gap = Gap { before, before_position, end, next_position: position };
-            self.all.entry(header.publisher).or_default().push(gap);
-            self.is_unsaved = true;
-        }
-    }
-
-    /// A peer has given the batch with this header. If it is from inside a gap, that now ends before it.
-    pub fn handle_mend(&mut self, header: &Header) {
-        let mut gaps = self.all.get_mut(&header.publisher).into_iter().flatten();
-        if let Some(gap) = gaps.find(|gap| gap.holds(header.end())) {
-            (gap.end, self.is_unsaved) = (header.previous.end, true);
+            self.add(header.publisher, Gap { before, before_position, end, noted_at });
         }
     }
 
@@ -73,10 +93,10 @@ impl Gaps {
         std::mem::take(&mut self.is_unsaved).then(|| {
             let mut out = Vec::new();
             for (publisher, gaps) in &mut self.all {
-                gaps.retain(|gap| gap.next_position >= start);
+                gaps.retain(|gap| gap.noted_at >= start);
                 for gap in gaps {
                     out.put_u16_le(publisher.0);
-                    let numbers = [gap.before.end.0, gap.before_position, gap.end.0, gap.next_position];
+                    let numbers = [gap.before.end.0, gap.before_position, gap.end.0, gap.noted_at];
                     numbers.into_iter().for_each(|it| out.put_u64_le(it));
                     out.put_slice(&gap.before.hash);
                 }
@@ -90,11 +110,10 @@ impl Gaps {
         let (mut bytes, mut gaps) = (salt.checked(bytes)?, Self::default());
         while let Ok(publisher) = bytes.try_get_u16_le() {
             let mut number = || bytes.try_get_u64_le().ok();
-            let [before_end, before_position, end, next_position] =
-                [number()?, number()?, number()?, number()?];
+            let [before_end, before_position, end, noted_at] = [number()?, number()?, number()?, number()?];
             let mut before = Place { end: Sequence(before_end), ..Place::default() };
             bytes.try_copy_to_slice(&mut before.hash).ok()?;
-            let gap = Gap { before, before_position, end: Sequence(end), next_position };
+            let gap = Gap { before, before_position, end: Sequence(end), noted_at };
             gaps.all.entry(NodeId(publisher)).or_default().push(gap);
         }
         Some(gaps)

@@ -28,8 +28,6 @@ pub struct Chain {
     pub head: Entry,
     pub waypoints: VecDeque<Waypoint>,
     pub bytes_since_waypoint: u32,
-    /// Where the chain last started afresh. The log may hold batches from before that gap too.
-    pub floor: Sequence,
     /// The fork that has taken the chain back, while its next batch has yet to come.
     pub rewind: Option<Box<Entry>>,
     /// The positions of the batches that peers gave back, or of their signed copies, by their ends.
@@ -93,7 +91,7 @@ impl Chain {
         self.mends.insert(header.end(), entry.position);
     }
 
-    fn extend(&mut self, head: Entry, header: &Header, keeps_past: bool) {
+    fn extend(&mut self, head: Entry, header: &Header) {
         self.rewind = None;
         let before = Waypoint { end: self.end(), position: self.head.position };
         if before.end < header.previous.end {
@@ -101,11 +99,7 @@ impl Chain {
             if self.waypoints.back() != Some(&before) {
                 self.waypoints.push_back(before);
             }
-            if head.back.is_none() && !keeps_past {
-                self.floor = header.previous.end;
-            }
         } else if before.end > header.previous.end {
-            self.floor = self.floor.min(header.previous.end);
             self.mends.retain(|&end, _| end <= header.previous.end);
         }
         while self.waypoints.back().is_some_and(|waypoint| waypoint.end > header.previous.end) {
@@ -187,14 +181,11 @@ impl Index {
                     head: entry.clone(),
                     waypoints: VecDeque::new(),
                     bytes_since_waypoint: 0,
-                    floor: Sequence::ZERO,
                     rewind: None,
                     mends: BTreeMap::new(),
                 };
-                let word = self.words.get(&header.publisher).map(|word| &word.record);
-                let keeps_past = matches!(word, Some(Record::Word(word)) if word.keeps_past);
                 let chain = self.chains.entry(header.publisher).or_insert_with(fresh);
-                chain.extend(entry, &header, keeps_past);
+                chain.extend(entry, &header);
                 chain.mends.extend(copies);
             }
         }

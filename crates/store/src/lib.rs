@@ -9,6 +9,7 @@
 
 mod ages;
 mod ahead;
+mod asks;
 mod chain;
 mod checkpoint;
 mod damage;

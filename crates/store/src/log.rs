@@ -1,5 +1,6 @@
 //! The core's end of the log.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,13 +10,12 @@ use std::time::Duration;
 use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{History, Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
+use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{NodeId, Sequence, WallTime};
 use parking_lot::MutexGuard;
 
 use crate::ahead::{Ahead, Start, Way};
-use crate::damage::GivenUp;
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
@@ -222,50 +222,35 @@ impl Store for Log {
         self.shared().is_whole.load(Ordering::Relaxed)
     }
 
+    fn may_have_holes(&self) -> bool {
+        !self.is_whole() || self.shared().has_asks.load(Ordering::Relaxed)
+    }
+
     fn holes(&self) -> Vec<Hole> {
-        self.shared().state.lock().damage.lasting_holes().collect()
-    }
-
-    fn history_of(&self, hole: Hole) -> History {
         let state = self.shared().state.lock();
-        let word = state.index.words.get(&hole.publisher).map(|entry| &entry.record);
-        let is_gap = state.damage.searched_gaps.get(&hole.publisher) == Some(&hole.last.end)
-            || matches!(word, Some(Record::Word(word)) if word.whole_from == hole.last.end);
-        match state.damage.given_up_of(hole) {
-            _ if state.damage.gaps.around(hole.publisher, hole.last.end).is_some() => History::GivenUp,
-            Some(given_up) if given_up.after <= hole.after => History::GivenUp,
-            None if !is_gap => History::Damaged,
-            _ => History::EndsInGap,
-        }
+        let holes = state.asks.shown().chain(state.damage.lasting_holes());
+        holes.map(|hole| (hole.publisher, hole)).collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    fn mend(&mut self, batch: Batch, now: WallTime) {
+    fn fill(&mut self, batch: Batch, now: WallTime) {
         let mut state = self.shared().state.lock();
         let (mut entry, start) = (Entry::mend(state.end, batch, now), state.start());
         entry.back = self.shared().change_damage(&mut state, |damage| damage.fill(&entry, start));
-        if entry.back.is_some() {
+        self.shared().change_asks(&mut state, |asks| asks.fill(&entry));
+        // The chain may have gone back since the hole was opened.
+        if !entry.is_refill() || state.index.jumps.over(entry.publisher(), entry.header().end()).is_none() {
             self.push(state, entry);
         }
     }
 
-    fn refill(&mut self, batch: Batch, now: WallTime) {
-        let state = self.shared().state.lock();
-        let entry = Entry::mend(state.end, batch, now);
-        self.push(state, entry);
-    }
-
     fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
-        let (publisher, end) = (hole.publisher, hole.last.end);
-        tracing::warn!(%publisher, %end, "no peer has a batch that the log has lost; readers see a gap");
         let mut state = self.shared().state.lock();
-        let gap = state.damage.gaps.around(publisher, end);
-        // The batch that the log had before a gap needs no peers to name it, and they may name none before it.
-        let known = gap.and_then(|gap| gap.last_after(hole.after, state.start()));
-        let rest = rest.into_iter().chain(known).max_by_key(|rest| rest.end);
-        self.shared().change_damage(&mut state, |damage| {
-            damage.give_up(hole, rest);
-            damage.remember(GivenUp { publisher, after: rest.map_or(hole.after, |rest| rest.end), end });
-        });
+        let (publisher, end, noted_at) = (hole.publisher, hole.last.end, state.end);
+        if !self.shared().change_damage(&mut state, |damage| damage.give_up(hole, rest, noted_at)) {
+            return self.shared().change_asks(&mut state, |asks| asks.go_on(hole, rest));
+        }
+        drop(state);
+        tracing::warn!(%publisher, %end, "no peer has a batch that the log has lost; readers see a gap");
     }
 
     fn jumps(&self, publisher: NodeId) -> Vec<Jump> {

@@ -103,7 +103,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
     let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
     let mut ages = ages.unwrap_or(Ages::new(patience));
-    let Progress { confirmed, own_from, given_up, .. } = progress.clone().unwrap_or_default();
+    let Progress { confirmed, own_from, .. } = progress.clone().unwrap_or_default();
     let mut segments = directory.segments()?;
     let first_start = segments.first().map_or(0, |first| first.start);
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
@@ -155,7 +155,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
                 // The operator's copy will have zeros there, which must not pass for a torn write.
                 let (now, start) = (Instant::now(), segments[0].start);
                 ages.note_at_once(now, file_end);
-                let progress = Progress { confirmed, start, own_from, given_up };
+                let progress = Progress { confirmed, start, own_from };
                 directory.keep_ages(&ages.encode(now, directory.salt, &progress))?;
                 let (segment, _) = segment::locate(&segments, from).expect("it has just been read");
                 return Err(refusal(segment.path.display(), &error));
@@ -170,7 +170,6 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     damaged_to.or(is_salvaged.then_some(0)).into_iter().for_each(|to| state.index.doubt_final_chains(to));
     let mut damage = Damage::default();
     damage.gaps = directory.read_gaps().unwrap_or_default();
-    given_up.into_iter().for_each(|it| damage.remember(it));
     if let Some(first) = skipped.first() {
         tracing::warn!(
             from = first.start,

@@ -162,8 +162,7 @@ impl Retention {
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
         let before = std::mem::replace(&mut self.progress, progress(&state));
-        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start)
-            || self.progress.given_up != before.given_up;
+        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start);
         self.saved.1 |= had_young && !least.is_zero() || has_moved;
         let own = &mut state.index.own;
         if own.last_lingering() != self.lingering.0 {
@@ -181,7 +180,8 @@ impl Retention {
 
     fn plan(&mut self) -> Option<Job> {
         let free_bytes = self.directory.free_bytes().ok();
-        let state = self.shared.state.lock();
+        let mut state = self.shared.state.lock();
+        state.asks.free_bytes = free_bytes;
         let (start, active) = (state.start(), state.segments[state.segments.len() - 1].start);
         let unconfirmed_bytes = state.index.own.unconfirmed_bytes();
         let room_bytes = free_bytes.map(|free| free + (state.durable_end - start));
@@ -226,12 +226,7 @@ fn progress(state: &State) -> Progress {
     let own = &state.index.own;
     let firsts = own.after(own.me, own.confirmed).take(1).chain(state.index.unsent.first());
     let own_from = firsts.map(|entry| entry.position).fold(state.durable_end, u64::min);
-    Progress {
-        confirmed: own.confirmed,
-        start: state.start(),
-        own_from,
-        given_up: state.damage.given_up.clone(),
-    }
+    Progress { confirmed: own.confirmed, start: state.start(), own_from }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use evencast_proto::batch::Batch;
 use evencast_proto::store::{MAX_UNCONFIRMED_BYTES, Mark};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::asks::Asks;
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::entry::Entry;
@@ -28,6 +28,7 @@ pub struct Shared {
     pub has_room: AtomicBool,
     /// A copy of `Damage::is_settled`.
     pub is_whole: AtomicBool,
+    pub has_asks: AtomicBool,
     pub damaged_reads: AtomicU64,
     pub most_unconfirmed_bytes: AtomicU64,
     opened: Instant,
@@ -42,6 +43,7 @@ pub struct State {
     /// Never empty.
     pub segments: Vec<Segment>,
     pub damage: Damage,
+    pub asks: Asks,
     /// The next record's position.
     pub end: u64,
     pub durable_end: u64,
@@ -109,6 +111,7 @@ impl Shared {
             recent: VecDeque::new(),
             segments,
             damage,
+            asks: Asks::default(),
             end,
             durable_end: end,
             young_from: 0,
@@ -129,6 +132,7 @@ impl Shared {
             end: end.into(),
             has_room: true.into(),
             is_whole,
+            has_asks: false.into(),
             damaged_reads: 0.into(),
             most_unconfirmed_bytes: MAX_UNCONFIRMED_BYTES.into(),
             opened: Instant::now(),
@@ -139,11 +143,7 @@ impl Shared {
     /// Appends `entry`, whose position is the log's end, and returns how much now waits for the disk.
     pub fn push(&self, mut state: MutexGuard<'_, State>, entry: Entry) -> u64 {
         let State { index, damage, .. } = &mut *state;
-        match entry.batch().map(Batch::header) {
-            Some(header) if entry.is_mend => damage.gaps.handle_mend(header),
-            Some(header) => damage.gaps.handle_head(index, header, entry.position),
-            None => {}
-        }
+        damage.gaps.follow(index, &entry);
         state.end = entry.after();
         state.recent.push_back(entry.clone());
         state.index.apply(entry);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use evencast_proto::store::{Record, Unreadable};
+use evencast_proto::store::{Hole, Record, Unreadable};
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
@@ -50,6 +50,26 @@ pub struct Tail {
     queue: VecDeque<Entry>,
     failures: u32,
     is_replaying: bool,
+    asking: Option<Asking>,
+}
+
+/// A replay has peers asked for what it would miss, in all chains at once.
+#[derive(Default)]
+struct Asking {
+    /// It has a position in some chain. Any other replay begins with the oldest that the log has.
+    is_resumed: bool,
+    /// The chains that have yet to be looked into, and those whose holes it waits for.
+    unseen: Vec<NodeId>,
+    awaited: Vec<NodeId>,
+    /// The end of the last hole in each chain that peers were asked for.
+    asked_to: FxHashMap<NodeId, Sequence>,
+}
+
+impl Asking {
+    fn wants(&self, Hole { publisher, after, last, .. }: Hole) -> bool {
+        (self.is_resumed || after > Sequence::ZERO)
+            && last.end > after.max(self.asked_to.get(&publisher).copied().unwrap_or_default())
+    }
 }
 
 impl Tail {
@@ -65,6 +85,7 @@ impl Tail {
             queue: VecDeque::new(),
             failures: 0,
             is_replaying: false,
+            asking: None,
         }
     }
 
@@ -81,16 +102,19 @@ impl Tail {
             self.firsts.insert(publisher, top.min(kept).min(self.start));
             if chain.head.position < self.start {
                 continue;
-            } else if *end < chain.floor {
-                self.position = self.start;
-            } else {
-                self.unplaced.push((publisher, top));
             }
+            self.unplaced.push((publisher, top));
         }
         if !self.firsts.is_empty() {
             self.queue_kept(0..self.start);
         }
         self
+    }
+
+    /// Its replay halts at a gap until the core has asked peers for the batches in it.
+    pub fn asking_peers(self) -> Self {
+        let is_resumed = self.ends.values().any(|&end| end > Sequence::ZERO);
+        Self { asking: Some(Asking { is_resumed, ..Asking::default() }), ..self }
     }
 
     /// Appends the next records to `out`, in log order: about 256 KiB at most, and perhaps none while
@@ -102,6 +126,9 @@ impl Tail {
         if !self.unplaced.is_empty() {
             self.is_replaying = true;
             return self.place_some();
+        }
+        if self.asking.as_ref().is_some_and(|it| !it.unseen.is_empty() || !it.awaited.is_empty()) {
+            return self.ask_some();
         }
         if self.queue.is_empty() {
             self.queue_run()?;
@@ -165,18 +192,61 @@ impl Tail {
             self.position = self.position.min(first.unwrap_or(self.start));
             self.unplaced.pop();
         }
-        // Retention may have moved on meanwhile.
+        if self.unplaced.is_empty() {
+            self.pass_retired();
+        }
+        Ok(())
+    }
+
+    fn ask_some(&mut self) -> Result<(), Halt> {
+        let Some(asking) = &mut self.asking else { return Ok(()) };
+        for _ in 0..PUBLISHERS_PER_READ {
+            let Some(&publisher) = asking.unseen.last() else { break };
+            let after = self.ends[&publisher];
+            let next = self.shared.stretch(publisher, after)?.first().map(|it| it.header().previous);
+            let hole = next.map(|last| Hole { publisher, after, last, is_damage: false });
+            if let Some(hole) = hole.filter(|&hole| asking.wants(hole)) {
+                let mut state = self.shared.state.lock();
+                let start = state.start();
+                self.shared
+                    .change_asks(&mut state, |asks| asks.open(hole, start))
+                    .then_some(())
+                    .ok_or(Unreadable)?;
+                asking.asked_to.insert(publisher, hole.last.end);
+                asking.awaited.push(publisher);
+            }
+            asking.unseen.pop();
+        }
+        if !asking.unseen.is_empty() {
+            return Ok(());
+        }
+        let state = self.shared.state.lock();
+        asking.awaited.retain(|&publisher| state.asks.is_open(publisher));
+        drop(state);
+        asking.awaited.is_empty().then(|| self.pass_retired()).ok_or(Halt::Unreadable)
+    }
+
+    /// Retention may have moved on while the replay made ready.
+    fn pass_retired(&mut self) {
         let start = self.shared.state.lock().start().min(self.born);
-        if self.unplaced.is_empty() && self.position < start {
+        if self.position < start {
             self.queue_kept(self.position..start);
             self.position = start;
         }
-        Ok(())
     }
 
     /// Gives some of the batches up to `until` that the scan has not met, or else accepts that they are gone.
     fn bridge(&mut self, publisher: NodeId, until: Sequence, out: &mut Vec<Record>) -> Result<(), Halt> {
         let mut missed = self.shared.stretch(publisher, self.ends[&publisher])?;
+        let (after, last) = (self.ends[&publisher], missed.first().map(|it| it.header().previous));
+        let hole = last.map(|last| Hole { publisher, after, last, is_damage: false });
+        if let Some(asking) =
+            self.asking.as_mut().filter(|it| self.is_replaying && hole.is_some_and(|hole| it.wants(hole)))
+        {
+            asking.unseen =
+                self.firsts.keys().copied().filter(|&it| it != publisher).chain([publisher]).collect();
+            return Ok(());
+        }
         missed.retain(|entry| entry.header().end() <= until);
         self.ends.insert(publisher, missed.last().map_or(until, |last| last.header().end()));
         out.extend(missed.into_iter().map(|entry| entry.record));

@@ -76,7 +76,8 @@ impl Damage {
             let previous = batch.header().previous.end;
             let run = holes.get(&publisher).filter(|run| run.last.end == previous);
             let after = run.map_or(previous, |run| run.after);
-            holes.insert(publisher, Hole { publisher, after, last: batch.receipt().place() });
+            holes
+                .insert(publisher, Hole { publisher, after, last: batch.receipt().place(), is_damage: true });
         }
         holes.into_values().collect()
     }
@@ -85,7 +86,7 @@ impl Damage {
         self.mended += u64::from(self.batches.remove(&name(batch)).is_some());
     }
 
-    pub fn give_up(&mut self, Hole { publisher, after, last }: Hole, rest: Option<Place>) {
+    pub fn give_up(&mut self, Hole { publisher, after, last, .. }: Hole, rest: Option<Place>) {
         let from = rest.map_or(after, |rest| rest.end) + 1;
         let gone = self.batches.extract_if((publisher, from)..=(publisher, last.end), |_, _| true);
         self.lost.extend(gone.map(|(name, _)| name));

@@ -363,11 +363,6 @@ impl Store for Disk {
         oldest.map_or(Sequence::MAX, |id| self.batch(id).header().previous.end)
     }
 
-    fn refill(&mut self, batch: Batch, _: WallTime) {
-        let Header { publisher, previous, .. } = *batch.header();
-        self.starts.entry(publisher).and_modify(|start| *start = previous.end.min(*start));
-    }
-
     fn is_whole(&self) -> bool {
         self.damage.is_whole()
     }
@@ -376,7 +371,9 @@ impl Store for Disk {
         self.damage.holes()
     }
 
-    fn mend(&mut self, batch: Batch, _: WallTime) {
+    fn fill(&mut self, batch: Batch, _: WallTime) {
+        let Header { publisher, previous, .. } = *batch.header();
+        self.starts.entry(publisher).and_modify(|start| *start = previous.end.min(*start));
         self.damage.mend(&batch);
     }
 

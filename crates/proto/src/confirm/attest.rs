@@ -135,8 +135,10 @@ impl Attester {
                 self.syncing.push_back((publisher, Answer::Promise(answer)));
             }
             if watch.is_current && end > Sequence::ZERO {
-                let damaged =
-                    damaged.iter().filter(|hole| hole.publisher == publisher).map(|hole| hole.last.end);
+                let damaged = damaged
+                    .iter()
+                    .filter(|hole| hole.is_damage && hole.publisher == publisher)
+                    .map(|hole| hole.last.end);
                 let whole_from = damaged.fold(refills.whole_from(&word), Sequence::max);
                 streams.give_word(streams.word(publisher).acknowledging(end));
                 self.syncing.push_back((publisher, Answer::Ack { end, whole_from }));

@@ -362,7 +362,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 now,
                 &self.context,
                 &mut self.streams,
-                &self.repair.mender.refills,
+                &self.repair.backfill.refills,
             )
         {
             self.wanted = self.wanted.max(mark);

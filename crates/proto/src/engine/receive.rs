@@ -196,7 +196,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.witnesses.ask_to_settle(now, &mut self.context);
             }
             Frame::Refill { after } => {
-                self.repair.mender.refills.handle_request(&mut self.streams, from, after)
+                self.repair.backfill.refills.handle_request(&mut self.streams, from, after)
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
             Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
@@ -287,7 +287,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
-        if !timed && self.repair.mender.take(arrived, &mut self.streams, from, &batch) {
+        if !timed && self.repair.backfill.take(arrived, &mut self.streams, from, &batch) {
             return;
         }
         // A barred member's signature shows nothing, as if its key had ended. Its witnesses say what stands.

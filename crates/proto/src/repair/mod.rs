@@ -2,14 +2,15 @@
 //!
 //! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
 //! `catch_up` when much is missing. `retention` gives up what the venue no longer has, and `ended_keys`
-//! turns a catch-up round when signatures show nothing. `mend` fetches back what the log has lost to damage,
-//! and what a publisher has it `refill` of a gap.
+//! turns a catch-up round when signatures show nothing. `backfill` fetches by hash what lies
+//! behind a chain's head: damage, what a subscriber would miss, and what a publisher has this node `refill` of a gap.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
 pub(crate) mod patience;
 pub(crate) mod refill;
 
+mod backfill;
 mod catch_up;
 mod claims;
 mod contact;
@@ -17,7 +18,6 @@ mod ended_keys;
 mod famine;
 mod lag;
 mod live;
-mod mend;
 mod missed;
 mod retention;
 mod roster_check;
@@ -39,10 +39,10 @@ use crate::store::Store;
 use crate::stream::Streams;
 use crate::wire::{Closing, Fetched, Head, Jump};
 
+use backfill::Backfill;
 pub(crate) use claims::Grounds;
 use claims::Trust;
 use lag::Lag;
-use mend::Mender;
 pub(crate) use serve::{Server, Way};
 use want::{Room, Want};
 
@@ -62,7 +62,7 @@ pub(crate) struct Repair {
     holding_up_start: usize,
     trust: Trust,
     lag: Lag,
-    pub mender: Mender,
+    pub backfill: Backfill,
     /// The publishers that most witnesses have been found not to know, and that have not run since.
     unknown: BTreeSet<NodeId>,
 }
@@ -127,7 +127,7 @@ impl Repair {
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
-            || self.mender.expects(publisher, from)
+            || self.backfill.expects(publisher, from)
     }
 
     /// `from` has sent a piece of one of `publisher`'s batches.
@@ -188,7 +188,7 @@ impl Repair {
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
         let publisher = fetched.publisher;
         self.lag.handle_fetched(from, fetched);
-        self.mender.handle_fetched(now, from, fetched);
+        self.backfill.handle_fetched(now, from, fetched);
         if let Some(due) = self.wants.get_mut(&publisher).and_then(|it| it.handle_fetched(now, from, fetched))
         {
             self.wake(due, publisher);
@@ -206,7 +206,7 @@ impl Repair {
     }
 
     pub fn timeout(&self) -> Instant {
-        self.next_want().min(self.lag.due).min(self.mender.timeout())
+        self.next_want().min(self.lag.due).min(self.backfill.timeout())
     }
 
     pub fn handle_timeout<S: Suite, L: Store>(
@@ -236,7 +236,7 @@ impl Repair {
             }
         }
         self.unknown.retain(|&id| !context.is_up(id));
-        self.mender.handle_timeout(now.mono, context, &mut streams.store);
+        self.backfill.handle_timeout(now.mono, context, &mut streams.store);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
             self.lag.handle_timeout(now.mono, context, streams, wanted);

@@ -55,7 +55,7 @@ impl Refills {
 
     pub fn hole(&self, publisher: NodeId) -> Option<Hole> {
         let refill = self.0.get(&publisher).filter(|refill| refill.bytes < MOST_BYTES)?;
-        Some(Hole { publisher, after: refill.after?, last: refill.last? })
+        Some(Hole { publisher, after: refill.after?, last: refill.last?, is_damage: false })
     }
 
     pub fn holes(&self) -> impl Iterator<Item = Hole> {
@@ -75,7 +75,7 @@ impl Refills {
         // Between two gaps the log has the batches already. A publisher must not slip another version in there.
         match streams.try_batch_after(header.publisher, header.first.min(header.end() - 1)) {
             Ok(Some(next)) if next.header().previous.end >= header.end() => {
-                streams.store.refill(batch.clone(), now)
+                streams.store.fill(batch.clone(), now)
             }
             Ok(Some(same)) if same.receipt().place() == batch.receipt().place() => {}
             Ok(_) => return (refill.last, refill.after) = (None, None),

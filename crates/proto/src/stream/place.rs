@@ -54,7 +54,7 @@ impl<L: Store> Streams<L> {
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
         context.counters.gaps += 1;
-        let word = Word { whole_from: first.previous.end, keeps_past: true, ..self.word(publisher) };
+        let word = Word { whole_from: first.previous.end, ..self.word(publisher) };
         for missed in missed.into_iter().filter(|it| it.to <= first.previous.end) {
             self.give_word(Word { missed, ..word });
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_proto::Store;
-use evencast_proto::store::History;
+use evencast_proto::store::Hole;
 use evencast_proto::wire::Frame;
 use evencast_types::{Roster, Rules, Sequence};
 
@@ -255,19 +255,6 @@ fn answers_that_go_back_wait_for_a_slow_disk() {
 }
 
 #[test]
-fn a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch() {
-    let mut net = Net::new(4, 4).started();
-    let orders = net.publish(0, 10, 0, ms(100));
-    net.run(ms(500));
-    [0, 2].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
-    net.kill(3);
-    net.core(1).store_mut().history_of_holes = History::EndsInGap;
-    net.core(1).store_mut().damaged.insert((id(0), orders[3].0 + 1));
-    net.run(ms(5000));
-    assert!(net.core(1).store().is_whole());
-}
-
-#[test]
 fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
     for (nodes, down) in [(4, None), (5, Some(1)), (NODES, Some(2))] {
         let mut net = Net::new(nodes, 5).started();
@@ -289,22 +276,28 @@ fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
 }
 
 #[test]
-fn a_hole_that_was_given_up_before_waits_for_no_peer_but_takes_what_one_still_has() {
-    for keeps in [false, true] {
-        let mut net = Net::new(5, 4).started();
-        let orders = net.publish(0, 10, 0, ms(100));
+fn what_a_subscriber_would_miss_comes_from_the_one_peer_that_has_it_and_waits_only_briefly_for_silent_ones() {
+    for (kept, down, within_ms) in
+        [(200, 0, 3000), (120, 0, 3000), (2, 0, 1000), (200, 3, 3000), (2, 3, 5000)]
+    {
+        let mut net = Net::new(6, 4).started();
+        let orders = net.publish(0, 200, 4000, ms(20));
         net.run(ms(500));
-        net.core(0).store_mut().retain_last(if keeps { 10 } else { 2 });
-        (2..5).for_each(|node| net.kill(node));
-        net.core(1).store_mut().history_of_holes = History::GivenUp;
-        net.core(1).store_mut().damaged.insert((id(0), orders[3].0 + 1));
-        net.run(ms(5000));
-        let mut first = None;
-        let read = net.core(1).store().read(id(0), orders[3].0, &mut |batch| {
-            first = Some(batch.header().first);
-            std::ops::ControlFlow::Break(())
-        });
-        assert_eq!((read, first), (Ok(()), Some(orders[if keeps { 3 } else { 4 }].0)));
+        (0..6).for_each(|node| net.core(node).store_mut().retain_last(if node == 2 { kept } else { 2 }));
+        (6 - down..6).for_each(|node| net.kill(node));
+        let first = |net: &mut Net| {
+            let mut first = None;
+            let _ = net.core(1).store().read(id(0), orders[9].0, &mut |batch| {
+                first = Some(batch.header().previous);
+                std::ops::ControlFlow::Break(())
+            });
+            first.unwrap()
+        };
+        let hole = Hole { publisher: id(0), after: orders[10].0, last: first(&mut net), is_damage: false };
+        net.core(1).store_mut().asked = Some(hole);
+        net.run(ms(within_ms));
+        let found = (net.core(1).store().asked, first(&mut net).end);
+        assert_eq!(found, (None, orders[(200 - kept).max(10)].0), "{kept} kept, {down} down");
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
-use evencast_proto::store::{History, Hole, Reach, Unreadable, Visit};
+use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
 use evencast_proto::{Record, Store, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
 
@@ -20,7 +20,8 @@ pub struct MemoryStore {
     pub damaged: BTreeSet<(NodeId, Sequence)>,
     /// Nothing is read for a peer yet.
     pub is_slow: bool,
-    pub history_of_holes: History,
+    /// What a subscriber would miss.
+    pub asked: Option<Hole>,
     /// Every search goes to the disk.
     pub is_cold: bool,
     /// One batch at a time is read for a peer.
@@ -31,7 +32,6 @@ pub struct MemoryStore {
     pub confirmed: Sequence,
     /// The end of each batch that has been read.
     pub reads: RefCell<Vec<Sequence>>,
-    keeps_past: BTreeMap<NodeId, bool>,
     jumps: Jumps,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
@@ -73,20 +73,12 @@ impl MemoryStore {
 impl Store for MemoryStore {
     fn append(&mut self, record: Record) {
         self.jumps.apply(&record);
-        if let Record::Word(word) = &record {
-            self.keeps_past.insert(word.publisher, word.keeps_past);
-        }
         if let Record::Fork { fork, rewind_to: Some(end) } = &record {
             self.chains.entry(fork.publisher()).or_default().retain(|it| it.header().end() <= *end);
         }
         if let Record::Batch { batch, .. } = &record {
             let chain = self.chains.entry(batch.header().publisher).or_default();
             chain.truncate(chain.partition_point(|it| it.header().end() <= batch.header().previous.end));
-            if chain.last().is_some_and(|last| last.header().end() != batch.header().previous.end)
-                && self.keeps_past.get(&batch.header().publisher) != Some(&true)
-            {
-                chain.clear();
-            }
             let is_stray =
                 |it: &mut Batch| self.jumps.over(it.header().publisher, it.header().end()).is_some();
             while chain.pop_if(is_stray).is_some() {}
@@ -176,11 +168,6 @@ impl Store for MemoryStore {
         from
     }
 
-    fn refill(&mut self, batch: Batch, _: WallTime) {
-        let chain = self.chains.entry(batch.header().publisher).or_default();
-        chain.insert(chain.partition_point(|it| it.header().end() < batch.header().end()), batch);
-    }
-
     fn is_whole(&self) -> bool {
         self.damaged.is_empty()
     }
@@ -191,21 +178,29 @@ impl Store for MemoryStore {
                 chain.iter().filter(|it| self.damaged.contains(&(publisher, it.header().end())));
             let last = damaged.next_back()?;
             let after = damaged.next().unwrap_or(last).header().previous.end;
-            Some(Hole { publisher, after, last: last.receipt().place() })
+            Some(Hole { publisher, after, last: last.receipt().place(), is_damage: true })
         };
-        self.chains.iter().filter_map(hole).collect()
+        self.chains.iter().filter_map(hole).chain(self.asked).collect()
     }
 
-    fn history_of(&self, _: Hole) -> History {
-        self.history_of_holes
+    fn may_have_holes(&self) -> bool {
+        !self.is_whole() || self.asked.is_some()
     }
 
-    fn mend(&mut self, batch: Batch, _: WallTime) {
-        assert!(self.chains[&batch.header().publisher].contains(&batch));
-        self.damaged.remove(&(batch.header().publisher, batch.header().end()));
+    fn fill(&mut self, batch: Batch, _: WallTime) {
+        let (header, chain) = (*batch.header(), self.chains.entry(batch.header().publisher).or_default());
+        if self.damaged.remove(&(header.publisher, header.end())) {
+            return assert!(chain.contains(&batch));
+        }
+        chain.insert(chain.partition_point(|it| it.header().end() < header.end()), batch);
+        self.asked =
+            self.asked.map(|it| Hole { last: header.previous, ..it }).filter(|it| it.after < it.last.end);
     }
 
     fn give_up(&mut self, Hole { publisher, last, .. }: Hole, rest: Option<Place>) {
+        if let Some(asked) = self.asked.take() {
+            return self.asked = rest.map(|last| Hole { last, ..asked });
+        }
         if let Some(rest) = rest {
             self.given_up.push(rest.end..last.end);
             return self.damaged.retain(|&(other, end)| other != publisher || end <= rest.end);

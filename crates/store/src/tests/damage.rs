@@ -164,7 +164,7 @@ fn a_checkpoint_that_cannot_be_read_does_not_stop_the_start() {
 }
 
 #[test]
-fn a_batch_from_before_a_gap_is_found_after_a_restart_too() {
+fn what_lies_before_a_gap_is_found_and_given_to_peers_after_a_restart_too() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
     script.extend(&mut log, 1, 500, 40);
@@ -175,29 +175,8 @@ fn a_batch_from_before_a_gap_is_found_after_a_restart_too() {
         for batch in &before {
             assert_eq!(log.reader().batch_after(NodeId(1), batch.header().first), Ok(Some(batch.clone())));
         }
+        assert!(chain(&log, NodeId(1), Sequence::ZERO) == before);
         script.assert_whole(&log);
-        drop(log);
-        log = open(dir.path(), RETENTION_BYTES);
-    }
-}
-
-#[test]
-fn what_lies_before_a_gap_is_given_to_peers_if_the_word_says_so() {
-    use evencast_proto::store::{Record, Store, Word};
-    let dir = tempfile::tempdir().unwrap();
-    let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
-    script.extend(&mut log, 1, 500, 40);
-    let before = script.chain(NodeId(1)).to_vec();
-    log.append(Record::Word(Word { publisher: NodeId(1), keeps_past: true, ..Word::default() }));
-    script.play(&mut log, Step::Afresh { publisher: 1 });
-    script.extend(&mut log, 1, 500, 300);
-    for _ in 0..2 {
-        let mut read = Vec::new();
-        let outcome = log.read(NodeId(1), Sequence::ZERO, &mut |batch| {
-            read.push(batch);
-            std::ops::ControlFlow::Continue(())
-        });
-        assert_eq!((outcome, read), (Ok(()), before.clone()));
         drop(log);
         log = open(dir.path(), RETENTION_BYTES);
     }
@@ -212,7 +191,7 @@ fn strays_before_a_gap_are_not_given_to_peers() {
     script.extend(&mut log, 1, 500, 40);
     let before = script.chain(NodeId(1)).to_vec();
     let [from, head] = [30, 39].map(|it| before[it].header().end());
-    let word = Word { publisher: NodeId(1), keeps_past: true, whole_from: head + 50, ..Word::default() };
+    let word = Word { publisher: NodeId(1), whole_from: head + 50, ..Word::default() };
     log.append(Record::Word(Word { missed: Jump { from, to: head + 20 }, ..word }));
     log.append(Record::Word(word));
     script.play(&mut log, Step::Afresh { publisher: 1 });
@@ -234,7 +213,7 @@ fn strays_that_are_all_that_retention_has_left_before_a_gap_hide_nothing_after_i
     let (mut log, mut script) = (open(dir.path(), 128 << 10), Script::default());
     script.extend(&mut log, 1, 4000, 60);
     let [from, head] = [5, 59].map(|it| script.chain(NodeId(1))[it].header().end());
-    let word = Word { publisher: NodeId(1), keeps_past: true, whole_from: head + 50, ..Word::default() };
+    let word = Word { publisher: NodeId(1), whole_from: head + 50, ..Word::default() };
     log.append(Record::Word(Word { missed: Jump { from, to: head + 20 }, ..word }));
     script.play(&mut log, Step::Afresh { publisher: 1 });
     script.extend(&mut log, 1, 500, 3);
@@ -345,16 +324,14 @@ fn a_batch_that_was_given_up_says_nothing_of_later_damage_to_earlier_ones() {
 
 #[test]
 fn a_restart_remembers_what_was_given_up_and_tells_it_from_new_damage() {
-    use evencast_proto::store::History;
     let dir = tempfile::tempdir().unwrap();
-    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 8]);
+    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 9]);
     let peers = Script::of(&script.records[..5]);
-    let histories = [History::Damaged, History::GivenUp, History::EndsInGap, History::Damaged];
-    for (victims, history) in [&[5][..], &[], &[4], &[6]].into_iter().zip(histories) {
-        damage_records(dir.path(), &script, victims);
+    for (victim, after, hole_end) in [(Some(5), 0, Some(12)), (None, 10, None), (Some(7), 10, Some(16))] {
+        damage_records(dir.path(), &script, victim.as_slice());
         let mut log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
-        assert_eq!(try_chain(&log, NodeId(1), Sequence::ZERO), Err(Unreadable));
-        assert_eq!(log.history_of(log.holes()[0]), history);
+        assert_eq!(try_chain(&log, NodeId(1), Sequence(after)).is_err(), hole_end.is_some());
+        assert_eq!(log.holes().pop().map(|it| (it.last.end.0, it.is_damage)), hole_end.map(|it| (it, true)));
         settle(&mut log, &peers);
     }
 }

@@ -61,7 +61,6 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         rewound_to: Default::default(),
         bars: true,
         is_final: false,
-        keeps_past: true,
     };
     let mut frame = Vec::new();
     Entry::new(0, None, Record::Word(word)).encode(Salt(0), &mut frame);

@@ -1,7 +1,5 @@
 //! A log knows the gaps that it has taken, so it tells damage beside one from the gap itself.
 
-use evencast_proto::store::History;
-
 use super::damage::{damage_records, noted};
 use super::script::{Script, Step};
 use super::*;
@@ -11,17 +9,17 @@ const EXTEND: Step = Step::Extend { publisher: 1, order_bytes: 10 };
 const AFRESH: Step = Step::Afresh { publisher: 1 };
 
 /// Replays the log while too few peers are up to agree on anything, and one has all of `held`. Returns the records, and
-/// the history of each batch that was asked for.
-fn replay_beside_one_peer(dir: &Path, held: &Script) -> (Vec<Record>, Vec<History>) {
+/// for each batch that was asked for whether silent peers would be waited for.
+fn replay_beside_one_peer(dir: &Path, held: &Script) -> (Vec<Record>, Vec<bool>) {
     let mut log = open(dir, AMPLE_BYTES);
     let (mut tail, mut records, mut asked) =
         (log.reader().replay(|_| Sequence::ZERO), Vec::new(), Vec::new());
     while !tail.is_caught_up() {
         let _ = tail.read(&mut records);
         while let Some(hole) = log.holes().pop() {
-            asked.push(log.history_of(hole));
+            asked.push(hole.is_damage);
             match held.chain(hole.publisher).iter().find(|batch| batch.receipt().place() == hole.last) {
-                Some(batch) => log.mend(batch.clone(), WallTime::ZERO),
+                Some(batch) => log.fill(batch.clone(), WallTime::ZERO),
                 None => log.give_up(hole, None),
             }
         }
@@ -37,7 +35,7 @@ fn one_peer_is_enough_to_mend_the_last_batch_before_a_gap() {
     damage_records(dir.path(), &script, &[2]);
     let (records, asked) = replay_beside_one_peer(dir.path(), &held);
     assert!(batches_of(&records, PUBLISHER) == batches_of(&script.records, PUBLISHER));
-    assert_eq!(asked[..2], [History::GivenUp, History::Damaged]);
+    assert!(asked.iter().all(|&is_damage| is_damage));
     let (records, asked) = replay_beside_one_peer(dir.path(), &Script::default());
     assert_eq!((records.len(), asked), (5, vec![]));
 }
@@ -49,16 +47,16 @@ fn damage_to_another_chain_opens_no_hole_over_a_gap() {
     let script = noted(dir.path(), &[EXTEND, other, other, AFRESH]);
     damage_records(dir.path(), &script, &[1]);
     let (records, asked) = replay_beside_one_peer(dir.path(), &script);
-    assert_eq!((records.len(), asked), (4, vec![History::Damaged]));
+    assert_eq!((records.len(), asked), (4, vec![true]));
 }
 
 #[test]
-fn mending_waits_for_no_peer_at_any_gap_that_it_comes_to() {
+fn mending_stops_at_any_gap_that_it_comes_to() {
     let dir = tempfile::tempdir().unwrap();
     let script = noted(dir.path(), &[EXTEND, AFRESH, EXTEND, AFRESH, EXTEND]);
     damage_records(dir.path(), &script, &[1]);
     let (records, asked) = replay_beside_one_peer(dir.path(), &Script::of(&script.records[..3]));
-    assert_eq!((records.len(), asked), (5, vec![History::Damaged, History::GivenUp]));
+    assert_eq!((records.len(), asked), (5, vec![true]));
 }
 
 #[test]
@@ -75,20 +73,19 @@ fn a_gap_that_has_since_been_filled_is_mended_like_any_other_part() {
             log = open(dir.path(), AMPLE_BYTES);
             peers.records.iter().for_each(|record| log.append(record.clone()));
         } else {
-            log.refill(peers.chain(PUBLISHER)[2].clone(), WallTime::ZERO);
+            log.fill(peers.chain(PUBLISHER)[2].clone(), WallTime::ZERO);
         }
         drop(log);
         let log = open(dir.path(), AMPLE_BYTES);
-        let history = |it: usize| {
-            let last = peers.chain(PUBLISHER)[it].receipt().place();
-            log.history_of(evencast_proto::store::Hole { publisher: PUBLISHER, after: Sequence::ZERO, last })
+        let state = log.reader().shared;
+        let is_lost = |it: usize| {
+            state.state.lock().damage.is_lost(PUBLISHER, peers.chain(PUBLISHER)[it].header().end())
         };
-        let first = if is_restored { History::Damaged } else { History::GivenUp };
-        assert_eq!([1, 2].map(history), [first, History::Damaged]);
+        assert_eq!([1, 2].map(is_lost), [!is_restored, false]);
     }
 }
 
-/// As an earlier build left it, with a bit flipped in one record.
+/// As release 0.3.0 left it, with a bit flipped in one record.
 fn without_a_note(dir: &Path, steps: &[Step], victim: usize) -> Script {
     let script = noted(dir, steps);
     fs::remove_file(dir.join("gaps")).unwrap();
@@ -97,21 +94,23 @@ fn without_a_note(dir: &Path, steps: &[Step], victim: usize) -> Script {
 }
 
 #[test]
-#[should_panic(expected = "open bug 13.7")]
-fn one_peer_is_enough_before_a_gap_that_has_no_note() {
+fn the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it() {
     let dir = tempfile::tempdir().unwrap();
     let script = without_a_note(dir.path(), &[EXTEND, EXTEND, EXTEND, AFRESH, EXTEND], 2);
-    let (records, _) = replay_beside_one_peer(dir.path(), &Script::of(&script.records[..3]));
-    assert_eq!(records.len(), 5, "open bug 13.7");
+    let held = Script::of(&script.records[..3]);
+    assert_eq!(replay_beside_one_peer(dir.path(), &held).0.len(), 4);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    let tail = log.reader().replay(|_| Sequence::ZERO).asking_peers();
+    assert_eq!(follow_among(tail, &mut log, &held).len(), 5);
 }
 
 #[test]
-#[should_panic(expected = "open bug 17.3")]
-fn no_hole_is_opened_over_a_gap_that_has_no_note() {
+fn no_silent_peer_is_waited_for_at_a_gap_that_has_no_note() {
     let dir = tempfile::tempdir().unwrap();
     let other = Step::Extend { publisher: 2, order_bytes: 10 };
     let script = without_a_note(dir.path(), &[EXTEND, other, other, AFRESH], 1);
-    let (records, asked) = replay_beside_one_peer(dir.path(), &script);
-    assert_eq!(records.len(), 4);
-    assert_eq!(asked, [History::Damaged], "open bug 17.3");
+    let (records, mut asked) = replay_beside_one_peer(dir.path(), &script);
+    asked.sort_unstable();
+    assert_eq!((records.len(), asked), (4, vec![false, true]));
+    assert_eq!(replay_beside_one_peer(dir.path(), &script).1, []);
 }

@@ -1,5 +1,6 @@
 //! The log is held against a plain model of `Store`, through restarts, damage and failing disks.
 
+mod asks;
 mod crashes;
 mod damage;
 mod disks;
@@ -88,7 +89,7 @@ fn answer_holes(log: &mut Log, peers: &script::Script) {
     log.reader().shared.look_into_damage(true);
     while let Some(hole) = log.holes().pop() {
         match peers.chain(hole.publisher).iter().find(|batch| batch.receipt().place() == hole.last) {
-            Some(batch) => log.mend(batch.clone(), WallTime::ZERO),
+            Some(batch) => log.fill(batch.clone(), WallTime::ZERO),
             None => {
                 let is_inside = |it: &&Batch| (hole.after + 1..hole.last.end).contains(&it.header().end());
                 let offer = peers.chain(hole.publisher).iter().rfind(is_inside);
@@ -100,7 +101,11 @@ fn answer_holes(log: &mut Log, peers: &script::Script) {
 
 /// A replay from the beginning, at a node that has these peers.
 fn replay_among(log: &mut Log, peers: &script::Script) -> Vec<Record> {
-    let (mut tail, mut records) = (log.reader().replay(|_| Sequence::ZERO), Vec::new());
+    follow_among(log.reader().replay(|_| Sequence::ZERO), log, peers)
+}
+
+fn follow_among(mut tail: Tail, log: &mut Log, peers: &script::Script) -> Vec<Record> {
+    let mut records = Vec::new();
     while !tail.is_caught_up() {
         if let Err(halt) = tail.read(&mut records) {
             assert_eq!(halt, crate::Halt::Unreadable);

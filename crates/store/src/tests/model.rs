@@ -37,7 +37,7 @@ proptest! {
             script.assert_kept(&log);
             let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
             for publisher in (0..PUBLISHERS).map(NodeId) {
-                let retained = chain(&log, publisher, Sequence::ZERO);
+                let retained = chain(&log, publisher, script.floor(publisher));
                 prop_assert!(script.chain(publisher).ends_with(&retained));
                 prop_assert_eq!(retained.last(), script.chain(publisher).last());
                 prop_assert_eq!(Script::of(&replayed).chain(publisher).to_vec(), retained);

@@ -1,7 +1,5 @@
 //! Batches that come after all from inside a gap are read like any others.
 
-use evencast_proto::store::Word;
-
 use super::script::{Script, Step, chain_back};
 use super::*;
 
@@ -16,9 +14,8 @@ fn a_refilled_gap_is_given_to_peers_and_to_replays_and_holds_up_neither() {
     for (before, refilled_from) in [(0, 0), (0, 45), (30, 45), (30, 30)] {
         let dir = tempfile::tempdir().unwrap();
         let mut log = open(dir.path(), 1 << 20);
-        log.append(Record::Word(Word { publisher: PEER, keeps_past: true, ..Word::default() }));
         [&script.records[..before], &script.records[60..]].concat().into_iter().for_each(|it| log.append(it));
-        batches[refilled_from..60].iter().rev().for_each(|it| log.refill(it.clone(), WallTime::ZERO));
+        batches[refilled_from..60].iter().rev().for_each(|it| log.fill(it.clone(), WallTime::ZERO));
         let held = [&batches[..before], &batches[refilled_from..]].concat();
         for _ in 0..2 {
             assert!(batches_of(&drain(&mut log.reader().replay(|_| Sequence::ZERO)), PEER) == held);

@@ -86,6 +86,11 @@ impl Script {
         self.chains.get(&publisher).map_or(&[], Vec::as_slice)
     }
 
+    /// Where the chain's last gap ends. The script forgets what lies before it.
+    pub fn floor(&self, publisher: NodeId) -> Sequence {
+        self.chain(publisher).first().map_or(Sequence::ZERO, |first| first.header().previous.end)
+    }
+
     /// Checks what must hold whatever has fallen off retention.
     pub fn assert_kept(&self, log: &Log) {
         assert_eq!(log.unsent(), self.unsent);
@@ -107,7 +112,13 @@ impl Script {
     pub fn assert_chains(&self, log: &Log) {
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let whole = self.chain(publisher);
-            assert_eq!(chain(log, publisher, Sequence::ZERO), whole);
+            let floor = self.floor(publisher);
+            let chain_back = |log, publisher, end| {
+                let mut batches = chain_back(log, publisher, end);
+                batches.retain(|batch| batch.header().end() > floor);
+                batches
+            };
+            assert_eq!(chain(log, publisher, floor), whole);
             for (at, batch) in whole.iter().enumerate().step_by(7) {
                 assert_eq!(chain(log, publisher, batch.header().end() - 1), whole[at..]);
                 assert_eq!(chain(log, publisher, batch.header().end()), whole[at + 1..]);
@@ -160,7 +171,6 @@ impl Script {
                     rewound_to: Place { end: Sequence(serial % 5), hash: [(serial % 5) as u8; 32] },
                     bars,
                     is_final,
-                    keeps_past: false,
                 })]
             }
             Step::Send => {

@@ -1,0 +1,274 @@
+//! Fetches a range of a chain whose last hash is known. Each batch names the hash of the one before it, so they come
+//! the latest first, from anyone, and need no signature and no vote. See `journal/one-backfill.md`.
+//!
+//! A round asks some peers at once whether they hold any of the range, and then fetches from those that may, in turn.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Now, Sequence};
+
+use crate::ID_MEMORY;
+use crate::context::{Context, quorum};
+use crate::repair::refill::Refills;
+use crate::store::{Hole, Store};
+use crate::stream::Streams;
+use crate::wire::batch::{Batch, Place};
+use crate::wire::{Fetch, Fetched, Frame};
+
+/// How many peers a round asks, besides the publisher.
+const ROUND_PEERS: usize = 12;
+const MOST_POLLS: usize = 64;
+const MOST_FETCHES: usize = 8;
+/// A fetch asks for twice as much as the last, if all of that came.
+const WINDOW_BYTES: [u32; 2] = [64 << 10, 512 << 10];
+const ANSWER_TIME: Duration = Duration::from_millis(250);
+const REST: Duration = Duration::from_millis(500);
+/// A peer that lacks a batch which another holds gets it within this time.
+const SPREAD_TIME: Duration = Duration::from_secs(5);
+/// How long silent peers are waited for, where the log has no reason to think that they hold the range.
+const BRIEF_WAIT: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+struct Filling {
+    hole: Hole,
+    is_refill: bool,
+    /// When a batch last came.
+    progress_at: Instant,
+    due: Instant,
+    window_bytes: u32,
+    fetch: Option<UnderWay>,
+    round: Round,
+}
+
+struct UnderWay {
+    peer: NodeId,
+    /// The latest batch in the hole that it has given.
+    offer: Option<Place>,
+    has_helped: bool,
+    /// What it has given before its turn, by end. One datagram that is overtaken must not waste the rest of a fetch.
+    early: BTreeMap<Sequence, Batch>,
+    early_bytes: usize,
+}
+
+#[derive(Default)]
+struct Round {
+    size: usize,
+    /// Those that have yet to say whether they hold any of the hole.
+    polled: Vec<NodeId>,
+    /// Those that may. The next to be asked is last.
+    holders: Vec<NodeId>,
+    /// How many have answered without the batch. Of those, some say that it is past their retention, and some that
+    /// their chain ends before it or has a gap there.
+    empty: usize,
+    trimmed: usize,
+    behind: usize,
+    /// The latest batch in the hole that each of them gave instead.
+    offers: Vec<Place>,
+}
+
+#[derive(Default)]
+pub(crate) struct Backfill {
+    holes: BTreeMap<NodeId, Filling>,
+    due: Instant,
+    pub refills: Refills,
+}
+
+impl Backfill {
+    /// A new hole waits for whatever wakes the core next.
+    pub fn timeout(&self) -> Instant {
+        if self.holes.is_empty() { Instant::NEVER } else { self.due }
+    }
+
+    pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
+        self.holes.get(&publisher).and_then(|it| it.fetch.as_ref()).is_some_and(|it| it.peer == from)
+    }
+
+    /// True if `batch` was the next that the log needs.
+    pub fn take<L: Store>(
+        &mut self,
+        now: Now,
+        streams: &mut Streams<L>,
+        from: NodeId,
+        batch: &Batch,
+    ) -> bool {
+        let (publisher, end) = (batch.header().publisher, batch.header().end());
+        let Some(Filling { hole, is_refill, progress_at, due, window_bytes, fetch: Some(fetch), .. }) =
+            self.holes.get_mut(&publisher)
+        else {
+            return false;
+        };
+        let Hole { after, last, .. } = *hole;
+        if fetch.peer != from || end <= after || end > last.end {
+            return false;
+        }
+        if fetch.offer.is_none_or(|offer| offer.end < end) {
+            fetch.offer = Some(batch.receipt().place());
+        }
+        if fetch.early_bytes <= *window_bytes as usize {
+            fetch.early_bytes += batch.bytes().len();
+            fetch.early.insert(end, batch.clone());
+        }
+        while let Some(batch) =
+            fetch.early.remove(&hole.last.end).filter(|it| it.receipt().place() == hole.last)
+        {
+            let previous = batch.header().previous;
+            if !*is_refill {
+                streams.store.fill(batch, now.wall);
+            } else if self.refills.hole(publisher) == Some(*hole) {
+                self.refills.take(now.wall, streams, &batch);
+            }
+            (hole.last, *progress_at, fetch.has_helped) = (previous, now.mono, true);
+            *due = (*due).max(now.mono + ANSWER_TIME);
+        }
+        hole.last != last
+    }
+
+    pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
+        let Some(filling) =
+            self.holes.get_mut(&fetched.publisher).filter(|it| it.hole.after == fetched.after)
+        else {
+            return;
+        };
+        let Filling { hole: Hole { after, last, .. }, ref fetch, ref mut round, .. } = *filling;
+        let is_trimmed = fetched.floor >= last.end;
+        if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
+            round.holders.splice(..0, (!is_trimmed).then_some(from));
+            round.empty += usize::from(is_trimmed);
+            round.trimmed += usize::from(is_trimmed);
+        } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
+            // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
+            if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.end) {
+                let offer = fetch.offer.filter(|offer| offer.end < last.end);
+                round.offers.extend(offer);
+                round.empty += 1;
+                round.trimmed += usize::from(is_trimmed);
+                round.behind += usize::from(!is_trimmed && (offer.is_some() || fetched.head < last.end));
+            }
+            filling.end_fetch(fetch.has_helped && fetch.early.is_empty());
+        } else {
+            return;
+        }
+        if filling.round.polled.is_empty() {
+            (filling.due, self.due) = (now, now);
+        }
+    }
+
+    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
+        if now < self.due
+            || (self.holes.is_empty() && !store.may_have_holes() && self.refills.holes().next().is_none())
+        {
+            return;
+        }
+        self.due = now + LOOK_EVERY;
+        let mut known = std::mem::take(&mut self.holes);
+        // Readers wait at the log's holes, so a refill of the same chain gives way.
+        let awaited = store.holes().into_iter().map(|hole| (hole, false));
+        for (hole, is_refill) in awaited.chain(self.refills.holes().map(|hole| (hole, true))) {
+            let same =
+                known.remove(&hole.publisher).filter(|it| (it.hole, it.is_refill) == (hole, is_refill));
+            let filling = || same.unwrap_or_else(|| Filling::new(now, hole, is_refill));
+            self.holes.entry(hole.publisher).or_insert_with(filling);
+        }
+        for filling in self.holes.values_mut().filter(|filling| filling.due <= now) {
+            filling.end_fetch(false);
+            filling.round.polled.clear();
+        }
+        let mut fetches = self.holes.values().filter(|it| it.fetch.is_some()).count();
+        let mut polls = self.holes.values().filter(|it| !it.round.polled.is_empty()).count();
+        let mut due: Vec<_> =
+            self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
+        due.sort_by_key(|filling| filling.due);
+        for filling in due {
+            if let Some(peer) = filling.round.holders.pop_if(|_| fetches < MOST_FETCHES) {
+                filling.fetch_from(now, context, peer);
+                fetches += 1;
+            } else if !filling.round.holders.is_empty() {
+                continue;
+            } else if filling.is_hopeless(now, context) && filling.is_refill {
+                self.refills.pause(filling.hole.publisher);
+            } else if filling.is_hopeless(now, context) {
+                store.give_up(filling.hole, filling.round.agreed_offer());
+            } else if filling.round.size > 0 {
+                (filling.round, filling.due) = (Round::default(), now + REST);
+            } else if polls < MOST_POLLS {
+                filling.poll(now, context);
+                polls += 1;
+            }
+        }
+    }
+}
+
+impl Round {
+    /// The latest that so many have given that one of them is honest. No later batch names its hash.
+    fn agreed_offer(&self) -> Option<Place> {
+        let is_agreed =
+            |offer: &&Place| 3 * self.offers.iter().filter(|other| other == offer).count() > self.size;
+        self.offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
+    }
+}
+
+impl Filling {
+    fn new(now: Instant, hole: Hole, is_refill: bool) -> Self {
+        let round =
+            Round { holders: Vec::from_iter(is_refill.then_some(hole.publisher)), ..Round::default() };
+        Self {
+            hole,
+            is_refill,
+            progress_at: now,
+            due: now,
+            window_bytes: WINDOW_BYTES[0],
+            fetch: None,
+            round,
+        }
+    }
+
+    /// A peer that has helped is asked again, and what others said of later batches no longer counts.
+    fn end_fetch(&mut self, has_all_come: bool) {
+        let Some(UnderWay { peer, has_helped, .. }) = self.fetch.take() else { return };
+        let [least, most] = WINDOW_BYTES;
+        self.window_bytes = if has_all_come { (2 * self.window_bytes).min(most) } else { least };
+        if has_helped {
+            self.round = Round { holders: vec![peer], ..Round::default() };
+        }
+    }
+
+    /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
+    fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
+        let (Round { size, empty, trimmed, behind, .. }, waited) = (&self.round, now - self.progress_at);
+        let do_all_lack = trimmed + behind == *size;
+        let is_given_up = match self.hole.is_damage {
+            true if do_all_lack => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
+            true => waited >= ID_MEMORY && *empty >= quorum(*size),
+            false => do_all_lack || waited >= BRIEF_WAIT,
+        };
+        (*size > 0 || context.peer_count() == 0) && is_given_up
+    }
+
+    fn poll(&mut self, now: Instant, context: &mut Context) {
+        let (publisher, mut polled) = (self.hole.publisher, context.sample(ROUND_PEERS));
+        if publisher != context.me
+            && context.roster.member(publisher).is_some()
+            && !polled.contains(&publisher)
+        {
+            polled.push(publisher);
+        }
+        self.due = polled.iter().map(|&peer| self.ask(now, context, peer, 0)).fold(now, Instant::max);
+        self.round = Round { size: polled.len(), polled, ..Round::default() };
+    }
+
+    fn fetch_from(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
+        self.due = self.ask(now, context, peer, self.window_bytes);
+        self.fetch =
+            Some(UnderWay { peer, offer: None, has_helped: false, early: BTreeMap::new(), early_bytes: 0 });
+    }
+
+    /// Returns when the answer is overdue.
+    fn ask(&self, now: Instant, context: &mut Context, peer: NodeId, limit_bytes: u32) -> Instant {
+        let Hole { publisher, after, last, .. } = self.hole;
+        let fetch = Fetch { publisher, after, until: last.end, limit_bytes, gap_us: 0 };
+        context.send(peer, &Frame::FetchBack { fetch });
+        context.counters.fetches_sent += 1;
+        if context.is_up(peer) { now + context.answer_time(peer) * 2 + ANSWER_TIME } else { now }
+    }
+}

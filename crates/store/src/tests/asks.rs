@@ -1,0 +1,77 @@
+//! A subscriber is told of no gap until peers have been asked for what is in it.
+
+use super::script::Script;
+use super::*;
+
+const SMALL_BYTES: u64 = 64 << 10;
+
+/// A log that has retired most of three chains, and the peers that have all of them.
+fn wrapped(dir: &Path) -> (Log, Script) {
+    let (mut log, mut script) = (open(dir, SMALL_BYTES), Script::default());
+    script.extend(&mut log, 2, 100, 10);
+    (0..100).for_each(|serial| script.extend(&mut log, 1 + serial % 2 * 2, 4000, 1));
+    drop(log);
+    (Log::open_on(options(dir, SMALL_BYTES), YOUNG, RealDisk, |_| ()).unwrap(), script)
+}
+
+/// It has had two batches of each chain but the last, of which it has had none.
+fn resume(log: &Log) -> Tail {
+    log.reader().replay(|it| Sequence(if it == NodeId(3) { 0 } else { 4 })).asking_peers()
+}
+
+#[test]
+fn a_subscriber_that_resumes_gets_what_this_log_has_retired_and_peers_have_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, script) = wrapped(dir.path());
+    let mut tail = resume(&log);
+    while tail.read(&mut Vec::new()).is_ok() {}
+    assert!(log.is_whole() && log.may_have_holes());
+    assert_eq!(log.holes().iter().map(|hole| hole.is_damage).collect::<Vec<_>>(), [false; 3]);
+
+    for peers in [&script, &Script::default()] {
+        let records = follow_among(resume(&log), &mut log, peers);
+        for (publisher, had) in [(NodeId(1), 2), (NodeId(2), 2), (NodeId(3), 0)] {
+            assert!(batches_of(&records, publisher) == script.chain(publisher)[had..]);
+        }
+        assert!(!log.may_have_holes());
+    }
+    assert_eq!(script::chain_back(&log, NodeId(3), Sequence::MAX).len(), 50);
+}
+
+#[test]
+fn it_goes_on_once_they_lack_it_too_and_the_next_one_asks_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, script) = wrapped(dir.path());
+    let held = chain(&log, NodeId(1), Sequence::ZERO).len();
+    for (peers, count) in
+        [(&Script::default(), held), (&Script::of(&script.records[70..]), 20), (&script, 48)]
+    {
+        assert_eq!(batches_of(&follow_among(resume(&log), &mut log, peers), NodeId(1)).len(), count);
+    }
+}
+
+#[test]
+fn a_replay_from_the_beginning_begins_with_what_the_log_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let (log, _) = wrapped(dir.path());
+    assert!(drain(&mut log.reader().replay(|_| Sequence::ZERO).asking_peers()).len() < 20);
+}
+
+#[test]
+fn a_short_disk_takes_only_so_much() {
+    let mut asks = crate::asks::Asks::default();
+    let dir = tempfile::tempdir().unwrap();
+    let (_, script) = wrapped(dir.path());
+    let chain = script.chain(NodeId(1));
+    let last = chain[49].header().previous;
+    let hole =
+        evencast_proto::store::Hole { publisher: NodeId(1), after: Sequence::ZERO, last, is_damage: false };
+    asks.free_bytes = Some(20_000);
+    asks.open(hole, 0);
+    let mut fill = |batch: &&Batch| {
+        asks.fill(&crate::entry::Entry::mend(500, Batch::clone(batch), WallTime::ZERO));
+        asks.is_open(NodeId(1))
+    };
+    assert_eq!(chain[..49].iter().rev().take_while(&mut fill).count(), 4);
+    assert_eq!([500, 501].map(|start| asks.open(hole, start) && asks.is_open(NodeId(1))), [false, true]);
+}
