@@ -32,7 +32,7 @@ pub struct Subscription {
     encoded: Arc<Encoded>,
     /// When the subscriber last had everything. `None` until its replay is over.
     level_at: Option<Instant>,
-    /// The log cannot be read at its place. It is tried again at the next tick.
+    /// The log cannot be read at its place, or peers are being asked for what it lacks there. It is tried again at the next tick.
     is_held: bool,
 }
 
@@ -43,7 +43,7 @@ impl Subscription {
         let (cursor, mut tail) = match from {
             Some(cursor) => {
                 let tail = log.replay(|publisher| Sequence(cursor.get(&publisher).copied().unwrap_or(0)));
-                (cursor, tail)
+                (cursor, tail.asking_peers())
             }
             None => {
                 let (ends, tail) = log.tail();
@@ -74,7 +74,7 @@ impl Subscription {
             is_behind |= feed.check_refused(publisher, (refused, end), emit) && end > refused.after;
         }
         if is_behind {
-            tail = log.replay(|publisher| Sequence(feed.position(publisher)));
+            tail = log.replay(|publisher| Sequence(feed.position(publisher))).asking_peers();
             holders = Holders::at(&feed.positions(), context);
         }
         if is_from_now {
@@ -124,7 +124,8 @@ impl Subscription {
         match self.log.refused(publisher).filter(|(it, _)| (it.first..it.end).contains(&sequence)) {
             Some((refused, _)) => {
                 self.feed.take_back(publisher, refused.after.0, |event| wire.send(&Message::Event(event)));
-                self.tail = self.log.replay(|publisher| Sequence(self.feed.position(publisher)));
+                self.tail =
+                    self.log.replay(|publisher| Sequence(self.feed.position(publisher))).asking_peers();
                 self.holders.go_back(publisher, refused.after);
                 self.checks.look_again();
             }

@@ -27,7 +27,7 @@ pub fn mend(rig: &Rig, batches: &[Batch]) {
     let log = &mut rig.core().log;
     while let Some(hole) = log.holes().pop() {
         let batch = batches.iter().find(|batch| batch.header().end() == hole.last.end).unwrap();
-        log.mend(batch.clone(), WallTime::ZERO);
+        log.fill(batch.clone(), WallTime::ZERO);
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Core {
     pub is_stuck: bool,
     pub sequences: HashMap<OrderId, u64>,
     pub submissions: usize,
+    /// What peers can give the log.
+    pub at_peers: Vec<Batch>,
 }
 
 impl Core {
@@ -85,6 +87,7 @@ impl Rig {
             is_stuck: false,
             sequences,
             submissions: 0,
+            at_peers: Vec::new(),
         };
         let core = Arc::new(Mutex::new(core));
         let turns = tokio::spawn(take_turns(core.clone()));
@@ -132,6 +135,12 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
     loop {
         tokio::time::sleep(Duration::from_millis(1)).await;
         let core = &mut *core.lock().unwrap();
+        for hole in core.log.holes().into_iter().filter(|hole| !hole.is_damage) {
+            match core.at_peers.iter().find(|batch| batch.receipt().place() == hole.last) {
+                Some(batch) => core.log.fill(batch.clone(), WallTime::ZERO),
+                None => core.log.give_up(hole, None),
+            }
+        }
         let Some(link) = core.link.as_mut().filter(|_| !core.is_stuck) else { continue };
         while link.take_submissions(|id, _, errand| {
             core.submissions += 1;

@@ -513,3 +513,22 @@ async fn an_order_that_reached_the_host_on_time_and_then_waited_is_late() {
         assert_eq!((order.arrival, order.arrived), (Arrival::Late, arrived));
     }
 }
+
+#[tokio::test]
+async fn a_replay_tells_a_gap_only_for_what_peers_lack_too() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    let batches: Vec<_> = (0..6).map(|id| chain.next([id], b"order")).collect();
+    [0, 5].into_iter().for_each(|it| rig.append(handed_over(batches[it].clone())));
+    rig.core().at_peers = batches[2..].to_vec();
+    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 1)]).into())).await;
+    let is_news = |event| matches!(event, Event::Gap { .. } | Event::Order(_)).then_some(event);
+    assert_eq!(
+        next_where(&mut subscriber, is_news).await,
+        Event::Gap { publisher: NodeId(1), from: 1, to: 2 }
+    );
+    for id in 2..6 {
+        assert!(
+            matches!(next_where(&mut subscriber, is_news).await, Event::Order(it) if it.id == OrderId(id))
+        );
+    }
+}
