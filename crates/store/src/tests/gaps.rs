@@ -1,6 +1,10 @@
 //! A log knows the gaps that it has taken, so it tells damage beside one from the gap itself.
 
-use super::damage::{damage_records, noted};
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+
+use super::damage::{damage_records, noted, settle};
 use super::script::{Script, Step};
 use super::*;
 
@@ -113,4 +117,53 @@ fn no_silent_peer_is_waited_for_at_a_gap_that_has_no_note() {
     asked.sort_unstable();
     assert_eq!((records.len(), asked), (4, vec![false, true]));
     assert_eq!(replay_beside_one_peer(dir.path(), &script).1, []);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(60))]
+
+    /// The log never had the batches in `missed`. Peers have all but those in `gone`.
+    #[test]
+    fn whatever_is_damaged_or_missed_a_replay_ends_and_lacks_only_what_peers_lack(
+        runs in prop::collection::vec((1..4u16, 0..3000usize), 20..60),
+        missed in prop::collection::btree_set(0..60usize, 0..12),
+        damaged in prop::collection::btree_set(0..60usize, 0..6),
+        gone in prop::collection::btree_set(0..60usize, 0..12),
+        has_notes: bool,
+    ) {
+        let (whole, dir, mut all) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Script::default());
+        let mut log = open(whole.path(), AMPLE_BYTES);
+        // Each chain begins and ends with a batch that is sound.
+        let ends = || (1..4).map(|publisher| (publisher, 10));
+        ends().chain(runs.iter().copied()).chain(ends()).for_each(|(it, bytes)| all.extend(&mut log, it, bytes, 1));
+        let is_in = |set: &BTreeSet<usize>, at: usize| (3..3 + runs.len()).contains(&at) && set.contains(&(at - 3));
+        let without = |set| all.records.iter().enumerate().filter(move |&(at, _)| !is_in(set, at));
+
+        let mut held = Script::default();
+        held.records = without(&missed).map(|(_, record)| record.clone()).collect();
+        let mut log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+        held.records.iter().for_each(|record| log.append(record.clone()));
+        drop(log);
+        drop(Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap());
+        let victims = without(&missed).enumerate().filter(|&(_, (at, _))| is_in(&damaged, at));
+        damage_records(dir.path(), &held, &victims.map(|(at, _)| at).collect::<Vec<_>>());
+        if !has_notes {
+            drop(fs::remove_file(dir.path().join("gaps")));
+        }
+        let mut peers = Script::default();
+        let at_peers: Vec<_> = without(&gone).map(|(_, record)| record.clone()).collect();
+        peers.chains = (1..4).map(|it| (NodeId(it), batches_of(&at_peers, NodeId(it)))).collect();
+        let is_lost = |at| is_in(&gone, at) && (is_in(&missed, at) || is_in(&damaged, at));
+        let owed: Vec<_> = (0..all.records.len()).filter(|&at| !is_lost(at)).map(|at| all.records[at].clone()).collect();
+
+        for _ in 0..2 {
+            let mut log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+            let replayed = follow_among(log.reader().replay(|_| Sequence::ZERO).asking_peers(), &mut log, &peers);
+            let ends = |records, it| batches_of(records, it).iter().map(|it| it.header().end().0).collect::<Vec<_>>();
+            for publisher in (1..4).map(NodeId) {
+                prop_assert_eq!(ends(&replayed, publisher), ends(&owed, publisher));
+            }
+            settle(&mut log, &peers);
+        }
+    }
 }

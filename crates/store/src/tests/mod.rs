@@ -106,9 +106,11 @@ fn replay_among(log: &mut Log, peers: &script::Script) -> Vec<Record> {
 
 fn follow_among(mut tail: Tail, log: &mut Log, peers: &script::Script) -> Vec<Record> {
     let mut records = Vec::new();
+    let mut halts = 0;
     while !tail.is_caught_up() {
         if let Err(halt) = tail.read(&mut records) {
-            assert_eq!(halt, crate::Halt::Unreadable);
+            halts += 1;
+            assert!(halt == crate::Halt::Unreadable && halts < 10_000, "{halt}");
             answer_holes(log, peers);
         }
     }
