@@ -40,3 +40,8 @@ The script then passed, with 2.4 s and 84 MB on shared cores. Its peer took 0.5 
 A start still takes longer the more orders were published just before it: a node that took orders before it knew those ids could publish a retry twice.
 
 **Test.** `ids_from_before_a_start_keep_their_numbers_and_ages_and_stay_out_of_the_tree` in `crates/proto/src/publish/order_ids.rs`.
+
+## A new disk
+
+A new disk read the id of every order that it had fetched, however old. The witnesses now say which are old, as [ageing by history](../ageing-by-history.md#the-ids-that-a-start-reads) tells.
+What is left is a cost, and docs/log-format.md states it: a start reads 160 s of ids.

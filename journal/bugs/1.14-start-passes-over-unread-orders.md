@@ -29,3 +29,7 @@ a copy made with `dd conv=noerror,sync` turns the error into damage, which costs
 **Cost.** A sector that is bad for good, and lies where unconfirmed orders may, keeps the node down until its operator acts. After a crash that includes the last 2 s or so of the log, even if the node published nothing.
 
 **Test.** `a_lasting_read_error_stops_the_start_only_where_unconfirmed_orders_may_lie` in `crates/store/src/tests/sole_copies.rs`. On the real nodes, all three orders reached the peers after the next start.
+
+## Closed
+
+The stop is now stated as a limit in docs/log-format.md. No backfill can help, since the orders in question are on no other disk, and no later batch names their hashes.

@@ -25,3 +25,7 @@ A gap no longer hides what precedes it. The log leaves out only those batches th
 **Cost.** If no such jump is known, a late node is given the stray that the witness's own subscribers were shown. A gap that was taken by release 0.2.0 still hides its past.
 
 **Tests.** `a_witness_that_has_taken_a_gap_gives_what_precedes_it_but_for_a_stray` in `crates/proto/tests/venue/holders.rs`, and `strays_before_a_gap_are_not_given_to_peers` in `crates/store/src/tests/damage.rs`.
+
+## Gaps that release 0.2.0 took
+
+They no longer hide their past either, and the chain's `floor` and the word's `keeps_past` are gone. The cost is the one above: a stray whose jump nobody knows is given to a late node.

@@ -52,3 +52,8 @@ The same note mends [17.3](17.3-gap-turns-mended-damage-into-a-stall.md) and [26
 Those still need over a third of the peers.
 
 **Tests.** `one_peer_is_enough_to_mend_the_last_batch_before_a_gap` and `a_gap_that_has_since_been_filled_is_mended_like_any_other_part` in `crates/store/src/tests/gaps.rs`.
+
+## Since the one backfill
+
+A range that is given up is [noted like a gap](../one-backfill.md), with the hash of the batch before it where peers have named that. A replay asks again at every gap, so a batch that too few peers could name comes back once enough are up.
+A gap that release 0.3.0 took has no note, until retention passes it. docs/log-format.md states that as a limit, and `the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it` bounds it.

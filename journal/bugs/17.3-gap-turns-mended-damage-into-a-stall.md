@@ -31,3 +31,7 @@ The log now [notes the last batch before each gap](13.7-damage-just-before-a-gap
 With two of three peers down, the replay that had not ended after 30 s took under a second. A gap with no such note still waits as above.
 
 `damage_to_another_chain_opens_no_hole_over_a_gap` in `crates/store/src/tests/gaps.rs` shows it.
+
+## Closed
+
+[One backfill](../one-backfill.md) waits 3 s for silent peers at any gap, with or without a note, and remembers what it gave up. `no_silent_peer_is_waited_for_at_a_gap_that_has_no_note` in `crates/store/src/tests/gaps.rs` shows it, and took the place of the test in `holders.rs`.

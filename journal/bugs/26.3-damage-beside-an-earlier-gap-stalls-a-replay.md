@@ -24,3 +24,7 @@ The log now [notes every gap that it takes](13.7-damage-just-before-a-gap-is-nev
 The second form stays: an earlier build wrote down neither its gaps nor what it gave up, so the first start after it cannot tell them from new damage.
 
 `mending_waits_for_no_peer_at_any_gap_that_it_comes_to` in `crates/store/src/tests/gaps.rs` shows it.
+
+## Since the one backfill
+
+Mending now [stops at a gap](../one-backfill.md), and the test is `mending_stops_at_any_gap_that_it_comes_to`. A gap with no note costs 3 s. A hole that release 0.3.0 gave up looks like new damage once, since its note in `ages` is no longer read.

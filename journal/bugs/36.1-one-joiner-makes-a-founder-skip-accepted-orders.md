@@ -22,3 +22,7 @@ The search then excuses the publisher's silence. But node 5 was a witness when t
 
 The entry for [28.1](28.1-old-members-pass-for-newcomers-and-take-a-gap.md) admits such a gap where members have lost their disks. It takes only one such member, or none and one joiner.
 To undo the rule would bring back 34.1, which keeps confirmed orders from joiners.
+
+## Since the one backfill
+
+A replay at node 2 now [asks the publisher again](../one-backfill.md), and gets the orders. The subscriber that stayed is still told `gap`, by the vote, which the backfill does not touch.

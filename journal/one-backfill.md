@@ -1,0 +1,42 @@
+# One backfill
+
+## The problem
+
+A range that a log lacked had four tables: `lost` in memory, the last 64 holes in `ages`, the gaps in `gaps`, and the gap that was last searched. From them the log worked out one of three histories for a hole, and each had its own rule for giving up.
+Bugs 13.7, 17.3, 19.6 and 26.3 were each a pair of them that disagreed. A fifth meaning, the chain's `floor`, hid what lay before an old gap (11.3).
+
+A range that the log had retired had no table at all. A subscriber was told `gap` for it, though the promise is about what the publisher and its witnesses retain.
+On four real nodes, a trader that resumed at a node with a log of 1 MiB got 334 of 20,000 orders, all of which three peers held.
+
+## The design
+
+There is one request, `Hole`: a chain, the end after which batches are lacking, and the hash of the last. `repair/backfill.rs` fetches it backwards, and does not know who wants it.
+Damage, a replay and a publisher's refill each make such holes. A certified checkpoint or a block names a chain's head and its hash, so it can make one too.
+
+One flag says whether the log should still hold the last batch. If so, a silent peer probably has it, and is waited for. Otherwise the wait is 3 s.
+
+One table, `gaps`, has every range that the log knows it lacks. Giving up is no longer final, because each replay asks again. That is what lets the wait be short and the note be kept.
+
+| Where a subscriber's batches go | Verdict |
+|---|---|
+| Through memory, and never into the log | They come last first, and are shown first to last. A long range would be fetched twice, as an ended key's past is, and once more for each subscriber. |
+| Into the log, without a limit | Each takes an entry in the index, and one subscriber could pull in a peer's whole log. |
+| **Into the log, up to 256 MiB** | Kept. They count as [not known to be younger](ageing-by-history.md), so they push nothing out until the log is twice its limit. |
+
+A round used to ask 13 peers in turn. A trader that resumes may have a hole in each of 4,000 chains, which at 100 ms a peer and eight at a time is 650 s, by arithmetic.
+So a round now asks all 13 at once whether they hold anything, for 64 chains at a time, and fetches only from those that may. A replay opens all its holes together. That has not been measured among 4,000 nodes.
+
+The poll ends before the first fetch begins. Otherwise a late answer to the poll would pass for an empty answer to the fetch, and count against a peer that has the batch.
+
+A replay from the beginning asks nothing about what precedes the log. Every such replay on a full log would otherwise fetch the little more that some peer has, and still begin with a gap.
+
+## What was not folded in
+
+- **The vote on a gap at a chain's head**, and **the walk over an ended key's past**. Both wait with the head held back, and hand over in sequence, where a backfill fills in behind the head. To move them, the head would have to jump first, and every live subscriber wait behind it.
+  Both exist because nothing certifies the hash to start from. So 28.1, 28.2, 28.8, 36.1 and 36.2 stay open.
+- **The wait of 90 s at damage** while a peer is down (32.2). A shorter one would tell a subscriber `gap` for an order whose one other holder is restarting.
+
+## Tests
+
+`crates/store/src/tests/asks.rs`, and `whatever_is_damaged_or_missed_a_replay_ends_and_lacks_only_what_peers_lack` in `gaps.rs` beside it, which also passed 1,500 cases.
+`what_a_subscriber_would_miss_comes_from_the_one_peer_that_has_it_and_waits_only_briefly_for_silent_ones` in `crates/proto/tests/venue/holders.rs`.
