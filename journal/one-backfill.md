@@ -28,12 +28,15 @@ So a round now asks all 13 at once whether they hold anything, for 64 chains at 
 
 The poll ends before the first fetch begins. Otherwise a late answer to the poll would pass for an empty answer to the fetch, and count against a peer that has the batch.
 
+**A slip.** Where no peer has a hole's last batch, the node goes on from one that over a third of the draw give, with no signature. That was tolerable for damage, which is rare and which nobody can cause.
+I first kept it for replays too. But 15% of colluders are over a third of 3% of the draws, so one resume among 4,000 chains could have let in a hundred made-up batches. It now takes five sixths, unless the draw is the whole venue.
+
 A replay from the beginning asks nothing about what precedes the log. Every such replay on a full log would otherwise fetch the little more that some peer has, and still begin with a gap.
 
 ## What was not folded in
 
 - **The vote on a gap at a chain's head**, and **the walk over an ended key's past**. Both wait with the head held back, and hand over in sequence, where a backfill fills in behind the head. To move them, the head would have to jump first, and every live subscriber wait behind it.
-  Both exist because nothing certifies the hash to start from. So 28.1, 28.2, 28.8, 36.1 and 36.2 stay open.
+  Both exist because nothing certifies the hash to start from. So 28.1, 28.2, 28.8 and 36.1 stay open.
 - **The wait of 90 s at damage** while a peer is down (32.2). A shorter one would tell a subscriber `gap` for an order whose one other holder is restarting.
 
 ## Tests

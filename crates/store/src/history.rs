@@ -104,8 +104,12 @@ impl History {
                 Some(_) => return start,
                 None => {
                     self.carried = carry(shared, start..end, young, is_forced).map(|it| (start, it));
-                    // A full disk takes no copy until this segment has gone.
-                    return if is_forced { end.min(until) } else { start };
+                    match is_forced {
+                        // A full disk takes no copy until this segment has gone.
+                        true if self.carried.is_some() => return end.min(until),
+                        true => {}
+                        false => return start,
+                    }
                 }
             }
         }
@@ -171,7 +175,7 @@ fn carry(
         total_bytes += bytes;
         total_bytes <= most_bytes
     });
-    if young.len() < count && !is_forced {
+    if young.is_empty() || young.len() < count && !is_forced {
         return None;
     }
     let (read_at, mut entries) = (shared.state.lock().end, Vec::new());

@@ -188,7 +188,7 @@ impl Backfill {
             } else if filling.is_hopeless(now, context) && filling.is_refill {
                 self.refills.pause(filling.hole.publisher);
             } else if filling.is_hopeless(now, context) {
-                store.give_up(filling.hole, filling.round.agreed_offer());
+                store.give_up(filling.hole, filling.agreed_offer(context));
             } else if filling.round.size > 0 {
                 (filling.round, filling.due) = (Round::default(), now + REST);
             } else if polls < MOST_POLLS {
@@ -196,15 +196,6 @@ impl Backfill {
                 polls += 1;
             }
         }
-    }
-}
-
-impl Round {
-    /// The latest that so many have given that one of them is honest. No later batch names its hash.
-    fn agreed_offer(&self) -> Option<Place> {
-        let is_agreed =
-            |offer: &&Place| 3 * self.offers.iter().filter(|other| other == offer).count() > self.size;
-        self.offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
     }
 }
 
@@ -243,6 +234,16 @@ impl Filling {
             false => do_all_lack || waited >= BRIEF_WAIT,
         };
         (*size > 0 || context.peer_count() == 0) && is_given_up
+    }
+
+    /// The latest batch that so many have given that one of them is honest. No later batch names its hash.
+    fn agreed_offer(&self, context: &Context) -> Option<Place> {
+        let Round { size, offers, .. } = &self.round;
+        // Colluders are a third of one draw in thirty. Damage is rare, but one replay may draw for thousands of holes.
+        let sixths = if self.hole.is_damage || *size >= context.peer_count() { 2 } else { 5 };
+        let is_agreed =
+            |offer: &&Place| 6 * offers.iter().filter(|other| other == offer).count() > sixths * size;
+        offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
     }
 
     fn poll(&mut self, now: Instant, context: &mut Context) {

@@ -1,11 +1,13 @@
 //! A hole is given up only when nobody in reach will fill it.
 
+use evencast_proto::batch::Place;
+use evencast_proto::store::Hole;
 use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production};
 use evencast_types::{Now, Sequence};
 
 use crate::faults::heal;
-use crate::net::{Net, ms};
+use crate::net::{Net, id, ms};
 
 const NODES: usize = 20;
 const AWAY: usize = NODES - 1;
@@ -84,4 +86,26 @@ fn many_holes_past_retention_are_given_up_together_and_those_that_one_peer_holds
     net.run(ms(8000));
     let kept = orders.iter().enumerate().filter(|(serial, _)| serial % 2 == 1 || *serial >= 180);
     assert_eq!(net.handed_over(AWAY, 0), kept.map(|(_, order)| *order).collect::<Vec<_>>());
+}
+
+#[test]
+fn half_of_a_large_venue_cannot_name_a_batch_for_a_subscribers_gap_though_nearly_all_can() {
+    for (holders, is_taken) in [(NODES / 2, false), (AWAY, true)] {
+        let mut net = Net::new(NODES, 8).started();
+        let orders = net.publish(0, 5, 10, ms(100));
+        net.run(ms(500));
+        (holders..AWAY).for_each(|node| net.core(node).store_mut().retain_last(0));
+        // No peer has a batch of this hash.
+        let last = Place { end: orders[4].0 + 1000, hash: [7; 32] };
+        let hole = Hole { publisher: id(0), after: orders[0].0, last, is_damage: false };
+        for _ in 0..10 {
+            net.core(AWAY).store_mut().asked = Some(hole);
+            while net.core(AWAY).store().asked == Some(hole) {
+                net.run(ms(1));
+            }
+            let offer = net.core(AWAY).store_mut().asked.take();
+            assert_eq!(offer.is_some(), is_taken);
+            net.run(ms(1000));
+        }
+    }
 }

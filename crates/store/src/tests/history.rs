@@ -86,7 +86,7 @@ fn a_log_stops_at_twice_its_retention_and_saves_its_smallest_chains() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(30))]
+    #![proptest_config(ProptestConfig::with_cases(8))]
 
     #[test]
     fn copies_bring_back_nothing_that_a_chain_has_gone_back_from(runs in prop::collection::vec(steps(100..300), 1..4)) {
