@@ -151,7 +151,7 @@ impl<S: Suite> Host<S> {
                 process.core.read_ahead(from);
                 black_box(process.core.store().tip(from));
             }
-            Content::Datagram(bytes) => {
+            Content::Datagram(bytes) | Content::Padded(bytes) => {
                 process.core.read_ahead(from);
                 black_box((bytes.first().copied(), bytes.last().copied()));
             }
@@ -174,7 +174,7 @@ impl<S: Suite> Host<S> {
                 Some(content) => letter.content = content,
                 None => return,
             },
-            _ => {}
+            content => letter.content = content.whole(),
         }
         self.deliver(letter, step);
     }
@@ -223,7 +223,7 @@ impl<S: Suite> Host<S> {
                 process.core.handle_shares(machine.clock.read(at_ns), machine.id(), &shares);
                 process.drain(machine, at_ns, step);
             }
-            Content::Whisper(_) | Content::Visit(_) => {}
+            Content::Whisper(_) | Content::Visit(_) | Content::Padded(_) => {}
         }
     }
 

@@ -137,7 +137,7 @@ impl<S: Suite> Step<'_, S> {
         match peer.filter(|&peer| peer.0 < self.post.nodes && network.host(peer).socket() == to) {
             Some(peer) => {
                 if let Some(trip) = network.carry(me, peer, key) {
-                    self.travel(from, peer, left_ns, trip, || Content::Datagram(datagram.into()));
+                    self.travel(from, peer, left_ns, trip, || Content::of_datagram(datagram));
                 }
             }
             None => {

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use evencast_netmodel::Visit;
 use evencast_proto::crypto::Suite;
+use evencast_proto::wire::MAX_DATAGRAM_BYTES;
 use rustc_hash::FxHashMap;
 
 use crate::sender::Shared;
@@ -16,6 +17,8 @@ use crate::sender::Shared;
 /// affect another, and all can run at once.
 pub const TICK_NS: u64 = 250_000;
 
+const UNPADDED_BYTES: usize = 128;
+const PADDING: [u8; MAX_DATAGRAM_BYTES - UNPADDED_BYTES] = [0; _];
 const MOST_SPARE_PILES: usize = 4;
 /// Room for this many letters is never given back.
 const LEAST_ROOM: usize = 32;
@@ -25,6 +28,8 @@ pub(crate) enum Content<S: Suite> {
     Copy { burst: Arc<Shared<S>>, payload: u16 },
     /// Any other datagram between two nodes' own sockets.
     Datagram(Box<[u8]>),
+    /// A datagram of the largest size, without the zeros that fill it. A start has millions of such hellos in flight.
+    Padded(Box<[u8]>),
     /// A whole IPv4 packet.
     Packet(Box<[u8]>),
     /// Over the colluders' private line.
@@ -35,6 +40,23 @@ pub(crate) enum Content<S: Suite> {
     Visit(Box<Visiting>),
     /// A trader submits the venue's order with this index.
     Order(u32),
+}
+
+impl<S: Suite> Content<S> {
+    pub fn of_datagram(datagram: &[u8]) -> Self {
+        match datagram.split_at_checked(UNPADDED_BYTES) {
+            Some((head, tail)) if tail == PADDING => Self::Padded(head.into()),
+            _ => Self::Datagram(datagram.into()),
+        }
+    }
+
+    /// As its receiver gets it.
+    pub fn whole(self) -> Self {
+        match self {
+            Self::Padded(head) => Self::Datagram([&head[..], &PADDING].concat().into()),
+            other => other,
+        }
+    }
 }
 
 pub(crate) struct Visiting {

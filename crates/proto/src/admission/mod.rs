@@ -71,6 +71,7 @@ const POOL_BURST: Duration = Duration::from_millis(500);
 const BURSTS_TOGETHER: Duration = Duration::from_millis(100);
 /// A peer that is no further than this ahead of its share is not bursting.
 const STEADY: Duration = Duration::from_millis(100);
+const TIDY_EVERY: Duration = Duration::from_secs(5);
 const MOST_CREDIT: Duration = Duration::from_millis(10);
 
 /// The peer that is to pay.
@@ -115,6 +116,7 @@ struct Ledger {
 #[derive(Default)]
 pub(crate) struct Admission {
     ledgers: [Ledger; Account::COUNT],
+    next_tidying: Instant,
 }
 
 impl Admission {
@@ -124,6 +126,13 @@ impl Admission {
     }
 
     pub fn charge(&mut self, now: Instant, payer: Payer, Cost { account, work }: Cost) {
+        if now >= self.next_tidying {
+            self.next_tidying = now + TIDY_EVERY;
+            // A start puts every peer in these two, and few stay.
+            for account in [Account::Handshake, Account::Requests] {
+                self.ledgers[account as usize].forget_the_even(now);
+            }
+        }
         let (ledger, budget) = (&mut self.ledgers[account as usize], account.budget());
         let source = ledger.source(now, payer, &budget).unwrap_or(Source::Share);
         if source == Source::Pool {
@@ -179,10 +188,16 @@ impl Ledger {
 
     fn balance(&mut self, now: Instant, peer: NodeId) -> &mut Balance {
         if self.balances.len() == self.balances.capacity() && !self.balances.contains_key(&peer) {
-            self.balances.retain(|_, it| !it.credit.is_zero() || !it.share.allows(now, Duration::ZERO));
-            self.balances.reserve(self.balances.len());
+            self.forget_the_even(now);
         }
         self.balances.entry(peer).or_default()
+    }
+
+    /// Drops the peers that have neither debt nor credit, and leaves room for twice the rest.
+    fn forget_the_even(&mut self, now: Instant) {
+        self.balances.retain(|_, it| !it.credit.is_zero() || !it.share.allows(now, Duration::ZERO));
+        self.balances.shrink_to(2 * self.balances.len());
+        self.balances.reserve(self.balances.len());
     }
 }
 
