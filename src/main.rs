@@ -1,5 +1,6 @@
 //! The `evencast` command: arguments and printing only.
 
+#[cfg_attr(not(feature = "testbed"), allow(unused, reason = "only the test network prints with them"))]
 #[macro_use]
 mod printing;
 

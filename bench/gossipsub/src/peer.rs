@@ -195,8 +195,17 @@ impl Peer {
         let (instant, arrived, arrival) = (WallTime::ZERO, WallTime::ZERO, Arrival::OnTime);
         let events = orders.into_iter().map(|(id, bytes)| {
             *next += 1;
-            let order =
-                Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, batch: None, repeat: false, bytes };
+            let order = Order {
+                publisher,
+                sequence: *next - 1,
+                id,
+                instant,
+                arrived,
+                arrival,
+                batch: None,
+                repeat: false,
+                bytes,
+            };
             Message::Event(Event::Order(order))
         });
         tell(&mut self.subscribers, events);
