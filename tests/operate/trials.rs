@@ -15,6 +15,7 @@ fn has_run(mut venue: Venue) -> Venue {
 
 #[test]
 fn edits_change_the_founding_until_a_node_has_run_and_are_signed_rosters_after() {
+    assert!(Venue::new(&[]).fails("venue found").contains("add the founders first"));
     let venue = Venue::new(&["ams", "typo", "fra"]);
     let output = venue.run("venue remove typo");
     assert!(String::from_utf8_lossy(&output.stderr).contains("this changed the founding"));

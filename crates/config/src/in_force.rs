@@ -36,15 +36,13 @@ pub fn has_run(data_dir: &Path) -> bool {
 
 /// Tells the commands that edit the file at `path`, and know of no node, that `roster` has run.
 pub fn mark_as_run(path: &Path, roster: &Roster) -> Result<(), FileError> {
-    if is_marked_as_run(path, roster) { Ok(()) } else { file::replace(&beside(path, "ran"), &mark(roster)) }
+    let mark =
+        format!("A node has run the venue {}, so only a signed roster can change it.\n", fingerprint(roster));
+    if is_marked_as_run(path, roster) { Ok(()) } else { file::replace(&beside(path, "ran"), &mark) }
 }
 
 pub fn is_marked_as_run(path: &Path, roster: &Roster) -> bool {
-    file::read_text(&beside(path, "ran")).is_ok_and(|text| text == mark(roster))
-}
-
-fn mark(roster: &Roster) -> String {
-    format!("A node has run the venue {}, so only a signed roster can change it.\n", fingerprint(roster))
+    file::read_text(&beside(path, "ran")).is_ok_and(|text| text.contains(&fingerprint(roster)))
 }
 
 /// What a node keeps, if it has ever run.

@@ -287,8 +287,8 @@ impl Roster {
         self.number.is_some()
     }
 
-    /// Every key that the member has had, the oldest first, even if it has left. A venue with no signers knows
-    /// only its members' present and former keys.
+    /// Every key that the member has had, the oldest first, even if it has left. Of the time before roster 0 it has
+    /// only the members' former keys.
     pub fn key_spans(&self, id: NodeId) -> &[KeySpan] {
         let place =
             |is_before: &dyn Fn(NodeId) -> bool| self.key_spans.partition_point(|it| is_before(it.member));

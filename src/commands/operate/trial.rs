@@ -66,7 +66,9 @@ impl VenueFiles {
     }
 
     pub fn found_alone(&self) -> anyhow::Result<String> {
-        ensure!(self.newest()?.chain.is_none(), "{} names signers already", self.venue.display());
+        let (venue, path) = (self.newest()?, self.venue.display());
+        ensure!(venue.chain.is_none(), "{path} names signers already");
+        ensure!(!venue.roster.ids().is_empty(), "{path} has no members yet; add the founders first");
         make_key(&self.venue)?;
         let key = key_file(&self.venue);
         self.sign_alone(|_| Ok((Vec::new(), format!("whoever holds {} can change the venue", key.display()))))
