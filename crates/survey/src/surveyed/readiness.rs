@@ -82,7 +82,7 @@ impl Surveyed {
             (tunnelled > FAIR_DESPITE, "tunnels hide the routers on the way to its peers"),
             (unproven + beyond_reach > FAIR_DESPITE, "the distances of too many peers cannot be proven"),
             (
-                unproven + beyond_reach + newcomers > FAIR_DESPITE,
+                unproven + beyond_reach + newcomers + unsounded > FAIR_DESPITE,
                 "too many of its peers have yet to be timed",
             ),
             (

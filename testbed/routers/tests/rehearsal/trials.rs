@@ -22,7 +22,7 @@ const ORDERS: u32 = 20;
 fn faults(trial: &Chosen, world: &World, mut network: Network, facts: &[PrefixNote]) -> Vec<String> {
     let roster = roster_with(world, facts.to_vec());
     let take = Take { after: Duration::from_secs(trial.settle_s), orders: ORDERS, ..Take::default() };
-    let Started { nodes, started, readings, .. } = start(world, &mut network, &roster, &take);
+    let Started { nodes, started, fair, readings, .. } = start(world, &mut network, &roster, &take);
     assert_eq!(readings.len(), ORDERS as usize * world.honest().count() * (world.members.len() - 1));
 
     let account = |from: usize, to: usize| nodes[from].verdict(NodeId(to as u16));
@@ -36,6 +36,9 @@ fn faults(trial: &Chosen, world: &World, mut network: Network, facts: &[PrefixNo
     );
     let mut faults = figures.faults(trial.facts != Facts::None);
     faults.extend(started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start in {START_LIMIT:?}")));
+    if !faults.is_empty() {
+        println!("every honest node took orders after {started:.1?}, and said `fair` after {fair:.1?}");
+    }
     for pair in pairs.iter().filter(|it| !faults.is_empty() && it.late_us.abs_diff(it.due_us) >= 500) {
         println!("{}", serde_json::to_string(pair).unwrap());
     }
