@@ -149,7 +149,9 @@ fn pairs(
         let is_inside = first_us.is_none() || pair.verdict["held_back_us"].as_i64() > Some(0);
         let held_back_us = if is_inside { (*behind_us - usual_us).max(0) } else { 0 };
         pair.late_us = pair.late_us.min(if is_busy { *planned_us + held_back_us } else { i64::MAX });
-        pair.due_us += held_back_us.max(borne_us).min(link_us.filter(|_| first_us.is_none()).unwrap_or(0));
+        // One margin holds all neighbours back. Only a busy machine may add to it for some.
+        let margin_us = borne_us.max(if is_busy { held_back_us } else { 0 });
+        pair.due_us += margin_us.min(link_us.filter(|_| first_us.is_none()).unwrap_or(0));
     }
     let mut pairs: Vec<_> = served.into_iter().map(|it| it.0).collect();
     // The instant is the publisher's own word. If every honest member is behind it, the first sets it.
