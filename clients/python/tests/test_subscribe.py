@@ -235,6 +235,7 @@ def test_a_file_that_something_else_has_written_to_is_left_as_it_is(node: StandI
 
 def test_a_file_has_one_writer_and_may_be_rotated_between_runs(node: StandIn) -> None:
     node.feed = node.feed[:5]
+    assert b"a file of its own" in run(node, f"--output={CURSOR}", status=1).stderr
     with running(command(node, INTO_FILE)) as process:
         until(lambda: OUTPUT.exists() and OUTPUT.read_text().count('x"}\n') == 5)
         assert b"locked" in run(node, INTO_FILE, status=1).stderr

@@ -116,6 +116,11 @@ impl Args {
 
     /// Where to start, where the lines go, and how long the file of `--output` is.
     fn open(&self) -> anyhow::Result<(Start, Output, Option<u64>)> {
+        let is_the_cursor = |path: &PathBuf| Some(path) == self.cursor.as_ref();
+        ensure!(
+            !self.output.iter().chain(&self.after).any(is_the_cursor),
+            "--cursor needs a file of its own"
+        );
         let saved = self.cursor.as_deref().map(place::load).transpose()?.flatten();
         let mut resumes = saved.is_some();
         let (mut cursor, saved_bytes) = saved.unwrap_or_default();
@@ -219,13 +224,14 @@ async fn keep(
     while !is_over {
         let is_ending = stop.is_none() || outcome.is_some();
         tokio::select! {
-                    () = signals.next() => {
-         moved = Instant::now();
-         urged = urged.or(stop.take().is_none().then_some(moved));
+            () = signals.next() => {
+                moved = Instant::now();
+                // The first signal stops the printing, and a second hurries the end.
+                urged = urged.or(stop.take().is_none().then_some(moved));
+            }
+            end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
+            () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
         }
-                    end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
-                    () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
-                }
         // In a quiet venue no write would fail, and `evencast subscribe | head` would wait for the next order.
         let is_unread = out.has_lost_its_reader();
         stop.take_if(|_| is_unread);
