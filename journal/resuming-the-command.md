@@ -15,7 +15,8 @@ Whoever can keep an exact record keeps it.
 - **`--after`: the reader's lines are the record**, and are read in the same way.
 - **Otherwise the cursor passes only what the kernel says has left the output.** It can repeat, and never passes an unread line. A terminal says nothing, so it is refused.
 
-On real daemons, ten scripts showed bugs of this kind. With only their options changed, and their checks where a line's form had changed, all ten pass, with their controls.
+On real daemons, ten scripts showed bugs of this kind. Given `--output` or `--after`, all ten pass, with their controls. Three also needed another check: 24.4 now runs a real `tail -f`, 27.1 accepts a refusal,
+and 29.9 reads JSON and passes over a marked `repeat`. With neither option, the repeats of 3.12, 12.1 and 20.4 remain, as the manual says.
 
 ## Options
 
