@@ -45,6 +45,19 @@ Old chains may have removed every founder and must still load, so the members of
 - **That both clients knew the founding's digest.** The Python library left `departures` out of it, and so refused every such venue. Each upgraded venue that had ever lost a member would have met that.
 - **That a founding in a copy was safe beside a signed file.** The check of [30.3](bugs/30.3-founding-in-a-named-copy-undoes-a-correction.md) looked only at files with no signers, and a trial's file now gains them with a revocation. Its test caught it.
 
+## How it was checked
+
+All but the first ran on real daemons, in a debug build, on a busy machine.
+
+| Run | Result |
+|---|---|
+| `check sim --seeds 40 --rosters`, simulated, whose changes are now signed | Every promise kept, over 228 removals, rotations and revocations |
+| `check lab --rosters` for a minute, on a shared file, and again with `--signers --posts 1` | Every promise kept, over 24 and 6 such changes |
+| `tests/record/load.py` for 60 s, with rotations, revocations, moves and a stale publisher | Every promise held, over 542,313 deliveries |
+| On 8dbe794, a member leaves, a rotation begins and seven members are listed. Then the upgrade, the founding and the rest of the rotation | The joiners and a new disk showed every order |
+
+The product and the test network lost 40 lines in all, and the tests 83. That is little for three mechanisms, because the trial's commands, the reader of `members` and the test network's signer are new.
+
 ## What it costs, and what is left
 
 - With the doubt gone, one state of an upgraded venue is a silent miss where it was a stall: [21.4](bugs/21.4-leaver-removed-after-the-joiners-were-added.md). The upgrade steps avoid it, and no new venue can reach it.
