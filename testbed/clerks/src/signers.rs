@@ -34,6 +34,7 @@ impl Signers {
 
     pub fn set_clerks(&mut self, ids: impl IntoIterator<Item = u16>) {
         self.clerks = ids.into_iter().map(NodeId).collect();
+        self.clerks.sort();
     }
 
     pub fn remove(&mut self, id: u16) {

@@ -75,6 +75,8 @@ pub struct Recall {
     /// The highest vote that has come from each other clerk.
     votes: BTreeMap<NodeId, SignedVote>,
     votes_saved: Instant,
+    /// Since when the other witnesses have been a quorum on their own.
+    spared_since: Option<Instant>,
 }
 
 fn rank(vote: &SignedVote) -> (u64, u64) {
@@ -86,7 +88,15 @@ impl Recall {
         let own = store.get(FOLDER, b"own").and_then(|it| decode(&it)).unwrap_or_default();
         let votes = store.get(FOLDER, b"votes").and_then(|it| decode(&it)).unwrap_or_default();
         let peers = BTreeMap::new();
-        let mut recall = Self { store, own, nonce: Some(nonce), peers, votes, votes_saved: Instant::ZERO };
+        let mut recall = Self {
+            store,
+            own,
+            nonce: Some(nonce),
+            peers,
+            votes,
+            votes_saved: Instant::ZERO,
+            spared_since: None,
+        };
         if found == Found::Damaged {
             recall.forget(nonce);
         }
@@ -216,6 +226,7 @@ impl Recall {
 
         let count = |is_counted: fn(&Hello) -> bool| answers.iter().filter(|it| is_counted(it)).count();
         let (witnesses, waiting) = (count(|it| it.is_witness), count(|it| it.nonce.is_some()));
+        self.spared_since = (witnesses >= bench.quorum()).then(|| self.spared_since.unwrap_or(now));
         let is_level = answers.iter().all(|it| it.blocks <= ledger.blocks());
         let is_needed = others().count() - waiting < bench.quorum();
         if idle < STUCK && !(is_level && (is_needed || ledger.certificate().is_none())) {
@@ -223,7 +234,7 @@ impl Recall {
         }
         let is_everyone = answers.len() == others().count() && is_level;
         if self.own.health == Health::Forgetful {
-            if witnesses >= bench.quorum() && idle < LAST_RESORT {
+            if self.spared_since.is_some_and(|it| idle.min(now - it) < LAST_RESORT) {
                 return Err(Wait::NewEpoch);
             } else if !is_everyone {
                 return Err(Wait::Everyone);

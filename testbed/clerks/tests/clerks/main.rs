@@ -1,26 +1,41 @@
 //! The real engine under faults, on fixed seeds.
 
 mod calm;
+mod changes;
+mod chaos;
+mod disks;
+mod hostile;
+mod outages;
 
+use std::ops::Range;
+
+use evencast_clerk::Standing;
 use evencast_clerks::{Conduct, Plan, Venue};
 use evencast_types::{NodeId, TapeRules};
 
-const PUBLISHERS: std::ops::Range<u16> = 10..16;
+const PUBLISHERS: Range<u16> = 10..16;
 
-/// Up to ten hosts, 1-100 ms apart, none of them started. Six other members publish 100 orders a second.
-fn venue(seed: u64, clerks: usize, hosts: usize) -> Venue {
+/// Up to ten hosts, 1-100 ms apart.
+fn plan(seed: u64, clerks: usize, hosts: usize) -> Plan {
     let delay_ms = Box::new(|a: NodeId, b: NodeId| f64::from((a.0 * 37 % 100).abs_diff(b.0 * 37 % 100) + 1));
     let terms = TapeRules::default();
-    let plan =
-        Plan { seed, members: 20, hosts, clerks, delay_ms, hold_ms: 112, loss: 0.001, sync_ms: 2, terms };
-    let mut venue = Venue::new(plan);
+    Plan { seed, members: 20, hosts, clerks, delay_ms, hold_ms: 112, loss: 0.001, sync_ms: 2, terms }
+}
+
+/// No host is started, and no order flows.
+fn venue(seed: u64, clerks: usize, hosts: usize) -> Venue {
+    let mut venue = Venue::new(plan(seed, clerks, hosts));
     venue.set_publishers(PUBLISHERS.map(|id| (NodeId(id), 1.0)));
     venue
 }
 
-/// The same, after two seconds of orders.
+/// Every host is up, and six other members have published 100 orders a second for two seconds.
 fn running(seed: u64, clerks: usize, hosts: usize) -> Venue {
-    let mut venue = venue(seed, clerks, hosts);
+    warm(venue(seed, clerks, hosts))
+}
+
+fn warm(mut venue: Venue) -> Venue {
+    venue.set_publishers(PUBLISHERS.map(|id| (NodeId(id), 1.0)));
     venue.start_all();
     venue.run(1500);
     venue.orders_per_s = 100.0;
@@ -49,4 +64,8 @@ fn assert_live(venue: &mut Venue, ms: u64) {
 
 fn late(venue: &Venue) -> usize {
     venue.record.batches.values().filter(|it| it.is_late && PUBLISHERS.contains(&it.publisher.0)).count()
+}
+
+fn is_voting(venue: &Venue, at: usize) -> bool {
+    venue.status(at).is_some_and(|it| it.is_voting())
 }

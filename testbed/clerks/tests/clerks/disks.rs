@@ -1,0 +1,119 @@
+//! Clerks that come back with an empty, old or damaged disk.
+
+use evencast_clerks::SimDisk;
+
+use super::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Wiped,
+    Old,
+    Cut,
+    Flipped,
+}
+
+const LOSSES: [Loss; 4] = [Loss::Wiped, Loss::Old, Loss::Cut, Loss::Flipped];
+
+/// Runs a while longer, stops `stopped`, and spoils the disks of `spoiled`. Returns when they stopped.
+fn spoil(venue: &mut Venue, stopped: Range<usize>, spoiled: Range<usize>, loss: Loss) -> u64 {
+    let old: Vec<_> = venue.hosts.iter().map(|it| (it.disk.copy(), it.tape.len())).collect();
+    venue.run(3000);
+    stopped.for_each(|at| venue.cut_power(at));
+    for at in spoiled {
+        let (disk, stretches) = match loss {
+            Loss::Wiped => (SimDisk::default(), 0),
+            Loss::Old => old[at].clone(),
+            Loss::Cut | Loss::Flipped => (venue.hosts[at].disk.copy(), usize::MAX),
+        };
+        match loss {
+            Loss::Cut => disk.damage(|file| file.truncate(file.len() * 3 / 4)),
+            Loss::Flipped => disk.damage(|file| *file.iter_mut().rev().nth(20_000).unwrap() ^= 4),
+            Loss::Wiped | Loss::Old => {}
+        }
+        venue.swap_disk(at, disk);
+        venue.hosts[at].cut_tape(stretches);
+    }
+    venue.run(500);
+    venue.now
+}
+
+#[test]
+fn with_a_quorum_left_it_waits_for_a_new_epoch() {
+    for loss in LOSSES {
+        let mut venue = running(20, 4, 4);
+        let epoch = venue.status(0).unwrap().epoch;
+        spoil(&mut venue, 0..1, 0..1, loss);
+        venue.start(0);
+        while !is_voting(&venue, 0) && venue.now < 20_000 {
+            venue.run(10);
+        }
+        assert_eq!(venue.status(0).unwrap().epoch, epoch + 1, "{loss:?}");
+        venue.kill(3);
+        assert_live(&mut venue, 3000);
+    }
+}
+
+#[test]
+fn it_does_not_make_up_a_quorum_while_a_clerk_is_away() {
+    for (loss, stopped) in LOSSES.into_iter().flat_map(|it| [(it, 0..2), (it, 0..4)]) {
+        let mut venue = running(21, 4, 4);
+        let since = spoil(&mut venue, stopped.clone(), 0..1, loss);
+        stopped.filter(|&at| at != 1).for_each(|at| venue.start(at));
+        venue.run(6000);
+        // A restart does not clear its doubt.
+        venue.kill(0);
+        venue.start(0);
+        venue.run(12_000);
+        assert!(venue.record.last_vote[&NodeId(0)] < since, "{loss:?}");
+        assert_eq!(venue.status(0).unwrap().standing, Standing::AwaitingEveryone, "{loss:?}");
+        venue.start(1);
+        assert_live(&mut venue, 6000);
+        assert_eq!(venue.record.forgotten_votes, 0);
+    }
+}
+
+#[test]
+fn in_a_venue_of_one_to_three_it_votes_once_every_clerk_is_there() {
+    for (loss, clerks) in LOSSES.into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        // The last host is a member that keeps the tape.
+        let mut venue = running(22, clerks, clerks + 1);
+        let since = spoil(&mut venue, 0..clerks, 0..1, loss);
+        (0..clerks - 1).for_each(|at| venue.start(at));
+        venue.run(4000);
+        assert!(venue.record.last_vote.get(&NodeId(0)) < Some(&since), "{loss:?} with {clerks}");
+        venue.start(clerks - 1);
+        assert_live(&mut venue, 6000);
+    }
+}
+
+#[test]
+fn the_tape_goes_on_from_a_members_copy_when_every_clerk_has_lost_its_disk() {
+    for (loss, clerks) in LOSSES.into_iter().flat_map(|it| [(it, 3), (it, 4)]) {
+        let mut venue = running(23, clerks, clerks + 1);
+        spoil(&mut venue, 0..clerks, 0..clerks, loss);
+        (0..clerks).for_each(|at| venue.start(at));
+        assert_live(&mut venue, 6000);
+    }
+}
+
+#[test]
+fn a_lone_clerk_whose_node_has_lost_blocks_does_not_make_them_again() {
+    let mut venue = running(24, 1, 1);
+    venue.kill(0);
+    venue.hosts[0].cut_tape(3);
+    venue.start(0);
+    venue.run(5000);
+    assert_eq!(venue.status(0).unwrap().standing, Standing::LostBlocks);
+}
+
+#[test]
+fn a_clerk_that_has_never_run_can_make_up_a_quorum() {
+    let mut venue = venue(25, 4, 4);
+    (0..3).for_each(|at| venue.start(at));
+    venue.orders_per_s = 100.0;
+    venue.run(4000);
+    venue.kill(0);
+    venue.run(1000);
+    venue.start(3);
+    assert_live(&mut venue, 6000);
+}
