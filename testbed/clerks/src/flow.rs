@@ -1,10 +1,12 @@
 //! The publishers' chains of batches.
 
+use evencast_proto::SecretKey;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::notice::Notice;
-use evencast_proto::{Production, SecretKey};
 use evencast_tape::Hash;
 use evencast_types::{NodeId, OrderId, WallTime};
+
+use crate::suite::Switched;
 
 const ORDER_BYTES: usize = 175;
 
@@ -39,7 +41,7 @@ impl Publisher {
         let previous = self.chain.last().map_or_else(Place::default, |it| it.place);
         let first = previous.end + if self.chain.is_empty() { 1 << 20 } else { 0 };
         let header = Header { publisher: self.id, previous, first, count: 0, instant };
-        let batch = draft.sign::<Production>(header, &self.key, venue);
+        let batch = draft.sign::<Switched>(header, &self.key, venue);
         let receipt = batch.receipt();
         self.chain.push(Sent { batch, place: receipt.place(), seal: Notice::seal_of(&receipt), lands });
         &self.chain[self.chain.len() - 1]

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_clerk::{Clerk, Input, Status};
-use evencast_proto::Production;
 use evencast_tape::{Certified, Ledger};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
 use crate::SimDisk;
+use crate::suite::Switched;
 
 /// The venue's time when a run begins.
 pub const BEGINNING: WallTime = WallTime::from_nanos(1_800_000_000_000_000_000);
@@ -50,7 +50,7 @@ pub struct Host {
     pub(crate) synced: usize,
     pub ledger: Ledger,
     pub(crate) roster: Arc<Roster>,
-    pub(crate) clerk: Option<Clerk<Production, SimDisk>>,
+    pub(crate) clerk: Option<Clerk<Switched, SimDisk>>,
     /// By time, and then in the order of posting.
     pub(crate) inbox: BTreeMap<(u64, u64), Event>,
     pub(crate) due: u64,

@@ -3,11 +3,13 @@
 //!
 //! Every run checks that no two tapes differ, that each certificate holds, and that no honest clerk contradicts a vote.
 
+pub mod benchmark;
 mod disk;
 mod flow;
 mod host;
 mod record;
 mod signers;
+mod suite;
 mod venue;
 
 pub use disk::SimDisk;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use evencast_tape::{Block, Cut, Hash, Vote};
+use evencast_tape::{Block, Hash, Vote};
 use evencast_types::{NodeId, WallTime};
 use rustc_hash::FxHashMap;
 
@@ -31,7 +31,6 @@ pub struct Record {
     pub batches: FxHashMap<Hash, Taped>,
     /// Pairs of an honest batch and a backdated reaction to it.
     pub races: Vec<(Hash, Hash)>,
-    cut: Cut,
     taped: FxHashMap<NodeId, usize>,
     votes: BTreeMap<(NodeId, Occasion), Vec<(u32, Vote)>>,
     /// Votes that contradict one which the same clerk cast before its disk lost it.
@@ -75,7 +74,6 @@ impl Record {
             };
             self.batches.insert(entry.hash, taped);
         }
-        self.cut.advance(block);
         self.blocks.push(block.clone());
         self.finals.push(Vec::new());
     }

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_clerk::{Clerk, Input, Output, Setup, Status, wiretap};
-use evencast_proto::{BATCH_EVERY, Production};
+use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_tape::{Certified, Rejection};
-use evencast_types::{NodeId, Roster, TapeRules};
+use evencast_types::{NodeId, Roster, Sequence, TapeRules};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::flow::Publisher;
+use crate::flow::{Publisher, Sent};
 use crate::host::{BEGINNING, Event};
+use crate::suite::{IS_REAL, Switched};
 use crate::{Conduct, Host, Record, Signers, SimDisk};
 
 /// A node asks its peers for blocks when its own clerk has given it none for so long.
@@ -33,6 +34,8 @@ pub struct Plan {
     /// The share of notes, notices and copies that is lost. A lost copy is repaired 10-100 ms later.
     pub loss: f64,
     pub sync_ms: u64,
+    /// It holds for every venue on this thread.
+    pub real_signatures: bool,
     pub terms: TapeRules,
 }
 
@@ -61,6 +64,8 @@ impl Venue {
     pub fn new(plan: Plan) -> Self {
         let mut signers = Signers::found(plan.members, plan.clerks, plan.terms);
         let roster = signers.sign();
+        IS_REAL.set(plan.real_signatures);
+        Switched::follow_roster(&roster);
         let ids = || (0..plan.members as u16).map(NodeId);
         Self {
             rng: ChaCha8Rng::seed_from_u64(plan.seed),
@@ -162,6 +167,11 @@ impl Venue {
 
     pub fn status(&self, at: usize) -> Option<Status> {
         self.hosts[at].status(self.now)
+    }
+
+    pub(crate) fn sent(&self, publisher: NodeId, end: Sequence) -> Option<&Sent> {
+        let chain = &self.publishers[publisher.index()].chain;
+        chain.binary_search_by_key(&end, |it| it.place.end).ok().map(|at| &chain[at])
     }
 
     /// How many batches that landed before `ms` are not on the tape.
@@ -340,7 +350,7 @@ impl Venue {
 
     fn append(&mut self, at: usize, when: u64, certified: Arc<Certified>) {
         let host = &mut self.hosts[at];
-        let blocks = match host.ledger.append::<Production>(&certified, &host.roster) {
+        let blocks = match host.ledger.append::<Switched>(&certified, &host.roster) {
             Ok([]) | Err(Rejection::Gap | Rejection::RosterBehind) => return,
             Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
             appended => appended.unwrap_or_else(|why| panic!("host {at} refused blocks: {why}")),

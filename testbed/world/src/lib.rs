@@ -21,6 +21,7 @@ pub use order::Order;
 pub use posts::PostSeat;
 pub use scenario::built_in_scenarios;
 pub use timeline::{Action, Disk, Event, Habit, Phase, PostFault};
+pub use traffic::shares;
 pub use venue::Venue;
 
 use rand::SeedableRng;

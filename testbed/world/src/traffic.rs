@@ -35,7 +35,7 @@ impl Stretch {
 }
 
 /// Each node's share of the flow, by id. `ranked` has the busiest first.
-pub(crate) fn shares(flow: Flow, ranked: &[NodeId]) -> Vec<f64> {
+pub fn shares(flow: Flow, ranked: &[NodeId]) -> Vec<f64> {
     let tail_sum: f64 = (HEAD_SHARES.len()..ranked.len()).map(|rank| 1.0 / (rank + 1) as f64).sum();
     let tail_share = 1.0 - HEAD_SHARES.iter().sum::<f64>();
     let mut shares = vec![0.0; ranked.len()];

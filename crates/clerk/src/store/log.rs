@@ -110,3 +110,51 @@ impl<D: Disk> Log<D> {
         bytes.extend_from_slice(changes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FileDisk;
+
+    /// A log in which the file "count" was saved as 0, 1, 2 and 3. Also the log's length after each.
+    fn counted(directory: &std::path::Path) -> (Vec<u8>, Vec<usize>) {
+        let (mut log, store, found) = Log::open(FileDisk::new(directory));
+        assert_eq!(found, Found::Nothing);
+        let lengths = (0..4).map(|count| {
+            store.put("folder", b"count", &[count]);
+            log.save(&store).unwrap();
+            log.length as usize
+        });
+        let lengths = lengths.collect();
+        (std::fs::read(directory.join(FileDisk::NAME)).unwrap(), lengths)
+    }
+
+    fn reopen(directory: &std::path::Path, bytes: &[u8]) -> (Found, Option<Vec<u8>>) {
+        std::fs::write(directory.join(FileDisk::NAME), bytes).unwrap();
+        let (_, store, found) = Log::open(FileDisk::new(directory));
+        (found, store.get("folder", b"count"))
+    }
+
+    #[test]
+    fn any_cut_or_flipped_bit_in_what_was_synced_is_noticed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (bytes, _) = counted(directory.path());
+        assert_eq!(reopen(directory.path(), &bytes), (Found::Whole, Some(vec![3])));
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1 << (at % 8);
+            assert_eq!(reopen(directory.path(), &flipped).0, Found::Damaged, "byte {at}");
+            assert_eq!(reopen(directory.path(), &bytes[..at]).0, Found::Damaged, "cut at {at}");
+        }
+    }
+
+    #[test]
+    fn a_record_that_a_power_cut_tore_is_not_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut bytes, lengths) = counted(directory.path());
+        bytes[..HEAD_BYTES].copy_from_slice(&head(lengths[2] as u64));
+        for torn in lengths[2]..lengths[3] {
+            assert_eq!(reopen(directory.path(), &bytes[..torn]), (Found::Whole, Some(vec![2])));
+        }
+    }
+}

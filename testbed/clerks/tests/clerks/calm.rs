@@ -3,7 +3,7 @@ use super::*;
 #[test]
 fn venues_of_every_size_tape_every_order_on_time() {
     for clerks in [1, 2, 3, 4, 7] {
-        let mut venue = running(1, clerks, clerks + 1);
+        let mut venue = warm(Venue::new(Plan { real_signatures: true, ..plan(1, clerks, clerks + 1) }));
         venue.run(8000);
         assert_live(&mut venue, 1000);
         assert!(venue.record.batches.len() > 900);

@@ -19,7 +19,18 @@ const PUBLISHERS: Range<u16> = 10..16;
 fn plan(seed: u64, clerks: usize, hosts: usize) -> Plan {
     let delay_ms = Box::new(|a: NodeId, b: NodeId| f64::from((a.0 * 37 % 100).abs_diff(b.0 * 37 % 100) + 1));
     let terms = TapeRules::default();
-    Plan { seed, members: 20, hosts, clerks, delay_ms, hold_ms: 112, loss: 0.001, sync_ms: 2, terms }
+    Plan {
+        seed,
+        members: 20,
+        hosts,
+        clerks,
+        delay_ms,
+        hold_ms: 112,
+        loss: 0.001,
+        sync_ms: 2,
+        real_signatures: false,
+        terms,
+    }
 }
 
 /// No host is started, and no order flows.

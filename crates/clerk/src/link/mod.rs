@@ -334,3 +334,6 @@ fn fill(note: &mut BytesMut, queue: &mut VecDeque<Queued>) -> usize {
     }
     finished
 }
+
+#[cfg(test)]
+mod tests;

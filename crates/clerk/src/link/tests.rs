@@ -1,0 +1,114 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const PEER: NodeId = NodeId(1);
+
+/// Two ends, 20-25 ms apart.
+struct Pair {
+    ends: [Links; 2],
+    ms: u64,
+    rng: ChaCha8Rng,
+    in_flight: Vec<(u64, usize, Bytes)>,
+    sent: usize,
+    /// By the second end.
+    received: Vec<Bytes>,
+}
+
+fn end(first_number: u32) -> Links {
+    let mut links = Links::new(first_number);
+    links.set_peers(&[PEER]);
+    links.knock(PEER, Bytes::new());
+    links
+}
+
+impl Pair {
+    fn new() -> Self {
+        let (ends, rng) = ([end(u32::MAX - 100), end(7)], ChaCha8Rng::seed_from_u64(1));
+        let mut pair = Self { ends, ms: 0, rng, in_flight: Vec::new(), sent: 0, received: Vec::new() };
+        pair.run(200, 0.0);
+        pair
+    }
+
+    fn now(&self) -> Instant {
+        Instant::ZERO + Duration::from_millis(self.ms)
+    }
+
+    fn send(&mut self, message: &Bytes) {
+        let now = self.now();
+        self.ends[0].send(PEER, message.clone(), now);
+    }
+
+    fn run(&mut self, ms: u64, loss: f64) {
+        for _ in 0..ms {
+            self.ms += 1;
+            let now = self.now();
+            for (_, to, note) in self.in_flight.extract_if(.., |it| it.0 <= self.ms) {
+                self.received.extend(self.ends[to].receive(PEER, note, now).into_iter().filter(|_| to == 1));
+            }
+            for (from, end) in self.ends.iter_mut().enumerate() {
+                end.flush(now, &mut |_, note| {
+                    assert!(note.len() <= MOST_NOTE_BYTES);
+                    self.sent += usize::from(from == 0);
+                    if !self.rng.random_bool(loss) {
+                        self.in_flight.push((self.ms + self.rng.random_range(20..25), 1 - from, note));
+                    }
+                });
+            }
+        }
+    }
+}
+
+fn message(length: usize) -> Bytes {
+    (0..length).map(|it| (it % 251) as u8).collect()
+}
+
+#[test]
+fn messages_of_any_size_cross_a_link_that_loses_and_reorders() {
+    let mut pair = Pair::new();
+    let messages = [1, PIECE_BYTES, PIECE_BYTES + 1, 2 * PIECE_BYTES, 3 << 20].map(message);
+    messages.iter().for_each(|it| pair.send(it));
+    pair.run(3000, 0.1);
+    assert!(messages.iter().all(|it| pair.received.contains(it)));
+}
+
+#[test]
+fn reordering_alone_causes_few_resends() {
+    let mut pair = Pair::new();
+    for _ in 0..50 {
+        pair.send(&message(20 * PIECE_BYTES));
+        pair.run(50, 0.0);
+    }
+    assert!((1000..1100).contains(&pair.sent), "{}", pair.sent);
+}
+
+#[test]
+fn a_dead_peer_is_soon_sent_nothing_and_gets_messages_again_after_its_restart() {
+    let mut pair = Pair::new();
+    pair.send(&message(100_000));
+    pair.run(5000, 1.0);
+    let sent = pair.sent;
+    assert!(sent < 87 * 8, "{sent}");
+    pair.send(&message(100_000));
+    pair.run(5000, 1.0);
+    assert_eq!(pair.sent, sent);
+    pair.ends[1] = end(1 << 31);
+    pair.run(100, 0.0);
+    pair.send(&message(5000));
+    pair.run(100, 0.0);
+    assert_eq!(pair.received.last(), Some(&message(5000)));
+}
+
+#[test]
+fn a_peer_that_finishes_no_message_takes_bounded_memory() {
+    let mut links = end(0);
+    for number in 0..100_000u32 {
+        let mut note = BytesMut::zeroed(HEAD_BYTES);
+        note.put_u32_le(number / 50_000 * number);
+        [number as u16, u16::MAX, 1].into_iter().for_each(|it| note.put_u16_le(it));
+        note.put_u8(0);
+        links.receive(PEER, note.freeze(), Instant::ZERO);
+        assert!(links.peers[&PEER].unfinished_bytes <= MOST_BYTES + PIECE_BYTES);
+    }
+}

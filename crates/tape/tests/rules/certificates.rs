@@ -1,0 +1,78 @@
+//! What a member checks.
+
+use super::*;
+
+fn one_block(tape: &Tape) -> Proposal {
+    let batch = first(50, 5);
+    tape.propose(tape.unanimous(&[&batch], &[]), &Held::of([&batch])).unwrap()
+}
+
+#[test]
+fn a_certificate_needs_a_quorum_of_this_venues_clerks() {
+    let tape = Tape::new(4);
+    let proposal = one_block(&tape);
+    let append = |seats: &[usize]| {
+        let certified = tape.certify(&proposal, seats.iter().copied());
+        tape.ledger.clone().append::<Production>(&certified, &tape.roster).map(<[Block]>::len)
+    };
+    assert_eq!(append(&[0, 2, 3]), Ok(1));
+    for seats in [&[0, 2][..], &[0, 2, 2], &[0, 2, 4], &[]] {
+        assert_eq!(append(seats), Err(Rejection::Uncertified));
+    }
+    assert!(!tape.certify(&proposal, 0..4).is_genuine::<Production>(&roster("another venue", 4)));
+}
+
+#[test]
+fn a_stretch_or_a_checkpoint_with_any_byte_changed_is_refused() {
+    let mut tape = Tape::new(2);
+    let (genesis, certified) = (tape.ledger.clone(), tape.certify(&one_block(&tape), 0..2));
+    tape.ledger.append::<Production>(&certified, &tape.roster).unwrap();
+    let changed = |bytes: Vec<u8>| {
+        (0..bytes.len()).map(move |at| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat())
+    };
+    for forged in changed(certified.encode()).filter_map(|it| Certified::decode(&it)) {
+        assert!(!genesis.clone().append::<Production>(&forged, &tape.roster).is_ok_and(|it| !it.is_empty()));
+    }
+    assert!(Ledger::decode(&tape.ledger.encode()).unwrap().is_genuine::<Production>(&tape.roster));
+    for forged in changed(tape.ledger.encode()).filter_map(|it| Ledger::decode(&it)) {
+        assert!(!forged.is_genuine::<Production>(&tape.roster));
+    }
+}
+
+#[test]
+fn a_ledger_skips_what_it_has_and_refuses_a_gap_or_a_fork() {
+    let (mut tape, mut other, held) = (Tape::new(1), Tape::new(1), Held::default());
+    let mut ledger = tape.ledger.clone();
+    let [one, two] = [(); 2].map(|()| tape.decide(&[], &[], &held));
+    let both =
+        Certified { blocks: [&one.blocks[..], &two.blocks].concat(), certificate: two.certificate.clone() };
+    other.slot += 9;
+    let [_, forked] = [(); 2].map(|()| other.decide(&[], &[], &held));
+    let mut append = |it| ledger.append::<Production>(it, &tape.roster).map(<[Block]>::len);
+    let outcomes = [&two, &one, &forked, &both, &one].map(&mut append);
+    assert_eq!(outcomes, [Err(Rejection::Gap), Ok(1), Err(Rejection::Fork), Ok(1), Ok(0)]);
+}
+
+#[test]
+fn a_brief_expands_to_its_blocks_only_with_the_tapes_own_batches() {
+    let (a, late) = (first(50, 10), first(300, 1));
+    let carried = after(&a, 11, "");
+    let last = after(&carried, 12, "buy");
+    let mut tape = Tape::new(4);
+    let (before, held) = (tape.ledger.clone(), Held::of([&a, &late, &carried, &last]));
+    let certified = tape.decide(&[&a, &last], &[&late], &held);
+    let find = |held: &Held, publisher, end| {
+        held.0
+            .iter()
+            .find(|it| (it.0.publisher, it.0.end) == (publisher, end))
+            .map(|it| (it.0.hash, it.1.instant))
+    };
+    let bytes = Brief::of(&certified, &before, |it| find(&held, it.publisher, it.end).unwrap().1).encode();
+    let expand = |held: &Held| {
+        Brief::decode(&bytes).unwrap().expand(&before, |publisher, end| find(held, publisher, end))
+    };
+    assert!(bytes.len() < encode(&certified.certificate).len() + 35);
+    assert_eq!(expand(&held), Some(certified));
+    assert_eq!(expand(&Held::of([&a, &late, &carried])), None);
+    assert_eq!(expand(&Held::of([&a, &late, &carried, &after(&carried, 12, "sell")])), None);
+}

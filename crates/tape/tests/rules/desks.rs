@@ -1,0 +1,95 @@
+//! What one clerk reports.
+
+use super::*;
+
+fn on_time(desk: &mut Desk) -> Vec<Row> {
+    sightings(desk, SLOT..=SLOT + 1).into_iter().flat_map(|it| it.on_time).collect()
+}
+
+#[test]
+fn on_time_needs_the_notice_a_lead_ahead_and_the_batch_within_the_grace() {
+    for (noticed, seen, is_on_time) in
+        [(10, 45, true), (11, 20, false), (10, 46, false), (99, 10, true), (99, 11, false)]
+    {
+        let (mut desk, batch) = (desk(&mut Tape::new(1)), first(50, 20));
+        notice(&mut desk, &batch, noticed);
+        see(&mut desk, &batch, seen);
+        assert_eq!(on_time(&mut desk).len(), usize::from(is_on_time), "{noticed} and {seen}");
+    }
+}
+
+#[test]
+fn a_late_batch_is_not_reported_for_a_slot_that_ended_before_it_came() {
+    let (mut desk, backdated) = (desk(&mut Tape::new(1)), first(50, 1));
+    see(&mut desk, &backdated, 55);
+    let named = sightings(&mut desk, SLOT..=SLOT + 1).into_iter().filter(|it| it.rows() > 0);
+    assert_eq!(Vec::from_iter(named.map(|it| (it.slot, it.late))), [(SLOT + 1, vec![row(&backdated)])]);
+}
+
+#[test]
+fn a_publisher_cannot_give_notice_of_two_batches_and_show_the_one_that_suits() {
+    let root = first(50, -20);
+    let (buy, sell) = (after(&root, 19, "buy"), after(&root, 20, "sell"));
+    let opening = sign(50, root.receipt().place(), 1000, 20, "sell");
+    for (chosen, shows_both) in [(&sell, false), (&sell, true), (&opening, false), (&opening, true)] {
+        let mut desk = desk(&mut Tape::new(1));
+        see(&mut desk, &root, -20);
+        [&buy, chosen].iter().for_each(|it| notice(&mut desk, it, -100));
+        see(&mut desk, chosen, 30);
+        if shows_both {
+            see(&mut desk, &buy, 60);
+        }
+        assert_eq!(on_time(&mut desk), []);
+    }
+}
+
+#[test]
+fn batches_of_one_chain_may_share_an_instant() {
+    let (mut desk, one) = (desk(&mut Tape::new(1)), first(50, 20));
+    let two = after(&one, 20, "");
+    [&one, &two].iter().for_each(|it| notice(&mut desk, it, -100));
+    [&one, &two].iter().for_each(|it| see(&mut desk, it, 21));
+    assert_eq!(on_time(&mut desk), rows(&[&one, &two]));
+}
+
+#[test]
+fn a_batch_is_reported_only_with_its_ancestors_in_hand() {
+    let (mut desk, root) = (desk(&mut Tape::new(1)), first(50, 1));
+    let orphan = after(&root, 20, "");
+    see(&mut desk, &orphan, 0);
+    assert!(sightings(&mut desk, SLOT..=SLOT + 9).iter().all(|it| it.rows() == 0));
+    desk.hold(root.clone(), row(&root).hash, at(450));
+    assert_eq!(sightings(&mut desk, SLOT + 10..=SLOT + 10)[0].late, [row(&root)]);
+}
+
+#[test]
+fn a_batch_that_is_dated_next_year_comes_late_and_does_not_block_its_publisher() {
+    let (mut desk, batch) = (desk(&mut Tape::new(1)), first(50, 365 * 86_400_000));
+    see(&mut desk, &batch, 5);
+    assert_eq!(sightings(&mut desk, SLOT..=SLOT)[0].late, [row(&batch)]);
+}
+
+#[test]
+fn reports_stay_small_while_the_tape_is_stuck() {
+    let mut desk = desk(&mut Tape::new(1));
+    for batch in std::iter::successors(Some(first(50, -900)), |it| Some(after(it, -900, ""))).take(100) {
+        see(&mut desk, &batch, 0);
+    }
+    let all = sightings(&mut desk, SLOT..=SLOT + 1000);
+    assert!(all.iter().all(|it| it.rows() == if it.slot < SLOT + slot::STUCK { 2 } else { 0 }));
+    let mut series = Series::default();
+    let bench = Tape::new(1).bench;
+    all.into_iter()
+        .for_each(|it| series.add(Report::sign::<Production>(it, Stance::default(), &bench, &key(0))));
+    assert_eq!(series.from(0).count(), slot::STUCK as usize + 1);
+}
+
+#[test]
+fn no_other_clerk_is_shown_a_batch_before_its_slot_has_closed() {
+    let (mut desk, batch) = (desk(&mut Tape::new(1)), first(50, 20));
+    see(&mut desk, &batch, 0);
+    sightings(&mut desk, SLOT - 1..=SLOT - 1);
+    assert_eq!(desk.shown(&row(&batch)), None);
+    sightings(&mut desk, SLOT..=SLOT);
+    assert_eq!(desk.shown(&row(&batch)), Some(&batch));
+}

@@ -1,0 +1,154 @@
+//! A leader may pick any quorum, and the false clerks may say anything.
+
+use super::*;
+
+/// Every way to pick at least `least` of `clerks`.
+fn choices(clerks: usize, least: usize) -> impl Iterator<Item = Vec<usize>> {
+    let all =
+        (0..1u32 << clerks).map(move |bits| Vec::from_iter((0..clerks).filter(|it| bits >> it & 1 == 1)));
+    all.filter(move |it| it.len() >= least)
+}
+
+/// Every report on two batches: each is left out, on time, late, or both.
+fn lies(tape: &Tape, seat: usize, batches: [&Batch; 2]) -> Vec<Report> {
+    let pick = |bits: usize| Vec::from_iter((0..2).filter(|it| bits >> it & 1 == 1).map(|it| batches[it]));
+    (0..16).map(|bits| tape.report(seat, &pick(bits & 3), &pick(bits >> 2))).collect()
+}
+
+/// How many of the blocks that a leader can make with `false_clerks` wrong the honest order, and how many it can make.
+fn wronged(clerks: usize, false_clerks: usize) -> (usize, usize) {
+    let mut tape = Tape::new(clerks as u16);
+    let (order, reaction) = (first(50, 20), first(51, 19));
+    let mut desk = desk(&mut tape);
+    notice(&mut desk, &order, -100);
+    // The colluder reads the order 3 ms early, and sits beside every clerk.
+    notice(&mut desk, &reaction, 17);
+    see(&mut desk, &reaction, 17);
+    see(&mut desk, &order, 21);
+    let sighting = sightings(&mut desk, SLOT..=SLOT).pop().unwrap();
+    let signed =
+        |seat| Report::sign::<Production>(sighting.clone(), Stance::default(), &tape.bench, &key(seat));
+    let honest: Vec<_> = (0..clerks).map(signed).collect();
+    let lies: Vec<_> = (0..false_clerks).map(|seat| lies(&tape, seat, [&order, &reaction])).collect();
+    let (mut wronged, mut all) = (0, 0);
+    for told in 0..16usize.pow(false_clerks as u32) {
+        let report = |seat: usize| lies.get(seat).map_or(&honest[seat], |it| &it[told >> (4 * seat) & 15]);
+        for seats in choices(clerks, tape.bench.quorum()) {
+            let bundle = Bundle::of(&Vec::from_iter(seats.into_iter().map(|it| (it, report(it)))));
+            let proposal = tape.propose(bundle, &Held::of([&order, &reaction])).unwrap();
+            let first = entries(proposal.blocks().next().unwrap()).first().copied();
+            (wronged, all) = (wronged + usize::from(first != Some((row(&order), at(20)))), all + 1);
+        }
+    }
+    (wronged, all)
+}
+
+#[test]
+fn no_choice_of_reports_drops_an_order_makes_it_late_or_lets_a_reaction_precede_it() {
+    for clerks in 1..=8 {
+        let (wronged, all) = wronged(clerks, (clerks - 1) / 3);
+        assert!(wronged == 0 && all > 0, "{wronged} of {all} with {clerks} clerks");
+    }
+}
+
+#[test]
+fn one_false_clerk_more_is_enough() {
+    assert!(wronged(3, 1).0 > 0 && wronged(4, 2).0 > 0);
+}
+
+#[test]
+fn false_clerks_cannot_stall_the_tape_by_naming_a_batch_that_nobody_has() {
+    let (tape, ghost) = (Tape::new(7), first(50, 1));
+    let named = |seat: usize| if seat < 2 { vec![&ghost] } else { Vec::new() };
+    let reports: Vec<_> = (0..5).map(|seat| tape.report(seat, &named(seat), &named(seat))).collect();
+    let proposal =
+        tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &Held::default()).unwrap();
+    assert!(tape.would_vote_for(&proposal, &Held::default()));
+}
+
+#[test]
+fn a_bundle_needs_a_quorum_of_distinct_clerks_for_every_slot() {
+    let mut tape = Tape::new(4);
+    tape.decide(&[], &[], &Held::default());
+    let spanning = |seat: usize, since, slot| {
+        let sighting = Sighting { since, slot, ..Sighting::default() };
+        Report::sign::<Production>(sighting, Stance::default(), &tape.bench, &key(seat))
+    };
+    let is_sound =
+        |reports: &[(usize, &Report)]| Bundle::of(reports).is_sound::<Production>(&tape.bench, SLOT + 1);
+    let [a, b, c] = [0, 1, 2].map(|seat| spanning(seat, 0, SLOT + 5));
+    assert!(is_sound(&[(0, &a), (1, &b), (2, &c)]));
+    assert!(!is_sound(&[(0, &a), (1, &b)]));
+    assert!(!is_sound(&[(0, &a), (1, &b), (1, &b)]));
+    assert!(!is_sound(&[(0, &a), (1, &b), (3, &c)]));
+    // This clerk had rows in the slot that the leader would like to skip.
+    assert!(!is_sound(&[(0, &a), (1, &b), (2, &spanning(2, SLOT + 2, SLOT + 5))]));
+    assert!(!is_sound(&[(0, &a), (1, &b), (2, &spanning(2, 0, SLOT))]));
+}
+
+#[test]
+fn a_proposal_with_any_byte_changed_gets_no_vote() {
+    let tape = Tape::new(4);
+    let (a, b) = (first(50, 5), first(51, 9));
+    let (next, ghost) = (after(&a, 6, ""), first(52, 1));
+    let held = Held::of([&a, &b, &next]);
+    let reports =
+        [tape.report(0, &[&next, &ghost], &[&b]), tape.report(1, &[&next], &[&b]), tape.report(2, &[], &[])];
+    let bytes =
+        encode(&tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &held).unwrap());
+    assert!(tape.would_vote_for(&decode(&bytes).unwrap(), &held));
+    for (at, bit) in (0..bytes.len()).flat_map(|at| [(at, 1), (at, 0x40)]) {
+        let mut changed = bytes.clone();
+        changed[at] ^= bit;
+        assert!(!decode(&changed).is_some_and(|it| tape.would_vote_for(&it, &held)), "byte {at}");
+    }
+}
+
+#[test]
+fn a_roster_a_hold_and_a_handover_each_need_a_third() {
+    let tape = Tape::new(7);
+    let roster = RosterMark { number: 3, digest: [3; 32] };
+    let eager = Stance { roster, hold_us: 900, wish: Some(Wish { epoch: 0, committee: 3 }) };
+    for (backers, is_agreed) in [(2, false), (3, true)] {
+        let sighting = Sighting { slot: SLOT, ..Sighting::default() };
+        let stance = |seat| if seat < backers { eager } else { Stance::default() };
+        let signed =
+            |seat| Report::sign::<Production>(sighting.clone(), stance(seat), &tape.bench, &key(seat));
+        let reports: Vec<_> = (0..5).map(signed).collect();
+        let proposal =
+            tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &Held::default()).unwrap();
+        let block = proposal.blocks().next().unwrap();
+        assert_eq!(
+            [block.roster == roster, block.hold_us == 900, proposal.ballot.tip.next.is_some()],
+            [is_agreed; 3]
+        );
+    }
+}
+
+#[test]
+fn a_leader_leaves_out_a_stuffed_report_if_it_can() {
+    let (tape, mut tray) = (Tape::new(4), Tray::default());
+    let junk: Vec<_> = (0..400).map(|it| first(it % 200, it.into())).collect();
+    tray.add(NodeId(0), tape.report(0, &Vec::from_iter(&junk), &[]));
+    (1..3).for_each(|seat| tray.add(NodeId(seat as u16), tape.report(seat, &[], &[])));
+    let mut own = Series::default();
+    let size = |own: &Series, is_pressed| {
+        tray.bundles(&tape.bench, (NodeId(3), own), SLOT, is_pressed).first().map(|it| encode(it).len())
+    };
+    assert_eq!(size(&own, false), None);
+    assert!(size(&own, true) > Some(10_000));
+    own.add(tape.report(3, &[], &[]));
+    assert!(size(&own, true).is_some_and(|it| it < 1000));
+}
+
+#[test]
+fn a_dawdling_leader_is_deposed_but_a_terms_first_proposal_always_passes() {
+    let tape = Tape::new(1);
+    let proposal = tape.propose(tape.unanimous(&[], &[]), &Held::default()).unwrap();
+    let mut patience = Patience::default();
+    let mut bears =
+        |term, age: i64| patience.bears(term, &proposal, at(50 + age), Duration::from_millis(500));
+    assert!((0..100).all(|_| bears(1, 450)));
+    assert_eq!((0..100).filter(|_| bears(2, 800)).count(), 6);
+    assert!(bears(3, 86_400_000));
+}

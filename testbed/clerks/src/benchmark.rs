@@ -1,0 +1,303 @@
+//! `evencast sim tape`: how soon orders are final, and what that costs.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use evencast_netmodel::{Map, Network};
+use evencast_tape::{Brief, Ledger};
+use evencast_types::{NodeId, TapeRules};
+use evencast_world::{Flow, ProfileName};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+
+use crate::suite::Switched;
+use crate::{Conduct, Plan, Venue};
+
+const FALSE_SHARE: f64 = 0.15;
+/// Finality is taken at so many members.
+const SAMPLED: usize = 100;
+const WARM_UP_MS: u64 = 4000;
+const OUTAGE_MS: u64 = 5000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    Calm,
+    /// 15% of the clerks never start
+    Silent,
+    /// 15% of the clerks censor, vouch for backdaters, and in turn equivocate, withhold proposals or dawdle
+    Hostile,
+    /// The leader is killed a third of the way in, and started again at two thirds
+    LeaderDies,
+    /// A third of the clerks lose power for 5 s, which leaves no quorum
+    QuorumReturns,
+    /// Every clerk loses power for 5 s
+    PowerCut,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[arg(long, value_enum, default_value_t = Scenario::Calm)]
+    pub scenario: Scenario,
+    /// They are spread over the world
+    #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u16).range(1..=128))]
+    pub clerks: u16,
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u16).range(200..=10_000))]
+    pub nodes: u16,
+    /// Orders a second, in all
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(0..=200_000))]
+    pub rate: u32,
+    #[arg(long, value_enum, default_value_t)]
+    pub flow: Flow,
+    /// Each clerk leads for 5 s, so 31 clerks take 160 s to have a turn each
+    #[arg(long, default_value_t = 160, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    pub seconds: u64,
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: ProfileName,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Sign with Ed25519, which takes longer, and report the processor time
+    #[arg(long)]
+    pub real_signatures: bool,
+}
+
+pub struct Figures {
+    /// From an order's instant until it is final at a member, in ms: p50, p99 and the maximum.
+    pub finality: [u64; 3],
+    pub orders: u64,
+    pub late: u64,
+    pub missing_batches: usize,
+    pub races: (usize, usize),
+    /// From the return of the quorum until every order that had landed by then was final.
+    pub recovery_ms: Option<u64>,
+    pub epochs: u64,
+    /// Each second, at the mean honest clerk: bytes and notes sent, syncs, and bytes written.
+    pub clerk: [f64; 4],
+    pub largest_log: usize,
+    pub member_bytes_per_s: f64,
+    /// A clerk's and a member's.
+    pub cores: Option<(f64, f64)>,
+}
+
+/// The first `clerks` are far apart: each is the farthest of eight candidates from those before it.
+fn seat(network: &Network, options: &Options, rng: &mut impl Rng) -> Vec<evencast_netmodel::HostId> {
+    let mut seats: Vec<_> = network.host_ids().take(options.nodes.into()).collect();
+    seats.shuffle(rng);
+    for at in 1..usize::from(options.clerks) {
+        let gap = |&it: &usize| seats[..at].iter().map(|&other| network.one_way_ns(other, seats[it])).min();
+        let farthest = (0..8).map(|_| rng.random_range(at..seats.len())).max_by_key(gap);
+        seats.swap(at, farthest.expect("there are eight"));
+    }
+    seats
+}
+
+fn found(options: &Options, rng: &mut ChaCha8Rng) -> Venue {
+    let (members, clerks, profile) = (options.nodes.into(), options.clerks.into(), options.profile.profile());
+    let network = Network::generate(Map::built_in(), profile, members, options.seed);
+    let seats = seat(&network, options, rng);
+    let to_clerks =
+        |&from| seats[..clerks].iter().map(|&to| network.one_way_ns(from, to) as f64 / 1e6).collect();
+    let delays: Vec<Vec<f64>> = seats.iter().map(to_clerks).collect();
+    let terms = TapeRules::default();
+    let longest = delays.iter().flatten().copied().fold(0.0, f64::max);
+    Venue::new(Plan {
+        seed: options.seed,
+        members,
+        hosts: clerks,
+        clerks,
+        hold_ms: (longest.ceil() as u64 + 1) + terms.receipt_lead.as_millis() as u64,
+        delay_ms: Box::new(move |from, to| delays[from.index()][to.index()]),
+        loss: profile.weather.loss,
+        sync_ms: 1,
+        real_signatures: options.real_signatures,
+        terms,
+    })
+}
+
+pub fn run(options: &Options) -> Figures {
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let mut venue = found(options, &mut rng);
+    let (clerks, ms) = (usize::from(options.clerks), options.seconds * 1000);
+    let mut members: Vec<_> = (0..options.nodes).map(NodeId).collect();
+    members.shuffle(&mut rng);
+    let shares = evencast_world::shares(options.flow, &members);
+    let backdaters = members.split_off(members.len() - 50);
+    venue.set_publishers(members.iter().map(|&id| (id, shares[id.index()])));
+
+    let mut shuffled: Vec<_> = (0..clerks).collect();
+    shuffled.shuffle(&mut rng);
+    let faulty = &shuffled[..((clerks as f64 * FALSE_SHARE).ceil() as usize).min((clerks - 1) / 3)];
+    if options.scenario == Scenario::Hostile {
+        venue.backdaters.clone_from(&backdaters);
+        let conducts = [Conduct::Twin(0), Conduct::Mute, Conduct::Slow(300)];
+        for (&at, conduct) in faulty.iter().zip(conducts.into_iter().cycle()) {
+            venue.hosts[at].conduct = conduct;
+            if conduct == Conduct::Twin(0) {
+                venue.add_twin(at);
+            }
+        }
+    }
+    for at in (0..venue.hosts.len()).filter(|at| options.scenario != Scenario::Silent || !faulty.contains(at))
+    {
+        venue.start(at);
+    }
+    venue.run(WARM_UP_MS);
+    let (before, epoch) = (usage(&venue), venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch);
+    let (mut largest_log, mut returned, mut recovery_ms, mut down) = (0, None, None, Vec::new());
+    for elapsed in (0..ms).step_by(10) {
+        if elapsed == ms / 30 * 10 {
+            down = match options.scenario {
+                Scenario::LeaderDies => {
+                    venue.status(0).and_then(|it| it.leader).iter().map(|it| it.index()).collect()
+                }
+                Scenario::QuorumReturns => shuffled[..clerks.div_ceil(3)].to_vec(),
+                Scenario::PowerCut => shuffled.clone(),
+                _ => Vec::new(),
+            };
+            down.iter().for_each(|&at| venue.cut_power(at));
+        }
+        let back =
+            if options.scenario == Scenario::LeaderDies { ms / 30 * 20 } else { ms / 30 * 10 + OUTAGE_MS };
+        if elapsed == back && !down.is_empty() {
+            down.iter().for_each(|&at| venue.start(at));
+            returned = Some(venue.now).filter(|_| options.scenario != Scenario::LeaderDies);
+        }
+        if elapsed % 100 == 0 && recovery_ms.is_none() {
+            recovery_ms = returned.filter(|&it| venue.untaped(it) == 0).map(|it| venue.now - it);
+        }
+        // As in the other runs, bursts of five times the rate last 10 ms, and take a twentieth of the time.
+        let pace = match options.flow {
+            Flow::Even => 1.0,
+            Flow::Uneven => {
+                if rng.random_bool(0.05) {
+                    5.0
+                } else {
+                    0.75 / 0.95
+                }
+            }
+        };
+        venue.orders_per_s = f64::from(options.rate) * pace;
+        venue.run(10);
+        largest_log = venue.hosts.iter().map(|it| it.disk.size()).fold(largest_log, usize::max);
+    }
+    let after = usage(&venue);
+    let [bytes, notes, syncs, written, cpu] =
+        std::array::from_fn(|at| (after[at] - before[at]) / options.seconds as f64);
+    venue.orders_per_s = 0.0;
+    venue.run(4000);
+
+    let honest = || venue.record.batches.values().filter(|it| !backdaters.contains(&it.publisher));
+    let (member_bytes, member_cpu) = follow(&venue, shuffled[clerks - 1]);
+    Figures {
+        finality: finality(&venue, &members[..SAMPLED], &backdaters, clerks, &mut rng),
+        orders: honest().map(|it| u64::from(it.orders)).sum(),
+        late: honest().filter(|it| it.is_late).map(|it| u64::from(it.orders)).sum(),
+        missing_batches: venue.untaped(venue.now),
+        races: (venue.record.races_lost(), venue.record.races.len()),
+        recovery_ms,
+        epochs: venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch - epoch,
+        clerk: [bytes, notes, syncs, written],
+        largest_log,
+        member_bytes_per_s: member_bytes as f64 / options.seconds as f64,
+        cores: options.real_signatures.then(|| (cpu, member_cpu.as_secs_f64() / options.seconds as f64)),
+    }
+}
+
+/// So far, at the mean honest clerk that has run.
+fn usage(venue: &Venue) -> [f64; 5] {
+    let hosts: Vec<_> = venue
+        .hosts
+        .iter()
+        .filter(|it| it.conduct == Conduct::Honest && it.notes_sent > 0 || venue.hosts.len() == 1)
+        .collect();
+    let each = hosts.iter().map(|it| {
+        let [bytes, notes, syncs, written] =
+            [it.bytes_sent, it.notes_sent, it.disk.syncs(), it.disk.written()];
+        [bytes as f64, notes as f64, syncs as f64, written as f64, it.cpu.as_secs_f64()]
+    });
+    each.fold([0.0; 5], |sum, it| std::array::from_fn(|at| sum[at] + it[at] / hosts.len() as f64))
+}
+
+/// A member hears its two nearest clerks and one by lot. If none of those gives it a block, it asks an honest one.
+fn finality(
+    venue: &Venue,
+    members: &[NodeId],
+    backdaters: &[NodeId],
+    clerks: usize,
+    rng: &mut impl Rng,
+) -> [u64; 3] {
+    const ASKS_AFTER_MS: u64 = 100;
+    let mut landed = vec![FxHashMap::<u64, u64>::default(); venue.record.blocks.len()];
+    for taped in venue.record.batches.values().filter(|it| !backdaters.contains(&it.publisher)) {
+        *landed[taped.block as usize].entry(taped.lands).or_default() += u64::from(taped.orders);
+    }
+    let mut counts = std::collections::BTreeMap::<u64, u64>::new();
+    for &member in members {
+        let mut all: Vec<_> = (0..clerks as u16).map(NodeId).collect();
+        all.sort_by(|&a, &b| venue.delay_ms(member, a).total_cmp(&venue.delay_ms(member, b)));
+        let feeds: Vec<_> = all.iter().take(2).chain(all.choose(rng)).collect();
+        for (finals, landed) in venue.record.finals.iter().zip(&landed) {
+            let had = finals.iter().map(|(clerk, at)| {
+                let delay = venue.delay_ms(member, *clerk).ceil() as u64;
+                at + if feeds.contains(&clerk) { delay } else { ASKS_AFTER_MS + 2 * delay }
+            });
+            let had = had.min().expect("some clerk had it");
+            landed
+                .iter()
+                .for_each(|(lands, orders)| *counts.entry(had.saturating_sub(*lands)).or_default() += orders);
+        }
+    }
+    let total: u64 = counts.values().sum();
+    [50, 99, 100].map(|percent| {
+        let mut below = counts.iter().scan(0, |sum, (&ms, count)| {
+            *sum += count;
+            Some((ms, *sum))
+        });
+        below.find(|it| it.1 * 100 >= total * percent).map_or(0, |it| it.0)
+    })
+}
+
+/// Follows one host's tape in its short form, as a member would. Returns the bytes and the time that it took.
+fn follow(venue: &Venue, at: usize) -> (usize, Duration) {
+    let (mut ledger, mut bytes, mut cpu) = (Ledger::genesis(venue.roster()), 0, Duration::ZERO);
+    let batch_of =
+        |publisher, end| venue.sent(publisher, end).map(|it| (it.place.hash, it.batch.header().instant));
+    for certified in &venue.hosts[at].tape {
+        let brief =
+            Brief::of(certified, &ledger, |it| batch_of(it.publisher, it.end).expect("it was sent").1)
+                .encode();
+        let began = Instant::now();
+        let expanded =
+            Brief::decode(&brief).and_then(|it| it.expand(&ledger, batch_of)).expect("it has the batches");
+        ledger.append::<Switched>(&expanded, venue.roster()).expect("it is the same tape");
+        (bytes, cpu) = (bytes + brief.len(), cpu + began.elapsed());
+    }
+    (bytes, cpu)
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ([p50, p99, most], [bytes, notes, syncs, written]) = (self.finality, self.clerk);
+        writeln!(f, "final at a member  p50 {p50} ms, p99 {p99} ms, at most {most} ms")?;
+        writeln!(f, "honest orders      {}, of which {} late", self.orders, self.late)?;
+        writeln!(f, "batches not taped  {}", self.missing_batches)?;
+        writeln!(f, "new epochs         {}", self.epochs)?;
+        if self.races.1 > 0 {
+            writeln!(f, "backdaters first   {} of {}", self.races.0, self.races.1)?;
+        }
+        if let Some(ms) = self.recovery_ms {
+            writeln!(f, "live again after   {ms} ms")?;
+        }
+        writeln!(f, "a clerk sends      {:.0} KB/s in {notes:.0} notes/s", bytes / 1e3)?;
+        let (written, log) = (written / 1e3, self.largest_log as f64 / 1e6);
+        writeln!(
+            f,
+            "a clerk writes     {written:.0} KB/s in {syncs:.0} syncs/s, to a log of at most {log:.1} MB"
+        )?;
+        write!(f, "a member needs     {:.1} KB/s", self.member_bytes_per_s / 1e3)?;
+        self.cores
+            .iter()
+            .try_for_each(|it| write!(f, "\ncores              {:.3} a clerk, {:.3} a member", it.0, it.1))
+    }
+}
