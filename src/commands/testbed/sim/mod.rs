@@ -1,4 +1,4 @@
-//! `evencast sim run`.
+//! `evencast sim run` and `evencast sim tape`.
 
 mod progress;
 
@@ -21,15 +21,23 @@ pub enum Command {
     #[command(after_help = EXAMPLES)]
     Run {
         #[command(flatten)]
-        options: RunOptions,
+        options: Box<RunOptions>,
         #[command(flatten)]
         sim: SimOptions,
     },
+    /// Simulate the tape's clerks, and measure how soon orders are final
+    Tape(evencast_clerks::benchmark::Options),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Self::Run { options, sim } = self;
+        let (options, sim) = match self {
+            Self::Run { options, sim } => (options, sim),
+            Self::Tape(options) => {
+                println!("{}", evencast_clerks::benchmark::run(&options));
+                return Ok(ExitCode::SUCCESS);
+            }
+        };
         let cannot_write = || format!("cannot write to {}", options.out.display());
         // A long run should not be the way to learn this.
         std::fs::create_dir_all(&options.out).with_context(cannot_write)?;
