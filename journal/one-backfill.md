@@ -39,6 +39,14 @@ A replay from the beginning asks nothing about what precedes the log. Every such
   Both exist because nothing certifies the hash to start from. So 28.1, 28.2, 28.8 and 36.1 stay open.
 - **The wait of 90 s at damage** while a peer is down (32.2). A shorter one would tell a subscriber `gap` for an order whose one other holder is restarting.
 
+## A stall that the campaign found
+
+`evencast check sim --damage --gaps --rosters` broke a promise in 3 of the 60 seeds from 5001, and release 0.3.0 in 2 of them. In each, a new disk never got one chain, and never took orders.
+Only the publisher still had the oldest orders under its ended key, and damage had taken one of them. The walk back stopped there. A node waited without end for a publisher that says it holds a range, even once that had shown that it lacked the batch which the walk needed.
+
+The publisher now gets the same 5 s as any holder once it has shown that. My first mend passed two of the three seeds. In the third the earlier batches had come ahead of their turn, so the publisher was asked for the lost one alone, and its empty answer had not counted.
+`a_new_disk_does_not_wait_for_ever_for_a_publishers_piece_that_nothing_proves` in `crates/proto/tests/venue/holders.rs` fails without either half.
+
 ## Tests
 
 `crates/store/src/tests/asks.rs`, and `whatever_is_damaged_or_missed_a_replay_ends_and_lacks_only_what_peers_lack` in `gaps.rs` beside it, which also passed 1,500 cases.

@@ -22,7 +22,8 @@ const MOST_CALLS_OF_A_DRAW: u32 = 16;
 const CALLS: u8 = 4;
 const CALL_PATIENCE: Duration = Duration::from_millis(400);
 /// A peer that says it holds the hole may be false. It is passed over once it has been asked for it so often, in
-/// so long, and given none. The publisher is only once it falls silent, since it can hold up only its own chain.
+/// so long, and given none. The publisher is only once it falls silent or its piece is useless, since it can hold up only
+/// its own chain.
 const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
@@ -115,6 +116,7 @@ impl Search {
         now: Instant,
         peer: NodeId,
         fetched @ Fetched { publisher, after, floor, head, .. }: Fetched,
+        is_useless: bool,
     ) {
         if after != self.after {
             return;
@@ -125,7 +127,7 @@ impl Search {
         }
         for holder in self.holders.iter_mut().filter(|holder| holder.peer == peer) {
             holder.kept = floor.max(after)..head;
-            holder.since = if peer == publisher { now } else { holder.since };
+            holder.since = if peer == publisher && !is_useless { now } else { holder.since };
         }
         self.holders.retain(|holder| !holder.kept.is_empty());
     }
@@ -231,7 +233,7 @@ impl Retention {
     }
 
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
-        self.search.handle_fetched(now, from, fetched);
+        self.search.handle_fetched(now, from, fetched, self.useless.contains(&from));
         self.excused.silent.retain(|&peer| peer != from);
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.after == fetched.after) else { return };
         if let Some((_, answer)) = poll.drawn.iter_mut().find(|(peer, _)| *peer == from) {

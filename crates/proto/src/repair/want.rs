@@ -250,8 +250,11 @@ impl Want {
             self.catch_up.speed_up();
         }
         if !has_helped {
-            // An empty answer may be to a poll, so only a source that gave earlier batches is known to lack the next.
-            if walked_to.is_some() && answer.is_some_and(|it| it.after < it.sent && it.sent < last.until) {
+            // An empty answer may be to a poll, so only a source that gave earlier batches, or whose next one begins
+            // later, is known to lack the one that is needed.
+            let lacks_it =
+                |it: Fetched| it.after < it.sent && it.sent < last.until || Some(it.floor) >= walked_to;
+            if walked_to.is_some() && answer.is_some_and(lacks_it) {
                 self.retention.find_useless(peer);
             }
             self.turn += 1;

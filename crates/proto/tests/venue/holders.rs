@@ -45,6 +45,24 @@ fn orders_under_an_old_key_that_one_witness_holds_are_no_gap() {
 }
 
 #[test]
+fn a_new_disk_does_not_wait_for_ever_for_a_publishers_piece_that_nothing_proves() {
+    for seed in 0..6 {
+        let mut net = Net::new(NODES, seed).started();
+        let orders = change_key(&mut net, 60);
+        (1..NODES)
+            .for_each(|node| net.core(node).store_mut().retain_last(if seed % 2 == 0 { 3 } else { 30 }));
+        net.core(0).store_mut().lose(id(0), orders[20].0);
+        replace_disk(&mut net, LATE);
+        // With loss, the batches before the lost one come early, and the publisher is then asked for that one alone.
+        net.loss = if seed < 2 { 0.0 } else { 0.1 };
+        net.run(ms(20_000));
+        net.loss = 0.0;
+        net.run(ms(20_000));
+        assert!(net.handed_over(LATE, 0) == orders[21..] && net.core(LATE).health().caught_up, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_holder_is_not_passed_over_while_a_long_walk_back_gets_batches_from_it() {
     for seed in 0..4 {
         let mut net = Net::new(NODES, seed).started();

@@ -49,6 +49,11 @@ impl MemoryStore {
         }
     }
 
+    /// As after damage that no peer could mend.
+    pub fn lose(&mut self, publisher: NodeId, order: Sequence) {
+        self.chains.entry(publisher).or_default().retain(|it| it.header().first != order);
+    }
+
     fn show<'a>(&self, batches: impl Iterator<Item = &'a Batch>, visit: Visit<'_>) -> Result<(), Unreadable> {
         let mut last: Option<&Batch> = None;
         for batch in batches {
