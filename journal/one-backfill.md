@@ -24,7 +24,7 @@ One table, `gaps`, has every range that the log knows it lacks. Giving up is no 
 | **Into the log, up to 256 MiB** | Kept. They count as [not known to be younger](ageing-by-history.md), so they push nothing out until the log is twice its limit. |
 
 A round used to ask 13 peers in turn. A trader that resumes may have a hole in each of 4,000 chains, which at 100 ms a peer and eight at a time is 650 s, by arithmetic.
-So a round now asks all 13 at once whether they hold anything, for 64 chains at a time, and fetches only from those that may. A replay opens all its holes together. That has not been measured among 4,000 nodes.
+So a round now asks all 13 at once whether they hold anything, and fetches only from those that may. Rounds begin 3 ms apart. A limit of 64 at a time came first, but one silent peer in a draw would have held a place for 3 s. A replay opens all its holes together. That has not been measured among 4,000 nodes.
 
 The poll ends before the first fetch begins. Otherwise a late answer to the poll would pass for an empty answer to the fetch, and count against a peer that has the batch.
 

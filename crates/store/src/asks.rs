@@ -14,7 +14,7 @@ use crate::shared::{Shared, State};
 /// The index has an entry for each batch that comes this way, so a log takes in only so much until it has retired it.
 const MOST_BYTES: u64 = 256 << 20;
 /// The core is shown so many at once.
-const MOST_SHOWN: usize = 64;
+const MOST_SHOWN: usize = 512;
 
 #[derive(Default)]
 pub struct Asks {

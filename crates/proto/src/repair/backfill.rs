@@ -9,6 +9,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use crate::ID_MEMORY;
+use crate::admission::pace::Pace;
 use crate::context::{Context, quorum};
 use crate::repair::refill::Refills;
 use crate::store::{Hole, Store};
@@ -18,7 +19,8 @@ use crate::wire::{Fetch, Fetched, Frame};
 
 /// How many peers a round asks, besides the publisher.
 const ROUND_PEERS: usize = 12;
-const MOST_POLLS: usize = 64;
+/// Rounds begin at this pace, so that thousands of holes hold up no timed copy.
+const POLL_EVERY: Duration = Duration::from_millis(3);
 const MOST_FETCHES: usize = 8;
 /// A fetch asks for twice as much as the last, if all of that came.
 const WINDOW_BYTES: [u32; 2] = [64 << 10, 512 << 10];
@@ -71,6 +73,7 @@ struct Round {
 pub(crate) struct Backfill {
     holes: BTreeMap<NodeId, Filling>,
     due: Instant,
+    polls: Pace,
     pub refills: Refills,
 }
 
@@ -175,7 +178,6 @@ impl Backfill {
             filling.round.polled.clear();
         }
         let mut fetches = self.holes.values().filter(|it| it.fetch.is_some()).count();
-        let mut polls = self.holes.values().filter(|it| !it.round.polled.is_empty()).count();
         let mut due: Vec<_> =
             self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
         due.sort_by_key(|filling| filling.due);
@@ -191,9 +193,9 @@ impl Backfill {
                 store.give_up(filling.hole, filling.agreed_offer(context));
             } else if filling.round.size > 0 {
                 (filling.round, filling.due) = (Round::default(), now + REST);
-            } else if polls < MOST_POLLS {
+            } else if self.polls.allows(now, LOOK_EVERY) {
                 filling.poll(now, context);
-                polls += 1;
+                self.polls.charge(now, POLL_EVERY);
             }
         }
     }
