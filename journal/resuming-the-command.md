@@ -37,3 +37,8 @@ and 29.9 reads JSON and passes over a marked `repeat`. With neither option, the 
 ## What went wrong
 
 My first version added the missing end to a last line that was otherwise whole, and then read that line end as a foreign, empty line. The test that cuts the file at several lengths found it.
+
+## Under faults
+
+Three traders had 179,069 orders confirmed at five real daemons, while nodes were killed 14 times and lost their disks at half of those. The command was killed within a second of each start, and resumed at a node drawn at random:
+89 times with `--output`, and 115 with `--after`. Neither record missed a confirmed order or had one twice unmarked. That was one run, by the author of the change, and its subscribers were told `abandoned` only three times.
