@@ -1,11 +1,14 @@
 //! One clerk, with no socket, clock or thread of its own.
 
 mod early;
+mod gate;
 mod jobs;
 mod office;
 mod recall;
 mod reports;
 mod shelf;
+mod tempo;
+mod voting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,16 +24,18 @@ use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::engine::{Channel, Delivery, Engine, Outgoing, SignedVote};
+use crate::engine::{Channel, Engine};
 use crate::link::Links;
-use crate::message::{Message, Office};
+use crate::message::Message;
 use crate::store::{Disk, Log, Store};
 use crate::{Input, Output, Setup, Standing, Status};
 use early::Early;
+use gate::Gate;
 use jobs::Task;
 use recall::Recall;
 use reports::Reports;
 use shelf::Shelf;
+use tempo::Tempo;
 
 const HELLO_EVERY: Duration = Duration::from_secs(1);
 /// While the clerk does not vote.
@@ -52,8 +57,9 @@ pub struct Clerk<S, D> {
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
     moved: Instant,
-    /// How many blocks the node has on its disk.
+    /// How many blocks the node has on its disk, and when it last had no more to store or stored some.
     stored: u64,
+    stored_at: Instant,
     /// Final blocks whose certificate is still to come.
     uncertified: Vec<Block>,
     bench: Option<Bench>,
@@ -69,10 +75,12 @@ pub struct Clerk<S, D> {
     /// The store has a vote that the disk does not.
     must_save: bool,
     links: Links,
+    gate: Gate,
     recall: Recall,
     next_hello: Instant,
 
     engine: Option<Engine<S>>,
+    tempo: Tempo,
     early: Early,
     tasks: Vec<Task>,
     patience: Patience,
@@ -96,6 +104,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             hold_us: 0,
             is_caught_up: false,
             stored: ledger.blocks(),
+            stored_at: now.mono,
             ledger,
             moved: now.mono,
             uncertified: Vec::new(),
@@ -110,8 +119,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             log,
             must_save: true,
             links: Links::new(rng.random()),
+            gate: Gate::default(),
             next_hello: Instant::ZERO,
             engine: None,
+            tempo: Tempo::new(now.mono),
             early: Early::default(),
             tasks: Vec::new(),
             patience: Patience::default(),
@@ -143,7 +154,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         match input {
             Input::Note { from, bytes } => {
                 for message in self.links.receive(from, bytes, now.mono) {
-                    if let Some(message) = Message::decode(&message) {
+                    if self.gate.admits(from, now.mono)
+                        && let Some(message) = Message::decode(&message)
+                    {
                         self.take_message(from, message, now);
                     }
                 }
@@ -174,15 +187,23 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     self.greet(from);
                 }
             }
+            Message::Report(report) if report.sighting.slot < slot::of(self.ledger.tip().end) => {}
             Message::Report(report) => {
-                let is_sound =
-                    |bench: &Bench| bench.seat_of(from).is_some_and(|it| report.is_sound::<S>(bench, it));
-                if report.sighting.slot >= slot::of(self.ledger.tip().end)
-                    && self.bench.as_ref().is_some_and(is_sound)
-                {
+                let Some((bench, seat)) = self.bench.as_ref().and_then(|it| Some((it, it.seat_of(from)?)))
+                else {
+                    return;
+                };
+                if report.is_sound::<S>(bench, seat) {
                     self.reports.tray.add(from, report);
+                } else {
+                    self.gate.penalize(from, now.mono);
                 }
             }
+            // A request is far smaller than its answer.
+            Message::WantReports(_)
+            | Message::WantBatches(_)
+            | Message::Engine(_, Channel::MissedProposals | Channel::MissedCertificates, _)
+                if self.links.is_congested(from) => {}
             Message::WantReports(first) => self.reports.answer(from, first, &mut self.links, now.mono),
             Message::WantBatches(wanted) => {
                 let batches = self.shelf.answer(&wanted, &self.desk);
@@ -199,35 +220,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
     }
 
-    fn take_engine_message(
-        &mut self,
-        from: NodeId,
-        office: Office,
-        channel: Channel,
-        bytes: Bytes,
-        now: Instant,
-    ) {
-        if channel == Channel::Votes
-            && let Some(vote) = SignedVote::read::<S>(&bytes).filter(|it| it.epoch == self.office().epoch)
-        {
-            self.recall.saw_vote(from, vote, now);
-        }
-        match &self.engine {
-            Some(engine)
-                if (engine.epoch(), engine.bench().committee()) == (office.epoch, office.committee) =>
-            {
-                if let Some(seat) = engine.bench().seat_of(from) {
-                    engine.receive(seat, channel, bytes);
-                }
-            }
-            _ if office >= self.office() => self.early.keep(from, office, channel, bytes),
-            _ => {}
-        }
-    }
-
     fn take_stored(&mut self, certified: &Certified, now: Instant) {
         if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
-            self.stored = certified.tip().blocks;
+            (self.stored, self.stored_at) = (certified.tip().blocks, now);
             self.recall.stored(self.stored);
             self.shelf.stored(self.stored, now);
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
@@ -257,6 +252,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// Does all that is due, and returns when to call again at the latest. It may wait for the disk.
     pub fn poll(&mut self, now: Now, out: &mut impl FnMut(Output)) -> Instant {
         self.report(now);
+        self.keep_tempo(now.mono);
         self.keep_office(now.mono);
         self.run_engine(now);
         let (leaders, taped) = (self.leaders(now.mono), slot::of(self.ledger.tip().end));
@@ -279,7 +275,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if !self.must_save {
             std::iter::from_fn(|| self.shelf.take_final()).for_each(&mut *out);
         }
-        for (publisher, after) in self.desk.take_wants() {
+        for (publisher, after) in self.desk.take_wants(now.wall) {
             out(Output::Want { publisher, after });
         }
         let is_waiting = !self.tasks.is_empty() || self.shelf.is_waiting();
@@ -287,7 +283,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             next_note,
             self.next_hello,
             now.mono + (self.desk.next_look(now.wall) - now.wall),
-            self.engine.as_ref().map_or(Instant::NEVER, Engine::next_timer),
+            self.engine.as_ref().map_or(Instant::NEVER, |it| self.tempo.when(it.next_timer())),
             if is_waiting { now.mono + FETCH_EVERY } else { Instant::NEVER },
         ];
         times.into_iter().fold(Instant::NEVER, Instant::min)
@@ -312,58 +308,6 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.must_save = saved.is_err();
         if let Err(error) = saved {
             self.pause(format!("its disk failed: {error}"), now);
-        }
-    }
-
-    fn run_engine(&mut self, now: Now) {
-        while let Some(engine) = &mut self.engine {
-            engine.acknowledge(self.stored);
-            if let Err(why) = engine.run(now.mono) {
-                self.engine_failed(&why, now.mono);
-                break;
-            }
-            let (bench, deliveries) = (engine.bench(), engine.take_deliveries());
-            let office = Office { epoch: engine.epoch(), committee: bench.committee() };
-            for Outgoing { channel, seats, bytes } in engine.take_outgoing() {
-                if let Some(vote) =
-                    (channel == Channel::Votes).then(|| SignedVote::read::<S>(&bytes)).flatten()
-                {
-                    self.recall.voted(&vote);
-                    self.must_save = true;
-                }
-                let ids = seats.into_iter().map(|it| bench.seats()[it].id);
-                let message = Message::Engine(office, channel, bytes).encode();
-                if channel == Channel::Proposals {
-                    // It binds the leader to nothing, and so can travel while the disk syncs.
-                    ids.for_each(|id| self.links.send(id, message.clone(), now.mono));
-                } else {
-                    self.held.push((ids.collect(), message));
-                }
-            }
-            deliveries.into_iter().for_each(|it| self.deliver(it, now.mono));
-            self.work(now);
-            if !self.engine.as_ref().is_some_and(Engine::is_woken) {
-                break;
-            }
-        }
-    }
-
-    fn deliver(&mut self, Delivery { proposal, certificate }: Delivery, now: Instant) {
-        let mut blocks = std::mem::take(&mut self.uncertified);
-        if proposal.blocks().next().zip(blocks.last()).is_some_and(|(new, last)| new.parent != last.hash()) {
-            blocks.clear();
-        }
-        blocks.extend(proposal.blocks().cloned());
-        blocks.retain(|it| it.number >= self.ledger.blocks());
-        let Some(certificate) =
-            certificate.filter(|it| blocks.last().is_some_and(|last| last.hash() == it.tip().hash))
-        else {
-            return self.uncertified = blocks;
-        };
-        let certified = Certified { blocks, certificate };
-        match self.advance(&certified, now) {
-            Ok(_) => self.shelf.deliver(certified),
-            Err(_) => self.uncertified = certified.blocks,
         }
     }
 

@@ -18,6 +18,8 @@ use crate::store::Disk;
 const INTERREGNUM: Duration = Duration::from_secs(10);
 /// After a failure, the engine is started again so much later.
 const PAUSE: Duration = Duration::from_secs(1);
+/// The engine keeps each block until the node has stored it, so it is stopped if the node stores none for so long.
+const UNSTORED: Duration = Duration::from_secs(20);
 /// An engine that fails so often without making a block has files that it cannot use.
 const MOST_FAILURES: u32 = 3;
 
@@ -29,7 +31,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// How old an honest leader's blocks are at most when its proposal comes: the reports' way and its own.
     pub(super) fn usual_age(&self) -> Duration {
-        Duration::from_millis(150) + self.roster.rules().max_delay * 2
+        (Duration::from_millis(150) + self.roster.rules().max_delay * 2) * self.tempo.stretch()
     }
 
     /// Call it when the roster or the epoch has changed.
@@ -42,6 +44,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     pub(super) fn keep_office(&mut self, now: Instant) {
+        if self.stored == self.ledger.blocks() {
+            self.stored_at = now;
+        } else if now > self.stored_at + UNSTORED && !self.shelf.is_waiting() {
+            return self.pause("its node does not store the blocks".to_owned(), now);
+        }
         let is_current =
             |it: &Engine<S>| it.epoch() == self.office().epoch && Some(it.bench()) == self.bench.as_ref();
         if self.engine.as_ref().is_some_and(is_current) || now < self.paused_until || self.must_save {
@@ -108,7 +115,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             timeout,
             seed: self.rng.random(),
         };
-        self.engine = Some(Engine::new(setup, self.store.clone(), now));
+        self.engine = Some(Engine::new(setup, self.store.clone(), self.tempo.engine_time()));
         (self.patience, self.uncertified, self.next_hello) = (Patience::default(), Vec::new(), Instant::ZERO);
         for (from, office, channel, bytes) in self.early.take() {
             self.take_engine_message(from, office, channel, bytes, now);

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::application::{Asker, Encoded};
-use super::channel::{Inlet, Lenient, Outlet};
+use super::channel::{Accuser, Inlet, Outlet};
 use super::runtime::Context;
 use super::scheme::Scheme;
 use super::{Delivery, FOLDERS, Results, Start, TERM, term_of};
@@ -56,6 +56,7 @@ pub struct Parts<S> {
     pub timeout: Duration,
     pub floor: Arc<AtomicU64>,
     pub asker: Asker<S>,
+    pub blocker: Accuser,
     pub results: Arc<Mutex<Results>>,
     pub orders: mpsc::UnboundedReceiver<Order>,
     pub channels: [(Outlet, Inlet); 5],
@@ -127,9 +128,10 @@ fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config
 }
 
 pub async fn run<S: Suite>(context: Context, parts: Parts<S>) {
-    let Parts { scheme, seat, epoch, start, timeout, floor, asker, results, mut orders, channels } = parts;
+    let Parts { scheme, seat, epoch, start, timeout, floor, asker, blocker, results, mut orders, channels } =
+        parts;
     let [votes, certificates, missed_certificates, proposals, missed_proposals] = channels;
-    let (epoch, public_key, blocker) = (Epoch::new(epoch), scheme.label(seat), Lenient::default());
+    let (epoch, public_key) = (Epoch::new(epoch), scheme.label(seat));
     let peers = StaticProvider::new(0, scheme.participants().clone());
     let (fetch_timeout, fetch_retry_delay) = (NZDuration!(timeout), Duration::from_millis(20));
     let cache = CacheRef::new(NZU16!(244), NZUsize!(64));

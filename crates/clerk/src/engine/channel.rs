@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-/// The most messages that wait in one channel.
-pub const CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// The engine sizes its own queues by this. Ours need no bound, since each run empties them.
+const CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Channel {
@@ -78,7 +78,7 @@ impl CheckedSender for Addressed<'_> {
 }
 
 #[derive(Debug)]
-pub struct Inlet(pub mpsc::Receiver<(PublicKey, IoBuf)>);
+pub struct Inlet(pub mpsc::UnboundedReceiver<(PublicKey, IoBuf)>);
 
 impl Receiver for Inlet {
     type Error = std::io::Error;
@@ -93,20 +93,24 @@ impl Receiver for Inlet {
     }
 }
 
-/// Blocks nobody. An honest clerk looks false to one whose roster is older, and may be needed for a quorum.
+/// Lists the peers that the engine would block, and leaves that to the clerk.
 #[derive(Clone, Default)]
-pub struct Lenient(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+pub struct Accuser {
+    pub accused: Arc<Mutex<Vec<PublicKey>>>,
+    subscribers: Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>,
+}
 
-impl Blocker for Lenient {
+impl Blocker for Accuser {
     type PublicKey = PublicKey;
 
-    fn block(&mut self, _: PublicKey) -> Feedback {
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        self.accused.lock().push(peer);
         Feedback::Ok
     }
 
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         let (sender, receiver) = ring::channel(NonZeroUsize::MIN);
-        self.0.lock().push(sender);
+        self.subscribers.lock().push(sender);
         receiver
     }
 }

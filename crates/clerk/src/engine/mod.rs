@@ -33,8 +33,8 @@ use crate::store::Store;
 use actors::{Order, Parts};
 use application::{Asker, Questions};
 pub use application::{Job, Question};
+use channel::{Accuser, Inlet, Outlet};
 pub use channel::{Channel, Outgoing};
-use channel::{Inlet, Outlet};
 use runtime::Runtime;
 use scheme::{BLANK, Scheme, vote_of};
 
@@ -116,7 +116,8 @@ pub struct Engine<S> {
     scheme: Scheme<S>,
     epoch: u64,
     seat: usize,
-    inlets: Vec<mpsc::Sender<(PublicKey, IoBuf)>>,
+    inlets: Vec<mpsc::UnboundedSender<(PublicKey, IoBuf)>>,
+    accuser: Accuser,
     outgoing: Arc<Mutex<Vec<Outgoing>>>,
     questions: Arc<Mutex<Questions>>,
     results: Arc<Mutex<Results>>,
@@ -139,7 +140,7 @@ impl<S: Suite> Engine<S> {
         let (labels, outgoing) = (Arc::new(scheme.participants().clone()), Arc::<Mutex<Vec<_>>>::default());
         let mut inlets = Vec::new();
         let channels = Channel::ALL.map(|channel| {
-            let (inlet, receiver) = mpsc::channel(channel::CAPACITY.get());
+            let (inlet, receiver) = mpsc::unbounded_channel();
             inlets.push(inlet);
             (
                 Outlet { channel, labels: labels.clone(), own_seat: seat, queue: outgoing.clone() },
@@ -150,7 +151,9 @@ impl<S: Suite> Engine<S> {
         let results =
             Arc::new(Mutex::new(Results { view, delivered_height: ballot.height, ..Results::default() }));
         let (orders, ordered) = mpsc::unbounded_channel();
+        let accuser = Accuser::default();
         let parts = Parts {
+            blocker: accuser.clone(),
             scheme: scheme.clone(),
             seat,
             epoch,
@@ -164,7 +167,7 @@ impl<S: Suite> Engine<S> {
         };
         let runtime = Runtime::new(store, seed, now);
         drop(runtime.context().spawn(|context| actors::run(context, parts)));
-        Self { runtime, scheme, epoch, seat, inlets, outgoing, questions, results, orders, floor }
+        Self { runtime, scheme, epoch, seat, inlets, accuser, outgoing, questions, results, orders, floor }
     }
 
     pub fn bench(&self) -> &Bench {
@@ -179,9 +182,22 @@ impl<S: Suite> Engine<S> {
         self.results.lock().view
     }
 
-    /// A message that finds its channel full is dropped.
+    pub fn seat(&self) -> usize {
+        self.seat
+    }
+
+    /// The seats that have sent something false since the last call.
+    pub fn take_accused(&self) -> Vec<usize> {
+        self.accuser
+            .accused
+            .lock()
+            .drain(..)
+            .filter_map(|it| self.scheme.participants().position(&it))
+            .collect()
+    }
+
     pub fn receive(&self, seat: usize, channel: Channel, bytes: Bytes) {
-        _ = self.inlets[channel as usize].try_send((self.scheme.label(seat), bytes.into()));
+        _ = self.inlets[channel as usize].send((self.scheme.label(seat), bytes.into()));
     }
 
     /// The error is why the engine has stopped. It can then only be dropped.

@@ -21,6 +21,11 @@ const WINDOW: usize = 1024;
 /// All peers together get so many notes in each step, which is about 1 Gbit/s.
 const NOTES_PER_STEP: usize = 100;
 const STEP: Duration = Duration::from_millis(1);
+/// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
+const PEER_PACE: Duration = Duration::from_micros(250);
+const PEER_BURST: Duration = Duration::from_millis(50);
+/// A peer for which so much is queued gets no answers to its requests.
+const CONGESTED_BYTES: usize = 2 << 20;
 /// An acknowledgement waits so long for a note to ride on, or until so many notes need one.
 const ACK_DELAY: Duration = Duration::from_millis(30);
 const ACK_EVERY: usize = 24;
@@ -50,6 +55,8 @@ struct Peer {
     heard: Option<Instant>,
     next_number: u32,
     next_id: u32,
+    /// When the notes so far would have left at its pace.
+    paced: Instant,
     /// Messages of one piece go ahead of longer ones.
     short: VecDeque<Queued>,
     long: VecDeque<Queued>,
@@ -104,6 +111,10 @@ impl Links {
         let mut live: Vec<_> = self.peers.iter().filter(|it| it.1.is_live(now)).collect();
         live.sort_by_key(|it| it.1.round_trip.unwrap_or(Duration::MAX));
         live.into_iter().map(|it| *it.0).collect()
+    }
+
+    pub fn is_congested(&self, id: NodeId) -> bool {
+        self.peers.get(&id).is_some_and(|it| it.queued_bytes > CONGESTED_BYTES)
     }
 
     pub fn has_long_messages(&self) -> bool {
@@ -202,9 +213,10 @@ impl Peer {
     }
 
     fn next_note(&mut self, now: Instant) -> Option<Bytes> {
-        if !self.has_notes() {
+        if !self.has_notes() || self.paced > now + PEER_BURST {
             return None;
         }
+        self.paced = self.paced.max(now) + PEER_PACE;
         self.next_number = self.next_number.wrapping_add(1);
         let mut note = self.head(self.next_number);
         match self.lost.pop_front() {
@@ -244,8 +256,9 @@ impl Peer {
     }
 
     fn timeout(&self) -> Option<Instant> {
+        let oldest = self.in_flight.front()?;
         let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
-        self.in_flight.front().map(|it| it.sent + usual * (1 << self.timeouts.min(3)))
+        Some(oldest.sent + usual * (1 << self.timeouts.min(3)))
     }
 
     fn expire(&mut self, now: Instant) {

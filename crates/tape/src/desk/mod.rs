@@ -15,6 +15,8 @@ use pending::Pending;
 
 /// A desk that holds so much takes no more from its node until the tape has moved on.
 const MOST_BYTES: usize = 256 << 20;
+/// It asks so often for what it has refused.
+const WANT_EVERY: Duration = Duration::from_millis(200);
 /// What the desk's own tables take for one batch.
 const BYTES_PER_BATCH: usize = 256;
 /// A batch or a notice that is dated further ahead than this comes from a wrong clock, and cannot be on time.
@@ -23,13 +25,17 @@ const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
     bytes: usize,
-    has_refused: bool,
+    room: usize,
+    /// When to ask again for batches that were refused. None if there are none.
+    next_want: Option<WallTime>,
     /// The batches that came in time, by the slot of their instant. A slot with only a notice has an empty list.
     timely: BTreeMap<Slot, Vec<Row>>,
     /// How long before its instant a notice must come.
     lead: Duration,
     /// The first slot that the tape has not decided.
     taped: Slot,
+    /// What `next` was when the tape last moved.
+    moved: Slot,
     /// The first slot that this desk has not looked at.
     next: Slot,
     /// The slot after the last for which it reported a row.
@@ -45,7 +51,9 @@ impl Desk {
         let mut desk = Self {
             publishers,
             bytes: 0,
-            has_refused: false,
+            room: MOST_BYTES,
+            next_want: None,
+            moved: 0,
             timely,
             lead,
             taped: 0,
@@ -55,6 +63,11 @@ impl Desk {
         };
         desk.jump(ledger);
         desk
+    }
+
+    #[must_use]
+    pub fn with_room(self, bytes: usize) -> Self {
+        Self { room: bytes, ..self }
     }
 
     pub fn set_lead(&mut self, lead: Duration) {
@@ -80,9 +93,9 @@ impl Desk {
         let is_own_notice = self.is_ahead(instant, arrived);
         let pending = self.publishers.entry(publisher).or_default();
         let was_noticed = pending.reveal(batch.header(), hash, seal, arrived);
-        if self.bytes > MOST_BYTES {
-            self.has_refused = true;
-            return pending.refuse(batch.header());
+        if pending.refuses(batch.header(), self.bytes > self.room) {
+            self.next_want.get_or_insert(arrived);
+            return;
         }
         let is_timely = (was_noticed || is_own_notice) && arrived <= instant + GRACE;
         if self.keep(batch, hash, arrived, is_timely) && is_timely {
@@ -127,13 +140,14 @@ impl Desk {
         self.publishers.get(&row.publisher).map_or(Sequence::ZERO, |it| it.held_before(row.end))
     }
 
-    /// Publishers whose batches were refused while the desk was full, and where to go on from. Each is listed once.
-    pub fn take_wants(&mut self) -> Vec<(NodeId, Sequence)> {
-        if self.bytes > MOST_BYTES / 2 || !std::mem::take(&mut self.has_refused) {
+    /// Publishers whose batches were refused while the desk was full, and the end after which it wants them now.
+    pub fn take_wants(&mut self, now: WallTime) -> Vec<(NodeId, Sequence)> {
+        if self.bytes > self.room / 2 || self.next_want.is_none_or(|it| now < it && it <= now + WANT_EVERY) {
             return Vec::new();
         }
-        let all = self.publishers.iter_mut();
-        all.filter_map(|(&publisher, pending)| Some((publisher, pending.take_want()?))).collect()
+        let wants: Vec<_> = self.publishers.iter().filter_map(|(&id, it)| Some((id, it.gap()?))).collect();
+        self.next_want = (!wants.is_empty()).then_some(now + WANT_EVERY);
+        wants
     }
 
     /// Drops what a final block has settled.
@@ -141,11 +155,10 @@ impl Desk {
         for entry in &block.entries {
             self.set_head(entry.publisher, entry.place());
         }
-        self.taped = slot::of(block.end);
+        (self.taped, self.moved) = (slot::of(block.end), self.next);
     }
 
-    /// Goes on from a checkpoint.
-    pub fn jump(&mut self, ledger: &Ledger) {
+    fn jump(&mut self, ledger: &Ledger) {
         ledger.cut().heads().for_each(|(publisher, head)| self.set_head(publisher, head));
         self.taped = slot::of(ledger.tip().end);
     }
@@ -196,9 +209,12 @@ impl Desk {
         on_time.sort_unstable();
         on_time.dedup();
         share_out(&mut on_time, most_rows);
-        // Reports that repeated their late rows while the tape was stuck would grow until it could not recover.
+        // Reports that repeated their late rows while the tape was stuck would grow until it could not recover. So a
+        // tape that is far behind gets them only once a heartbeat, and only while it moves.
+        let is_due =
+            slot < self.taped + STUCK || open / HEARTBEAT != self.beat && slot < self.moved + 4 * STUCK;
         let mut late = Vec::new();
-        if slot < self.taped + STUCK && slot + 1 >= open && self.bytes > 0 {
+        if is_due && slot + 1 >= open && self.bytes > 0 {
             self.publishers.iter().for_each(|(&id, it)| it.add_late_rows(id, slot, self.taped, &mut late));
             share_out(&mut late, most_rows - on_time.len());
         }

@@ -44,8 +44,8 @@ pub(super) struct Pending {
     last: Option<(Place, WallTime)>,
     /// Two branches came together, so nothing that is dated before this is on time.
     tangled_until: WallTime,
-    /// The end before the first batch that the desk had no room for.
-    refused_after: Option<Sequence>,
+    /// The end of the last batch that the desk had no room for.
+    refused: Sequence,
 }
 
 impl Pending {
@@ -72,12 +72,22 @@ impl Pending {
         self.notices.remove(&(header.instant, seal))
     }
 
-    pub fn refuse(&mut self, header: &Header) {
-        self.refused_after.get_or_insert(header.previous.end);
+    /// After one batch has been refused, later ones are too until it has come again, since they would only take its room.
+    pub fn refuses(&mut self, header: &Header, is_full: bool) -> bool {
+        let is_refused = is_full || self.gap().is_some_and(|it| it < header.previous.end);
+        if is_refused {
+            self.refused = self.refused.max(header.end());
+        }
+        is_refused
     }
 
-    pub fn take_want(&mut self) -> Option<Sequence> {
-        self.refused_after.take().map(|it| it.max(self.head.unwrap_or_default().end))
+    /// The end after which batches have been refused.
+    pub fn gap(&self) -> Option<Sequence> {
+        if self.refused <= self.head.unwrap_or_default().end {
+            return None;
+        }
+        let whole = self.held.keys().rev().find(|it| !self.orphans.contains(it));
+        Some(whole.map_or(self.head.unwrap_or_default().end, |it| it.0)).filter(|&it| it < self.refused)
     }
 
     /// False if the tape is past it.

@@ -93,3 +93,25 @@ fn no_other_clerk_is_shown_a_batch_before_its_slot_has_closed() {
     sightings(&mut desk, SLOT..=SLOT);
     assert_eq!(desk.shown(&row(&batch)), Some(&batch));
 }
+
+#[test]
+fn a_full_desk_refuses_batches_and_asks_until_it_has_had_them_all() {
+    let mut tape = Tape::new(1);
+    let mut desk = desk(&mut tape).with_room(4000);
+    let chain: Vec<_> =
+        std::iter::successors(Some(first(50, -900)), |it| Some(after(it, -900, ""))).take(60).collect();
+    chain[..30].iter().for_each(|it| see(&mut desk, it, 0));
+    assert!(desk.lacks(&row(&chain[29])) && desk.take_wants(at(0)).is_empty());
+    for (turn, live) in (0..).zip(&chain[30..]) {
+        let newest = chain.iter().rfind(|it| desk.batch(&row(it)).is_some());
+        desk.advance(&tape.decide(&[], &Vec::from_iter(newest), &Held::of(&chain)).blocks[0]);
+        see(&mut desk, live, turn * 200);
+        // The node answers with only a few.
+        for (_, end) in desk.take_wants(at(turn * 200)) {
+            let log = chain.iter().filter(|it| (end + 1..=live.header().end()).contains(&it.header().end()));
+            log.take(4).for_each(|it| see(&mut desk, it, turn * 200));
+        }
+        assert!(newest.is_some());
+    }
+    assert!(chain.iter().all(|it| !desk.lacks(&row(it))));
+}

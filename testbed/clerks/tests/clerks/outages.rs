@@ -136,3 +136,19 @@ fn the_tape_goes_on_however_wrong_the_clocks_are() {
         assert_live(&mut venue, 15_000);
     }
 }
+
+#[test]
+fn the_tape_goes_on_when_a_sync_takes_longer_than_the_engines_timeouts() {
+    for (sync_ms, ms) in [(100, 3000), (450, 15_000), (1500, 60_000)] {
+        let mut venue = warm(Venue::new(Plan { sync_ms, ..plan(13, 4, 4) }));
+        venue.run(ms);
+        assert_live(&mut venue, ms);
+        // Now and then a batch comes late, and its publisher sends no other.
+        venue.hosts.iter_mut().for_each(|it| it.side = 1);
+        venue.run(50);
+        venue.hosts.iter_mut().for_each(|it| it.side = 0);
+        venue.orders_per_s = 0.0;
+        venue.run(500);
+        assert_live(&mut venue, ms);
+    }
+}

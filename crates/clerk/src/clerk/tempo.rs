@@ -1,0 +1,53 @@
+//! The engine's clock. Its timeouts are fixed, so clerks with slow disks or starved processors would time out for ever.
+//! This clock runs slower while a quorum votes and yet makes no block, which stretches every timeout.
+
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+/// It is longer than a few dead leaders in a row take.
+const STALL: Duration = Duration::from_secs(4);
+const MOST_STRETCH: u32 = 16;
+/// The stretch is halved again after so long.
+const CALM: Duration = Duration::from_secs(60);
+
+pub struct Tempo {
+    /// The node's clock and the engine's, when they were last read.
+    read: (Instant, Instant),
+    stretch: u32,
+    changed: Instant,
+    /// The last moment at which a stall had another explanation.
+    excused: Instant,
+}
+
+impl Tempo {
+    pub fn new(now: Instant) -> Self {
+        Self { read: (now, now), stretch: 1, changed: now, excused: now }
+    }
+
+    pub fn stretch(&self) -> u32 {
+        self.stretch
+    }
+
+    /// The tape last moved at `moved`.
+    pub fn advance(&mut self, now: Instant, moved: Instant, has_quorum: impl FnOnce() -> bool) {
+        self.read = (now, self.read.1 + (now - self.read.0) / self.stretch);
+        let stalled = now - moved.max(self.excused).max(self.changed);
+        if now - moved > STALL / 4 && !has_quorum() {
+            self.excused = now;
+        } else if stalled > STALL * self.stretch {
+            (self.stretch, self.changed) = ((self.stretch * 2).min(MOST_STRETCH), now);
+        } else if self.stretch > 1 && now - self.changed > CALM && now - moved < STALL {
+            (self.stretch, self.changed) = (self.stretch / 2, now);
+        }
+    }
+
+    pub fn engine_time(&self) -> Instant {
+        self.read.1
+    }
+
+    /// When the engine's clock will show `time`.
+    pub fn when(&self, time: Instant) -> Instant {
+        self.read.0 + (time - self.read.1).min(CALM) * self.stretch
+    }
+}

@@ -1,0 +1,113 @@
+//! Runs the engine, and carries its messages and decisions.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::Suite;
+use evencast_tape::Certified;
+use evencast_types::{Instant, NodeId, Now};
+
+use super::Clerk;
+use crate::engine::{Channel, Delivery, Engine, Outgoing, SignedVote};
+use crate::message::{Message, Office};
+use crate::store::Disk;
+
+/// While blocks come at least this often, each clerk makes most certificates from the votes itself. So it passes one on
+/// only to the seats 1, 2, 4, 8 and so on after its own, which halves its notes and still reaches a clerk that lacks it.
+const BRISK: Duration = Duration::from_millis(600);
+
+impl<S: Suite, D: Disk> Clerk<S, D> {
+    pub(super) fn take_engine_message(
+        &mut self,
+        from: NodeId,
+        office: Office,
+        channel: Channel,
+        bytes: Bytes,
+        now: Instant,
+    ) {
+        if channel == Channel::Votes
+            && let Some(vote) = SignedVote::read::<S>(&bytes).filter(|it| it.epoch == self.office().epoch)
+        {
+            self.recall.saw_vote(from, vote, now);
+        }
+        match &self.engine {
+            Some(engine)
+                if (engine.epoch(), engine.bench().committee()) == (office.epoch, office.committee) =>
+            {
+                if let Some(seat) = engine.bench().seat_of(from) {
+                    engine.receive(seat, channel, bytes);
+                }
+            }
+            _ if office >= self.office() => self.early.keep(from, office, channel, bytes),
+            _ => {}
+        }
+    }
+
+    pub(super) fn keep_tempo(&mut self, now: Instant) {
+        let voters =
+            |it: &Engine<S>| it.bench().ids().filter(|&id| self.recall.is_voting(id, now)).count() + 1;
+        self.tempo.advance(now, self.moved, || {
+            self.engine.as_ref().is_some_and(|it| voters(it) >= it.bench().quorum())
+        });
+    }
+
+    pub(super) fn run_engine(&mut self, now: Now) {
+        while let Some(engine) = &mut self.engine {
+            engine.acknowledge(self.stored);
+            if let Err(why) = engine.run(self.tempo.engine_time()) {
+                self.engine_failed(&why, now.mono);
+                break;
+            }
+            let (bench, deliveries) = (engine.bench(), engine.take_deliveries());
+            let office = Office { epoch: engine.epoch(), committee: bench.committee() };
+            engine
+                .take_accused()
+                .into_iter()
+                .for_each(|seat| self.gate.penalize(bench.seats()[seat].id, now.mono));
+            for Outgoing { channel, mut seats, bytes } in engine.take_outgoing() {
+                if let Some(vote) =
+                    (channel == Channel::Votes).then(|| SignedVote::read::<S>(&bytes)).flatten()
+                {
+                    self.recall.voted(&vote);
+                    self.must_save = true;
+                }
+                if channel == Channel::Certificates && now.mono < self.moved + BRISK {
+                    let all = bench.seats().len();
+                    seats.retain(|it| ((it + all - engine.seat()) % all).is_power_of_two());
+                }
+                let ids = seats.into_iter().map(|it| bench.seats()[it].id);
+                let message = Message::Engine(office, channel, bytes).encode();
+                if channel == Channel::Proposals {
+                    // It binds the leader to nothing, and so can travel while the disk syncs.
+                    ids.for_each(|id| self.links.send(id, message.clone(), now.mono));
+                } else {
+                    self.held.push((ids.collect(), message));
+                }
+            }
+            deliveries.into_iter().for_each(|it| self.deliver(it, now.mono));
+            self.work(now);
+            if !self.engine.as_ref().is_some_and(Engine::is_woken) {
+                break;
+            }
+        }
+    }
+
+    fn deliver(&mut self, Delivery { proposal, certificate }: Delivery, now: Instant) {
+        let mut blocks = std::mem::take(&mut self.uncertified);
+        if proposal.blocks().next().zip(blocks.last()).is_some_and(|(new, last)| new.parent != last.hash()) {
+            blocks.clear();
+        }
+        blocks.extend(proposal.blocks().cloned());
+        blocks.retain(|it| it.number >= self.ledger.blocks());
+        let Some(certificate) =
+            certificate.filter(|it| blocks.last().is_some_and(|last| last.hash() == it.tip().hash))
+        else {
+            return self.uncertified = blocks;
+        };
+        let certified = Certified { blocks, certificate };
+        match self.advance(&certified, now) {
+            Ok(_) => self.shelf.deliver(certified),
+            Err(_) => self.uncertified = certified.blocks,
+        }
+    }
+}
