@@ -31,6 +31,8 @@ The poll ends before the first fetch begins. Otherwise a late answer to the poll
 **A slip.** Where no peer has a hole's last batch, the node goes on from one that over a third of the draw give, with no signature. That was tolerable for damage, which is rare and which nobody can cause.
 I first kept it for replays too. But 15% of colluders are over a third of 3% of the draws, so one resume among 4,000 chains could have let in a hundred made-up batches. It now takes five sixths, unless the draw is the whole venue.
 
+**Another.** Loss can leave hundreds of gaps in one chain, and a replay meets them one by one. With a peer down, each would have cost it 3 s. It now stops asking after four tries that brought nothing.
+
 A replay from the beginning asks nothing about what precedes the log. Every such replay on a full log would otherwise fetch the little more that some peer has, and still begin with a gap.
 
 ## What was not folded in

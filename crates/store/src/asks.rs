@@ -34,6 +34,11 @@ impl Asks {
         self.holes.contains_key(&publisher)
     }
 
+    /// It changes whenever a batch comes.
+    pub fn taken_bytes(&self) -> u64 {
+        self.taken.1
+    }
+
     fn has_room(&self) -> bool {
         self.taken.1 < MOST_BYTES.min(self.free_bytes.unwrap_or(u64::MAX))
     }
@@ -63,6 +68,9 @@ impl Asks {
 
     /// Only what ends by `rest` is still asked for of `hole`.
     pub fn go_on(&mut self, hole: Hole, rest: Option<Place>) {
+        if self.holes.get(&hole.publisher) != Some(&hole) {
+            return;
+        }
         self.holes.remove(&hole.publisher);
         self.holes.extend(
             rest.filter(|it| it.end > hole.after).map(|last| (hole.publisher, Hole { last, ..hole })),

@@ -17,6 +17,8 @@ use crate::shared::Shared;
 const PUBLISHERS_PER_READ: usize = 4;
 /// After so many read errors in a row, a scan goes round the place.
 const TRIES: u32 = 6;
+/// A chain may have hundreds of gaps, and each takes seconds while a peer is down. So a replay asks only so often in vain.
+const MOST_VAIN_ASKS: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Halt {
@@ -63,9 +65,19 @@ struct Asking {
     awaited: Vec<NodeId>,
     /// The end of the last hole in each chain that peers were asked for.
     asked_to: FxHashMap<NodeId, Sequence>,
+    /// What the log had taken in when the asking last began, and how often it has begun with no more than the time before.
+    taken_bytes: u64,
+    vain_asks: u32,
 }
 
 impl Asking {
+    /// False if it has given up.
+    fn begin(&mut self, publishers: impl Iterator<Item = NodeId>, taken_bytes: u64) -> bool {
+        self.vain_asks += u32::from(std::mem::replace(&mut self.taken_bytes, taken_bytes) == taken_bytes);
+        self.unseen.extend(publishers.filter(|_| self.vain_asks <= MOST_VAIN_ASKS));
+        !self.unseen.is_empty()
+    }
+
     fn wants(&self, Hole { publisher, after, last, .. }: Hole) -> bool {
         (self.is_resumed || after > Sequence::ZERO)
             && last.end > after.max(self.asked_to.get(&publisher).copied().unwrap_or_default())
@@ -240,11 +252,11 @@ impl Tail {
         let mut missed = self.shared.stretch(publisher, self.ends[&publisher])?;
         let (after, last) = (self.ends[&publisher], missed.first().map(|it| it.header().previous));
         let hole = last.map(|last| Hole { publisher, after, last, is_damage: false });
-        if let Some(asking) =
-            self.asking.as_mut().filter(|it| self.is_replaying && hole.is_some_and(|hole| it.wants(hole)))
+        if let Some(asking) = self.asking.as_mut().filter(|_| self.is_replaying)
+            && hole.is_some_and(|hole| asking.wants(hole))
+            && let publishers = self.firsts.keys().copied().chain([publisher])
+            && asking.begin(publishers, self.shared.state.lock().asks.taken_bytes())
         {
-            asking.unseen =
-                self.firsts.keys().copied().filter(|&it| it != publisher).chain([publisher]).collect();
             return Ok(());
         }
         missed.retain(|entry| entry.header().end() <= until);
