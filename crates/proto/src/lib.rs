@@ -29,7 +29,7 @@ pub use admission::ration::Ration;
 pub use confirm::jury::print_of_witnesses;
 pub use confirm::witnesses::MAX_UNCONFIRMED;
 pub use crypto::{Production, SecretKey, Suite};
-pub use engine::{Core, Output, Proven, Setup, Unchecked};
+pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;
 #[cfg(feature = "testbed")]

@@ -15,8 +15,10 @@ mod relayed;
 mod rosters;
 mod split;
 mod standing;
+mod tape;
 
 pub use ahead::{Proven, Unchecked};
+pub use tape::TapeNews;
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -144,6 +146,7 @@ pub struct Core<S: Suite, L> {
     fairness: Fairness,
     backlog: backlog::Backlog,
     roster_notes: VecDeque<(NodeId, Vec<u8>)>,
+    tape: tape::Carried,
     public: PublicKey,
     listed: bool,
     started: Instant,
@@ -202,6 +205,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             fairness: Fairness::new(&context),
             backlog: Default::default(),
             roster_notes: Default::default(),
+            tape: Default::default(),
             listed: false,
             started: now.mono,
             has_started: false,
@@ -307,6 +311,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.contests.timeout(),
             self.publisher.timeout(),
             self.publisher.past_timeout(),
+            self.publisher.booking_timeout(),
             self.fleet.timeout(),
             self.borrower.timeout(),
             self.shares_timeout(),
@@ -320,6 +325,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
+        self.publisher.review_bookings(now.mono);
         self.advance_publisher(now);
         self.judge_relays(now.mono);
         self.fairness.handle_timeout(now, &mut self.context);

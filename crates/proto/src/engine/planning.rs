@@ -28,8 +28,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.conduct.is_some() {
             return None;
         }
-        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
-        (self.is_behind() && !uses_posts).then_some(())?;
+        (self.is_behind() && !self.has_posts()).then_some(())?;
         let Self { publisher, context, sessions, estimator, .. } = self;
         let (booking, mark) =
             publisher.poll_booking_ahead(now.mono, self.durable, context, sessions, estimator.as_ref())?;

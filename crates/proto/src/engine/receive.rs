@@ -104,6 +104,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.spares.handle_spare(now, &mut self.context, group, (watch, prints), shard);
                 self.handle_shard(arrived, &shard);
             }
+            Frame::Notice { notice } if notice.publisher == from => self.handle_notice(arrived, notice),
+            Frame::Tape { note } => self.handle_tape_note(arrived, from, note),
+            Frame::Clerk { note } => self.handle_clerk_note(arrived, from, note),
             Frame::Roster { note } => self.handle_roster_note(from, note),
             Frame::Fairness { note } => {
                 let served = (&*self.estimator, self.fleet.is_capped(from));

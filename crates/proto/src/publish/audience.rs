@@ -77,6 +77,11 @@ impl Audience {
         Duration::from_nanos(self.delay_by_id_ns[id.index()].into())
     }
 
+    /// Zero for a member that has joined since the last refresh.
+    pub fn known_delay(&self, id: NodeId) -> Duration {
+        self.delay_by_id_ns.get(id.index()).map_or(Duration::ZERO, |&ns| Duration::from_nanos(ns.into()))
+    }
+
     pub fn farthest(&self) -> Duration {
         self.peers.first().map_or(Duration::ZERO, |&id| self.delay(id))
     }

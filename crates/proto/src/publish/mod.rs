@@ -7,6 +7,7 @@ pub(crate) mod burst;
 pub(crate) mod calendar;
 mod earlier_ids;
 pub(crate) mod filling;
+pub(crate) mod hold;
 pub(crate) mod link_use;
 pub(crate) mod order_ids;
 mod past;

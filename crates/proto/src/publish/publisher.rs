@@ -15,6 +15,7 @@ use crate::publish::aged::AgedAtPeers;
 use crate::publish::audience::RELEASE_GUARD;
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
+use crate::publish::hold::Hold;
 use crate::publish::order_ids::OrderIds;
 use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
@@ -32,6 +33,8 @@ const SLOW_WIRE: Duration = Duration::from_millis(100);
 const LONGEST_SYNC_ALLOWANCE: Duration = Duration::from_millis(2);
 /// Only a step of the clock sets an instant back by more than this, and such a step is followed.
 const CLOCK_STEP: Duration = Duration::from_secs(1);
+/// A batch that is held is booked this much before it has to be, in case the core wakes late.
+const BOOKING_SLACK: Duration = Duration::from_millis(3);
 const MOVED_AFTER: Duration = Duration::from_millis(1);
 
 struct Syncing {
@@ -41,6 +44,8 @@ struct Syncing {
     route: Route,
     on_link: Duration,
     signed_at: Instant,
+    /// Posts and bodies leave as soon as a batch is booked, so the part of the hold that the wire does not need comes first.
+    book_at: Instant,
     instant: Instant,
 }
 
@@ -56,6 +61,7 @@ struct Flying {
 pub(crate) struct Publisher {
     pub planner: Planner,
     pub throttle: Throttle,
+    pub hold: Hold,
     secret: SecretKey,
     /// Batches that were signed before this start, and that no peer may have.
     unsent: Vec<Batch>,
@@ -71,6 +77,8 @@ pub(crate) struct Publisher {
     /// When the ration lets the draft close.
     turn: Instant,
     syncing: VecDeque<Syncing>,
+    /// When the core must wake to book the first of those.
+    booking_due: Instant,
     /// The batch whose booking is out.
     booking: Option<Syncing>,
     flying: VecDeque<Flying>,
@@ -102,6 +110,7 @@ impl Publisher {
         Self {
             planner,
             throttle: Throttle::default(),
+            hold: Hold::default(),
             secret,
             unsent,
             first: None,
@@ -112,6 +121,7 @@ impl Publisher {
             stamped: WallTime::ZERO,
             turn: Instant::ZERO,
             syncing: VecDeque::new(),
+            booking_due: Instant::NEVER,
             booking: None,
             flying: VecDeque::new(),
             first_landing: Duration::ZERO,
@@ -168,6 +178,16 @@ impl Publisher {
         if let Some((end, _)) = self.ahead.take_if(|(_, mark)| *mark <= durable) {
             self.accepted = end;
         }
+        // The others are accepted as they are booked.
+        let on_disk = self.syncing.iter().take_while(|it| it.mark <= durable);
+        if let Some(held) = on_disk.filter(|it| it.book_at > it.signed_at).last() {
+            self.accepted = self.accepted.max(held.batch.header().end());
+        }
+    }
+
+    pub fn own_reach(&mut self, context: &Context, estimator: &dyn Estimator) -> Duration {
+        self.planner.refresh(context, estimator);
+        self.planner.audience.farthest().max(self.planner.posts_lead.saturating_sub(Hold::margin(context)))
     }
 
     /// Reads the ids of the recovered chain, a turn at a time. Once it has them all, it returns the batch to build on.
@@ -220,6 +240,7 @@ impl Publisher {
                 mark: signing.streams.appended,
                 route,
                 signed_at: now,
+                book_at: now,
                 instant: now,
             });
         }
@@ -250,9 +271,9 @@ impl Publisher {
         let excused = 4 * signing.context.lag;
         // A batch that is on disk by now was only waiting for this thread, and is about to be booked.
         let is_held_up = |it: &Syncing| {
-            (it.mark > durable || self.booking.is_some()) && now - it.signed_at > SLOW_DISK + excused
+            (it.mark > durable || self.booking.is_some()) && now - it.book_at > SLOW_DISK + excused
         };
-        if self.planner.is_full(now, self.syncing.iter().map(|it| it.on_link).sum())
+        if self.planner.is_full(now, self.unbooked(now))
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
             || signing.streams.store.unconfirmed_bytes() >= signing.streams.store.most_unconfirmed_bytes()
             || self.syncing.front().is_some_and(is_held_up)
@@ -282,6 +303,13 @@ impl Publisher {
         Ok(sequence)
     }
 
+    /// How long the link will be behind once it has sent the batches that wait. Those that are held have their own time.
+    fn unbooked(&self, now: Instant) -> Duration {
+        let last_due = self.syncing.back().map_or(now, |it| it.book_at.max(now));
+        let free_at = self.syncing.iter().fold(now, |free_at, it| free_at.max(it.book_at) + it.on_link);
+        free_at - last_due
+    }
+
     fn close_at(&self) -> Instant {
         if self.draft.count() == 0 {
             Instant::NEVER
@@ -292,6 +320,16 @@ impl Publisher {
 
     pub fn timeout(&self) -> Instant {
         self.flying.front().map_or(Instant::NEVER, |oldest| oldest.release_at).min(self.close_at())
+    }
+
+    pub fn booking_timeout(&self) -> Instant {
+        self.booking_due
+    }
+
+    /// A batch that is due, and still waits, waits for the disk or the planner. Either wakes the core.
+    pub fn review_bookings(&mut self, now: Instant) {
+        self.booking_due =
+            self.syncing.iter().map(|it| it.book_at).find(|&at| at > now).unwrap_or(Instant::NEVER);
     }
 
     /// Closes the draft if its time has come, and shows the batches whose instant has passed.
@@ -325,7 +363,12 @@ impl Publisher {
         self.throttle.charge(now.mono, cost::of_batch(BATCH_OVERHEAD_BYTES));
         self.planner.refresh(context, *estimator);
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
-        let instant = self.planner.forecast(now.mono + self.sync_time, route);
+        let named_sooner = now.wall - self.planner.stamp(*now, now.mono);
+        let spare = match self.hold.length(context, &self.planner) {
+            Duration::ZERO => Duration::ZERO,
+            hold => (hold + named_sooner).saturating_sub(self.planner.lead(route)),
+        };
+        let instant = self.planner.forecast(now.mono + self.sync_time.max(spare), route);
         let first = self.first.expect("only an open publisher has a draft");
         // Readers sort by instant, and a batch is never booked ahead of the one before it.
         let stamp = self.planner.stamp(*now, instant);
@@ -333,7 +376,9 @@ impl Publisher {
         let header =
             Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
-        self.tip = batch.receipt().place();
+        let receipt = batch.receipt();
+        self.hold.announce::<S>(*now, context, &receipt, &self.secret);
+        self.tip = receipt.place();
         (self.first, self.closed_at) = (Some(self.tip.end), now.mono);
         let mark = streams.append(Record::Signed(batch.clone()));
         self.syncing.push_back(Syncing {
@@ -343,8 +388,10 @@ impl Publisher {
             mark,
             route,
             signed_at: now.mono,
+            book_at: now.mono + spare.saturating_sub(BOOKING_SLACK),
             instant,
         });
+        self.review_bookings(now.mono);
     }
 
     /// Starts booking the next batch that is on disk. No copy leaves before that, so a crash cannot fork the chain.
@@ -356,9 +403,10 @@ impl Publisher {
         sessions: &mut Sessions<S>,
         estimator: &dyn Estimator,
     ) -> Option<Booking<S>> {
-        let synced = self.syncing.pop_front_if(|it| it.mark <= durable && self.booking.is_none())?;
-        self.sync_time = (self.sync_time * 7 + (now - synced.signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
-        self.accepted = synced.batch.header().end();
+        let is_ready = |it: &mut Syncing| it.mark <= durable && it.book_at <= now && self.booking.is_none();
+        let synced = self.syncing.pop_front_if(is_ready)?;
+        self.sync_time = (self.sync_time * 7 + (now - synced.book_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
+        self.accepted = self.accepted.max(synced.batch.header().end());
         self.planner.refresh(context, estimator);
         Some(self.begin_booking(now, synced, context, sessions, estimator))
     }
@@ -375,7 +423,8 @@ impl Publisher {
         estimator: &dyn Estimator,
     ) -> Option<(Booking<S>, Mark)> {
         let is_free = self.booking.is_none() && self.ahead.is_none();
-        self.syncing.front().filter(|it| is_free && it.mark > durable && it.route != Route::Split)?;
+        let next = self.syncing.front().filter(|it| is_free && it.book_at <= now);
+        next.filter(|it| it.mark > durable && it.route != Route::Split)?;
         self.planner.refresh(context, estimator);
         let signed = self.syncing.pop_front_if(|_| !self.planner.audience.peers.is_empty())?;
         let &mut (_, mark) = self.ahead.insert((signed.batch.header().end(), signed.mark));

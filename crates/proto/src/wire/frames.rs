@@ -6,6 +6,7 @@ use evencast_types::{NodeId, Sequence};
 use crate::admission::ration::Ration;
 use crate::wire::batch::Receipt;
 use crate::wire::fork::Fork;
+use crate::wire::notice::Notice;
 use crate::wire::records::*;
 use crate::wire::{Field, MAX_FRAMES_BYTES};
 
@@ -144,6 +145,12 @@ frames! {
     /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
     59 Greeted { stamp_echo: u64, stamp: u64 }
     60 Echo { echo: Echo }
+    /// To a clerk, ahead of the sender's own batch.
+    61 Notice { notice: Box<Notice> }
+    /// From one node's replica of the tape to another's.
+    62 Tape { note: &'a [u8] }
+    /// From one clerk to another.
+    63 Clerk { note: &'a [u8] }
 }
 
 impl Frame<'_> {

@@ -13,8 +13,6 @@ use crate::wire::batch::{Receipt, take};
 pub struct Notice {
     pub publisher: NodeId,
     pub instant: WallTime,
-    /// The seal of the batch before, or zeros for the first after a start.
-    pub before: Hash,
     pub seal: Hash,
     pub signature: Signature,
 }
@@ -25,9 +23,9 @@ impl Notice {
         blake3::keyed_hash(&receipt.hash(), &receipt.signature).into()
     }
 
-    pub fn sign<S: Suite>(receipt: &Receipt, before: Hash, key: &SecretKey, venue: &str) -> Self {
+    pub fn sign<S: Suite>(receipt: &Receipt, key: &SecretKey, venue: &str) -> Self {
         let (publisher, instant) = (receipt.header.publisher, receipt.header.instant);
-        let unsigned = Self { publisher, instant, before, seal: Self::seal_of(receipt), signature: [0; 64] };
+        let unsigned = Self { publisher, instant, seal: Self::seal_of(receipt), signature: [0; 64] };
         Self { signature: S::sign(key, &unsigned.digest(venue)), ..unsigned }
     }
 
@@ -47,7 +45,6 @@ impl Notice {
     fn put_unsigned(&self, out: &mut Vec<u8>) {
         self.publisher.put(out);
         self.instant.as_nanos().put(out);
-        out.put_slice(&self.before);
         out.put_slice(&self.seal);
     }
 }
@@ -62,7 +59,6 @@ impl Field<'_> for Box<Notice> {
         Some(Self::new(Notice {
             publisher: Field::get(bytes)?,
             instant: WallTime::from_nanos(Field::get(bytes)?),
-            before: take(bytes)?,
             seal: take(bytes)?,
             signature: take(bytes)?,
         }))
