@@ -16,6 +16,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses every order; `evencast status` says why"
+      - alert: EvencastTapeStopped
+        expr: evencast_tape_lag_seconds > 10
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The tape at {{ $labels.instance }} has stopped, or is far behind; `evencast status` says why"
+      - alert: EvencastClerkIdle
+        expr: evencast_clerk_idle == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The clerk at {{ $labels.instance }} does not vote; `evencast status` says why"
       - alert: EvencastPostOut
         expr: evencast_post_fit == 0 or evencast_posts_stale == 1
         for: 30s

@@ -28,6 +28,7 @@ static SERVER: LazyLock<Mutex<(Link, Log, TempDir)>> = LazyLock::new(|| {
         credential: Default::default(),
         node,
         roster,
+        tape: Default::default(),
     };
     Mutex::new((evencast_api::start(settings, log.reader(), || ()).unwrap(), log, dir))
 });

@@ -4,6 +4,7 @@ mod demo;
 mod harness;
 mod posts;
 mod relays;
+mod tape;
 
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, TcpListener};

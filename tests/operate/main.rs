@@ -14,6 +14,7 @@ mod posts;
 mod proposals;
 mod signers;
 mod sites;
+mod tape;
 mod trials;
 mod upgrade;
 mod venue;

@@ -158,6 +158,7 @@ fn an_unsigned_venue_of_the_third_release_goes_on_from_its_files() {
     venue.start("nyc");
     venue.wait_until_healthy("nyc");
     venue.publish("nyc", "upgraded");
+    venue.wait_for_tape(&NAMES, &["upgraded"]);
     let all = "first old-key leaver old-disk new-key restarted new-disk last upgraded";
     NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
 }
@@ -187,6 +188,7 @@ fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change()
     venue.start("lon");
     venue.wait_until_healthy("lon");
     venue.publish("lon", "joined");
+    venue.wait_for_tape(&["ams", "lon"], &["joined"]);
     let all = "first old-key leaver old-disk new-key restarted new-disk last joined";
     ["ams", "lon"].iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
 }
@@ -199,6 +201,7 @@ fn a_signed_venue_of_the_third_release_goes_on_from_its_files() {
     venue.ok("venue submit");
     NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 4));
     venue.publish("lon", "amended");
+    venue.wait_for_tape(&NAMES, &["amended"]);
     let all = "first old-key second joiner new-key restarted last amended";
     NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
 

@@ -20,6 +20,8 @@ use crate::steps::Steps;
 pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
+    pub tape: evencast_replica::Reader,
+    pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,
     pub silences: Listener,
     pub roster: Arc<ArcSwap<Roster>>,

@@ -17,6 +17,7 @@ pub const OK: &str = "200 OK";
 pub const UNAVAILABLE: &str = "503 Service Unavailable";
 pub const NOT_FOUND: &str = "404 Not Found";
 const BATCH_PATH: &str = "/v1/batch/";
+const BLOCK_PATH: &str = "/v1/block/";
 const STREAM_PATH: &str = "/v1/stream";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -27,6 +28,8 @@ pub enum Route {
         publisher: NodeId,
         sequence: u64,
     },
+    /// The proof of this block.
+    Block(u64),
     /// With the value of `Sec-WebSocket-Accept`.
     Upgrade(String),
     /// Each has a status line and an explanation.
@@ -114,9 +117,12 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         Some(path) if path.starts_with(BATCH_PATH) => batch_route(&path[BATCH_PATH.len()..]).unwrap_or(
             Route::Mistaken("400 Bad Request", "The path is /v1/batch/PUBLISHER/SEQUENCE, with two numbers."),
         ),
+        Some(path) if path.starts_with(BLOCK_PATH) => path[BLOCK_PATH.len()..]
+            .parse()
+            .map_or(Route::Mistaken("400 Bad Request", "The path is /v1/block/NUMBER."), Route::Block),
         _ => Route::Mistaken(
             NOT_FOUND,
-            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, and /v1/stream for a WebSocket.",
+            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, and /v1/stream for a WebSocket.",
         ),
     }
 }

@@ -28,6 +28,7 @@ mod socket;
 mod steady;
 mod steps;
 mod subscription;
+mod tape;
 mod wire;
 mod writers;
 
@@ -42,6 +43,7 @@ pub use link::{Link, client_health};
 pub use mail::{Errand, Query};
 pub use pages::serve_pages;
 pub use settings::{Settings, StartError};
+pub use tape::{TapeView, client_block};
 
 /// Binds every endpoint and starts the server's thread. It calls `wake_core` when submissions or
 /// queries wait in the link.
@@ -54,9 +56,10 @@ pub fn start(
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
     }
+    let clock = Arc::clone(&settings.tape.clock);
     let server = server::Server::bind(settings, log.clone(), Box::new(wake_core))?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;
-    Ok(Link::new(shared, log, endpoints, thread, writers))
+    Ok(Link::new(shared, log, clock, endpoints, thread, writers))
 }

@@ -15,6 +15,7 @@ use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
 use crate::shared::{FromCore, Shared, lock};
+use crate::tape::VenueClock;
 use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
 
 const MAX_HEALTH_CHANGES: usize = 16;
@@ -28,6 +29,7 @@ pub struct Link {
     thread: Option<JoinHandle<()>>,
     writers: Writers,
     log: Reader,
+    clock: VenueClock,
     /// The log's end when the writers were last woken.
     written_end: u64,
     taken: Vec<Submission>,
@@ -42,6 +44,7 @@ impl Link {
     pub(crate) fn new(
         shared: Arc<Shared>,
         log: Reader,
+        clock: VenueClock,
         endpoints: Vec<Endpoint>,
         thread: JoinHandle<()>,
         writers: Writers,
@@ -53,6 +56,7 @@ impl Link {
             thread: Some(thread),
             writers,
             log,
+            clock,
             written_end,
             taken,
             answers,
@@ -75,6 +79,12 @@ impl Link {
     /// While the roster lists this node at another address than it runs at, `/health` fails.
     pub fn set_moved(&mut self, is_moved: bool) {
         self.is_moved = is_moved;
+    }
+
+    /// For the thread that appends to the tape, to call when it has.
+    pub fn tape_bell(&self) -> impl Fn() + Send + 'static {
+        let shared = Arc::clone(&self.shared);
+        move || shared.wake_server()
     }
 
     pub fn counters(&self) -> Counters {
@@ -105,7 +115,7 @@ impl Link {
         };
         for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
         {
-            let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall())
+            let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
                 || expires.is_some_and(|moment| moment < clock::mono());
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)

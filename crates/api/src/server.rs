@@ -69,16 +69,18 @@ impl Server {
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             old_orders: OldOrders::new(log.clone(), settings.node),
-            silences: silence::Listener::new(log.clone(), Instant::now()),
+            silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
+            tape: settings.tape.reader,
+            venue_clock: Arc::clone(&settings.tape.clock),
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
             health: Health::STARTING,
             marks: Watermarks::default(),
             now: Instant::now(),
-            clocks: evencast_sys::host::clock::now(),
+            clocks: (settings.tape.clock)(),
             steps: Steps::default(),
             submissions: Vec::new(),
             questions: Vec::new(),
@@ -150,7 +152,7 @@ impl Server {
         self.follow_credential();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
-        context.clocks = evencast_sys::host::clock::now();
+        context.clocks = (context.venue_clock)();
         if context.steps.has_gone_back(context.now, context.clocks.wall, Instant::now()) {
             self.connections.values().for_each(|connection| lock(connection).handle_step_back(context));
         }
@@ -259,7 +261,10 @@ impl Server {
                 Ok(connection) => {
                     has_accepted = true;
                     self.next_key += 1;
-                    let has_room = room::for_connections(self.connections.len() + 1, connection.socket());
+                    // The newest may have the low number of the last that was shed.
+                    let sockets = self.connections.values().map(|it| lock(it).socket());
+                    let highest = sockets.fold(connection.socket(), i32::max);
+                    let has_room = room::for_connections(self.connections.len() + 1, highest);
                     if !has_room {
                         self.shed();
                     }

@@ -15,6 +15,7 @@ pub struct Settings {
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.
     pub roster: Arc<Roster>,
+    pub tape: crate::TapeView,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use evencast_client::Event;
 use evencast_proto::store::Record;
 use evencast_store::{Reader, Tail};
-use evencast_sys::host::clock;
 use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::restarts::Restarts;
+use crate::tape::VenueClock;
 
 /// Random arrivals leave a pause of this many mean pauses about once in nine million.
 const USUAL_PAUSES: u32 = 16;
@@ -23,6 +23,7 @@ const PIECE_BYTES: u64 = 16 * 1024;
 /// Follows the log.
 pub struct Listener {
     log: Reader,
+    clock: VenueClock,
     tail: Tail,
     records: Vec<Record>,
     last_turn: Instant,
@@ -31,13 +32,13 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn new(log: Reader, now: Instant) -> Self {
+    pub fn new(log: Reader, clock: VenueClock, now: Instant) -> Self {
         let ((ends, tail), mut habits) = (log.tail(), Habits::default());
         let has_orders = |(publisher, _): &(NodeId, Sequence)| {
             log.last(*publisher).is_some_and(|it| it.header().count > 0)
         };
         ends.into_iter().filter(has_orders).for_each(|(publisher, end)| habits.skip_to(publisher, end, now));
-        Self { log, tail, records: Vec::new(), last_turn: now, habits, restarts: Restarts::default() }
+        Self { log, clock, tail, records: Vec::new(), last_turn: now, habits, restarts: Restarts::default() }
     }
 
     pub fn listen(&mut self, now: Instant, is_tick: bool) {
@@ -54,7 +55,7 @@ impl Listener {
                     .into_iter()
                     .for_each(|(publisher, end)| self.habits.skip_to(publisher, end, now));
             }
-            let wall = clock::wall();
+            let wall = (self.clock)().wall;
             for record in self.records.drain(..) {
                 let Record::Batch { batch, arrived, .. } = record else { continue };
                 let header = batch.header();

@@ -7,7 +7,6 @@ use evencast_client::{CloseReason, Event, History, Message, Positions};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
-use evencast_sys::host::clock;
 use evencast_types::{NodeId, Sequence};
 
 use crate::context::Context;
@@ -21,6 +20,7 @@ use crate::wire::Wire;
 
 pub struct Subscription {
     log: Reader,
+    clock: crate::tape::VenueClock,
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
@@ -91,6 +91,7 @@ impl Subscription {
         let level_at = is_from_now.then(Instant::now);
         Self {
             log: log.clone(),
+            clock: Arc::clone(&context.venue_clock),
             tail,
             feed,
             records: Vec::new(),
@@ -175,7 +176,7 @@ impl Subscription {
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
-        let clocks = clock::now();
+        let clocks = (self.clock)();
         wire.send_skew(clocks, false);
         let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {

@@ -3,6 +3,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 
+use crate::tape::message as tape;
 use crate::{
     BatchHash, CloseReason, Event, Fairness, Health, History, LastOrder, MAX_FRAME_BYTES, Meant, Message,
     Order, Positions, Request, Terms, Welcome,
@@ -20,6 +21,7 @@ mod kind {
     pub const ASK_TIME: u8 = 0x06;
     pub const HISTORY: u8 = 0x07;
     pub const STEADY: u8 = 0x08;
+    pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
     pub const HEALTH: u8 = 0x11;
@@ -137,6 +139,9 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_slice(venue.as_bytes());
         }),
         Request::Steady => frame(out, kind::STEADY, |_| {}),
+        Request::Tape { from } => {
+            frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
+        }
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -169,6 +174,8 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             Request::History(History { last, venue: get_text(body)? })
         }
         kind::STEADY => Request::Steady,
+        kind::TAPE if body.is_empty() => Request::Tape { from: None },
+        kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
         other => return Err(DecodeError::UnknownType(other)),
@@ -208,6 +215,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         }
         Message::Closed { reason } => frame(out, kind::CLOSED, |out| put_code(out, &CLOSE_REASONS, *reason)),
         Message::Event(event) => encode_event(event, out),
+        Message::Tape(message) => tape::encode(message, out),
     }
 }
 
@@ -291,6 +299,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::FULL => Message::Closed { reason: CloseReason::Full },
         kind::DIVERGED => Message::Closed { reason: CloseReason::Diverged { publisher: get_node(body)? } },
         kind::CLOSED => Message::Closed { reason: get_code(body, &CLOSE_REASONS)? },
+        other if tape::KINDS.contains(&other) => Message::Tape(tape::decode(other, body)?),
         other => Message::Event(decode_event(other, body)?),
     })
 }
@@ -349,7 +358,7 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
     })
 }
 
-fn frame(out: &mut Vec<u8>, kind: u8, fields: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn frame(out: &mut Vec<u8>, kind: u8, fields: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend([0, 0, 0, 0, kind]);
     fields(out);

@@ -32,6 +32,14 @@ pub enum Error {
     Replaced,
     #[error("the cursor is of the venue {cursor:?}, but the node is of {node:?}")]
     OtherVenue { cursor: String, node: String },
+    #[error("the node's tape begins at block {first}, and what came before is past its retention")]
+    TooOld { first: u64 },
+    #[error("the node cannot read block {number} from its disk; ask another node")]
+    UnreadableBlock { number: u64 },
+    #[error("the node's block {number} does not follow the one before it, so it has another tape")]
+    OtherTape { number: u64 },
+    #[error("the node is of a release that has no tape")]
+    NoTape,
 }
 
 impl Error {
@@ -44,6 +52,10 @@ impl Error {
                 | Self::Decode(_)
                 | Self::Replaced
                 | Self::OtherVenue { .. }
+                | Self::TooOld { .. }
+                | Self::UnreadableBlock { .. }
+                | Self::OtherTape { .. }
+                | Self::NoTape
         )
     }
 }

@@ -24,6 +24,8 @@ pub enum DecodeError {
     Subscribe,
     #[error("`venue` and `last` go in a message of the type `history`, which needs a `venue`")]
     History,
+    #[error("`tape` takes `from`, which is a block's number, and nothing else")]
+    Tape,
     #[error(
         "`deadline_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
     )]
@@ -55,13 +57,40 @@ enum Type {
     Subscribe,
     History,
     Steady,
+    Tape,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
 enum Origin {
     Now,
     Beginning,
+    Block(u64),
+}
+
+/// By hand, because an untagged enum would copy whatever the client sent into a tree too.
+impl<'de> Deserialize<'de> for Origin {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        struct Visitor;
+        impl serde::de::Visitor<'_> for Visitor {
+            type Value = Origin;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("\"now\", \"beginning\" or a block's number")
+            }
+
+            fn visit_u64<E>(self, number: u64) -> Result<Origin, E> {
+                Ok(Origin::Block(number))
+            }
+
+            fn visit_str<E: serde::de::Error>(self, word: &str) -> Result<Origin, E> {
+                match word {
+                    "now" => Ok(Origin::Now),
+                    "beginning" => Ok(Origin::Beginning),
+                    _ => Err(E::unknown_variant(word, &["now", "beginning"])),
+                }
+            }
+        }
+        input.deserialize_any(Visitor)
+    }
 }
 
 pub fn meant(text: &str) -> Meant {
@@ -114,11 +143,19 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
                 (None, Some(cursor)) => {
                     Some(cursor.into_iter().map(|(id, next)| (NodeId(id), next)).collect())
                 }
-                (Some(_), Some(_)) => return Err(DecodeError::Subscribe),
+                (Some(_), _) => return Err(DecodeError::Subscribe),
             };
             Ok(Request::Subscribe { from })
         }
         Fields { r#type: Type::Subscribe, .. } => Err(DecodeError::Subscribe),
+        Fields { r#type: Type::Tape, id: None, text: None, base64: None, from, cursor: None, .. } => {
+            match from {
+                None | Some(Origin::Now) => Ok(Request::Tape { from: None }),
+                Some(Origin::Block(number)) => Ok(Request::Tape { from: Some(number) }),
+                Some(Origin::Beginning) => Err(DecodeError::Tape),
+            }
+        }
+        Fields { r#type: Type::Tape, .. } => Err(DecodeError::Tape),
     }
 }
 

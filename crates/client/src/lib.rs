@@ -1,7 +1,8 @@
 //! The traders' library for Evencast.
 //!
 //! A [`Publisher`] hands orders to the trader's own node, and a [`Subscriber`] reads every order in
-//! the venue. Both reconnect by themselves, without losing or doubling an order.
+//! the venue as it lands. A [`Tape`] reads them in their final sequence. All reconnect by themselves,
+//! without losing or doubling an order.
 //!
 //! ```no_run
 //! use evencast_client::{Event, Publisher, Start, Subscriber, Target};
@@ -33,6 +34,7 @@ mod node_clock;
 mod publisher;
 mod spelling;
 mod subscriber;
+mod tape;
 mod target;
 
 pub use connection::{Connection, Error};
@@ -48,4 +50,5 @@ pub use message::{
 };
 pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};
 pub use subscriber::{Start, Subscriber};
+pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder};
 pub use target::{Endpoint, EndpointError, Target};

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
+use crate::TapeMessage;
 use crate::spelling::{base64_bytes, hex_id, order_body};
 use crate::{BatchHash, History};
 
@@ -39,6 +40,10 @@ pub enum Request {
     /// From now on, this connection's heartbeats, answers about the time and deadlines go by a clock that is never stepped
     /// or slewed. It began at the first heartbeat's time.
     Steady,
+    /// Reads the tape from this block, or else from the next.
+    Tape {
+        from: Option<u64>,
+    },
     /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
     AskTime {
         asked: WallTime,
@@ -110,6 +115,8 @@ pub enum Message {
     },
     #[serde(untagged)]
     Event(Event),
+    #[serde(untagged)]
+    Tape(TapeMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -4,7 +4,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use evencast_api::{Errand, Link, client_health};
@@ -13,10 +13,11 @@ use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production}
 use evencast_roster::is_letter;
 use evencast_store::Log;
 use evencast_sys::host::{Inbox, clock};
-use evencast_types::{Instant, NodeId, Now, Refusal, Sequence, WallTime};
+use evencast_types::{Instant, NodeId, Now, Refusal, Sequence};
 use smallvec::SmallVec;
 
 use crate::checkers::Checkers;
+use crate::clocks::Clocks;
 use crate::dispatch::Dispatch;
 use crate::outbox::{Outbox, Untimed};
 use crate::overload::Overload;
@@ -26,6 +27,7 @@ use crate::probing::Probing;
 use crate::reporter::{Reporter, View};
 use crate::shared::Shared;
 use crate::status::SocketCounters;
+use crate::tape::Tape;
 
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Each turn ends by waking other threads. A node that is behind saves much of that, and so catches up.
@@ -45,8 +47,9 @@ type Turn<'a> = SmallVec<[(Now, &'a mut [u8]); 8]>;
 pub struct Pieces {
     pub me: NodeId,
     pub core: Core<Production, Log>,
-    pub wall_step_ns: Option<Arc<AtomicI64>>,
+    pub clocks: Clocks,
     pub link: Link,
+    pub tape: Tape,
     pub checkers: Checkers,
     pub dispatch: Dispatch,
     pub probing: Probing,
@@ -73,25 +76,16 @@ pub struct Driver {
     was_fair: bool,
 }
 
-pub fn stepped(now: Now, step_ns: &Option<Arc<AtomicI64>>) -> Now {
-    let step_ns = step_ns.as_ref().map_or(0, |step_ns| step_ns.load(Ordering::Relaxed));
-    Now { wall: WallTime::from_nanos(now.wall.as_nanos().saturating_add_signed(step_ns)), ..now }
-}
-
-pub fn read_clocks(wall_step_ns: &Option<Arc<AtomicI64>>) -> Now {
-    stepped(clock::now(), wall_step_ns)
-}
-
 impl Pieces {
     fn handle_turn(&mut self, mut turn: Turn<'_>, overload: &mut Overload) {
-        let Self { core, wall_step_ns, checkers, link, .. } = self;
+        let Self { core, clocks, checkers, link, .. } = self;
         if let Some(oldest) = turn.iter().map(|(arrived, _)| arrived.mono).min() {
             overload.note_wait(clock::mono() - oldest);
         }
         let (mut unchecked, group) = (Vec::new(), DATAGRAMS_PER_HAND_OVER.max(turn.len().div_ceil(2)));
         for group in turn.chunks_mut(group) {
             for (arrived, bytes) in group {
-                core.open_datagram(stepped(*arrived, wall_step_ns), bytes, &mut unchecked);
+                core.open_datagram(clocks.of_venue(*arrived), bytes, &mut unchecked);
                 unchecked.drain(..).for_each(|signature| checkers.add(signature));
             }
             checkers.end_group(|signature, proven| core.handle_checked(signature, proven));
@@ -159,6 +153,7 @@ impl Driver {
                 self.pieces.core.handle_timeout(now);
             }
             self.visit_peers(now.mono);
+            has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now.mono);
             self.drain_outputs();
             self.report(now.mono);
             self.pieces.link.flush();
@@ -180,7 +175,7 @@ impl Driver {
     }
 
     fn now(&self) -> Now {
-        read_clocks(&self.pieces.wall_step_ns)
+        self.pieces.clocks.read()
     }
 
     fn receive_datagrams(&mut self) {
@@ -295,14 +290,14 @@ impl Driver {
 
     /// Datagrams and probes wait until subscribers have been served.
     fn carry_out(&mut self, output: Output<Production>) {
-        let Pieces { core, link, dispatch, wall_step_ns, .. } = &mut self.pieces;
+        let Pieces { core, link, dispatch, clocks, .. } = &mut self.pieces;
         match output {
             Output::Datagram { to, bytes } => self.outbox.push(Untimed::Ready { to, bytes }),
             Output::Frames { to, frames } => self.outbox.push(Untimed::Unsealed { to, frames }),
             Output::Burst(burst) => dispatch.send(burst, core.is_behind()),
             Output::Probe(probe) => self.waiting_probes.push(probe),
             Output::Sync(mark) => {
-                dispatch.book_ahead(core, read_clocks(wall_step_ns));
+                dispatch.book_ahead(core, clocks.read());
                 core.store().sync(mark);
             }
             Output::Accepted(end) => link.set_accepted(end.0),
@@ -348,7 +343,7 @@ impl Driver {
         self.overload.judge(now, || self.pieces.dispatch.outgoing().sender.counters());
         self.tell_health(self.core_health);
         let health = self.overload.apply(self.core_health);
-        let Pieces { me, core, link, dispatch, shared, .. } = &mut self.pieces;
+        let Pieces { me, core, link, tape, dispatch, shared, .. } = &mut self.pieces;
         let (connections, subscribers) = (link.connections(), link.subscribers());
         let view = View {
             now,
@@ -357,6 +352,7 @@ impl Driver {
             core,
             dispatch,
             shared,
+            tape,
             sockets: &self.counters,
             presence: &self.presence,
             health,

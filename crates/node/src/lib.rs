@@ -9,11 +9,14 @@
 //! | `evencast-send0`.. | timed copies |
 //! | `evencast-check` | signatures, while there is a backlog of them |
 //! | `log-writer` | the disk |
+//! | `tape`, `tape-sync` | fetching, checking and keeping the tape |
+//! | `clerk` | agreeing on the tape, at a lower priority |
 //! | `api` | clients' connections |
 //! | `messages` | standard error |
 
 mod checkers;
 mod chores;
+mod clocks;
 mod config_watch;
 mod dispatch;
 mod driver;
@@ -36,6 +39,7 @@ mod shared;
 mod start;
 pub mod status;
 mod succession;
+mod tape;
 mod translation;
 mod tuning;
 mod uplinks;
@@ -87,10 +91,14 @@ fn supervise(
     outcome
 }
 
-/// A node that has lost a thread would look alive and serve nobody. Its log survives a crash.
+/// A node that has lost a thread would look alive and serve nobody. Its log survives a crash. Only the clerk is started
+/// again by itself, so that no fault of the consensus engine can stop the stream.
 fn abort_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
         let (thread, trace) = (std::thread::current(), std::backtrace::Backtrace::capture());
+        if thread.name().is_some_and(|name| name.starts_with("clerk")) {
+            return tracing::error!("the clerk {panic}");
+        }
         last_words(&format!("thread {} {panic}\n{trace}\n", thread.name().unwrap_or_default()));
         std::process::abort();
     }));

@@ -48,6 +48,18 @@ pub fn render(status: &Status) -> String {
     for (name, help, is_set) in flags {
         page.gauge(name, help, u8::from(is_set));
     }
+    page.gauge(
+        "tape_lag_seconds",
+        "How long ago the tape's last block ended",
+        status.tape.lag_ms as f64 / 1e3,
+    );
+    page.gauge("tape_blocks", "The number of the tape's next block", status.tape.next);
+    page.gauge("hold_seconds", "From a batch's close until its instant", status.tape.hold_us as f64 / 1e6);
+    page.gauge(
+        "clerk_idle",
+        "1 while the node is a clerk and does not vote",
+        u8::from(status.tape.clerk.as_ref().is_some_and(|it| !it.voting)),
+    );
     page.gauge("uptime_seconds", "Since the node started", status.uptime_s);
     page.gauge("members", "In the roster, this node included", status.members);
     page.gauge(

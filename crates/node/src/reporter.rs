@@ -16,6 +16,7 @@ use crate::metrics;
 use crate::presence::{Presence, Reach};
 use crate::shared::Shared;
 use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
+use crate::tape::Tape;
 use crate::uplinks::SEVERAL_UPLINKS;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
@@ -30,6 +31,7 @@ pub struct View<'a> {
     pub core: &'a Core<Production, Log>,
     pub dispatch: &'a Dispatch,
     pub shared: &'a Shared,
+    pub tape: &'a Tape,
     pub sockets: &'a SocketCounters,
     pub presence: &'a Presence,
     pub health: Health,
@@ -164,6 +166,7 @@ impl Reporter {
             roster_alarm: view.shared.roster_alarm.load().as_deref().cloned(),
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             config_error: view.shared.config_error.load().as_deref().cloned(),
+            tape: view.tape.status(core),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
             costs: view.dispatch.outgoing().sender.costs(),

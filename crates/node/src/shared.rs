@@ -83,7 +83,7 @@ impl Shared {
 }
 
 /// It is nearly always empty, and a look costs less than a swap.
-fn take<T>(news: &ArcSwapOption<T>) -> Option<Arc<T>> {
+pub fn take<T>(news: &ArcSwapOption<T>) -> Option<Arc<T>> {
     news.load().is_some().then(|| news.swap(None))?
 }
 

@@ -4,26 +4,32 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use evencast_api::TapeView;
 use evencast_config::NodeConfig;
 use evencast_proto::{Core, Setup};
 use evencast_roster::Letters;
 use evencast_store::Log;
-use evencast_sys::host::Signals;
+use evencast_sys::host::{Signals, clock};
 use evencast_types::NodeId;
 
 use crate::checkers::Checkers;
 use crate::chores::{Chores, NodeChores};
+use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
-use crate::driver::{Driver, Pieces, read_clocks};
+use crate::driver::{Driver, Pieces};
 use crate::estimates::EstimatesFile;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
 use crate::post::time_source::TimeSource;
 use crate::shared::Shared;
+use crate::tape::{self, Tape};
 use crate::tuning;
 use crate::venue_watch::VenueWatch;
+
+/// The tape keeps one byte for this many of the log's retention.
+const TAPE_SHARE: u64 = 4;
 
 pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
@@ -52,7 +58,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let log = open_log(config, roster.name(), me, &dispatch)?;
     venue.remember();
     venue.update_own_entry(&member);
+    let clocks = Clocks::new(parts.wall_step_ns);
+    let for_clients = clocks.clone();
+    let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
+    let (tape_reader, log_ends) =
+        (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
     let settings = evencast_api::Settings {
+        tape: TapeView { reader: tape_reader.clone(), clock: Arc::new(move || for_clients.read()) },
         listen: config.api.listen.clone(),
         credential: config_watch.credential.clone(),
         node: me,
@@ -61,9 +73,9 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let for_api = Arc::clone(&shared);
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
 
-    let Parts { estimator, route, wall_step_ns, .. } = parts;
+    let Parts { estimator, route, .. } = parts;
     let estimates = EstimatesFile::in_dir(&config.data_dir);
-    let (saved, now) = (estimates.load(), read_clocks(&wall_step_ns));
+    let (saved, now) = (estimates.load(), clocks.read());
     let estimator = estimator(EstimatorSetup {
         me,
         roster: Arc::clone(&roster),
@@ -73,9 +85,24 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     });
     let (seed, costs) = (rand::random(), plan.costs);
     let letters = Letters::new(secret.clone(), rand::random());
+    let for_tape = tape::Setup {
+        me,
+        secret: secret.clone(),
+        roster: Arc::clone(&roster),
+        dir: tape_dir,
+        clerk_dir: config.data_dir.join("clerk"),
+        retention_bytes: config.log.retention_bytes() / TAPE_SHARE,
+        reader: tape_reader,
+        log: log_reader,
+        log_ends,
+        clocks: clocks.clone(),
+        wake_readers: Box::new(link.tape_bell()),
+    };
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let mut core = Core::new(setup, now);
     core.set_fleet(now, fleet.plan().clone());
+    let tape =
+        Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
     #[cfg(feature = "testbed")]
     let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped);
 
@@ -98,7 +125,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     };
     let time_source = TimeSource::new(parts.clock_error);
     let checkers = Checkers::new(tuning::checkers(&plan));
-    let pieces = Pieces { me, checkers, core, wall_step_ns, link, dispatch, probing, time_source, shared };
+    let pieces = Pieces { me, checkers, core, clocks, link, tape, dispatch, probing, time_source, shared };
     Ok((Driver::new(pieces), chores))
 }
 

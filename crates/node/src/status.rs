@@ -10,6 +10,7 @@ use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
+pub use crate::tape::{ClerkStatus, TapeStatus};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -64,6 +65,8 @@ pub struct Status {
     /// Proof that signers or a member signed two things for one place, or why the rosters cannot be kept.
     #[serde(default)]
     pub roster_alarm: Option<String>,
+    #[serde(default)]
+    pub tape: TapeStatus,
     pub fleet: FleetStatus,
     /// Why the posts file as it stands is not in use.
     pub posts_error: Option<String>,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use evencast_client::Target;
 use evencast_distance::{Readiness, Verdict};
-use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, Totals};
+use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, TapeStatus, Totals};
 use evencast_proto::fairness::Spread;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 
@@ -106,6 +106,30 @@ fn troubles(Status { health, name, degraded_because, moved_to, .. }: &Status) ->
     holding.chain(health.refusal.map(|refusal| format!("refusing orders: {refusal}"))).collect()
 }
 
+fn tape(tape: &TapeStatus) -> String {
+    let TapeStatus { first, next, lag_ms, .. } = tape;
+    let mut text = match &tape.stopped_because {
+        Some(why) => format!("STOPPED before block {next} for {} s: {}", lag_ms / 1000, plain(why)),
+        None if next == first => "waiting for its first block".into(),
+        None => format!("blocks {first} to {}, the last of which ended {lag_ms} ms ago", next - 1),
+    };
+    match &tape.clerk {
+        Some(clerk) if clerk.voting => text += "; this node is a clerk",
+        Some(clerk) => {
+            text += &format!(
+                "; this node is a clerk, but {}",
+                plain(clerk.detail.as_deref().unwrap_or("does not vote"))
+            )
+        }
+        None => {}
+    }
+    if tape.clock_offset_us != 0 {
+        text +=
+            &format!("; this host's clock is {:+.1} ms off the venue's", -tape.clock_offset_us as f64 / 1e3);
+    }
+    text
+}
+
 /// A label, and the total that it names.
 type Count = (&'static str, fn(&Totals) -> u64);
 
@@ -145,6 +169,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
             ),
         ),
         ("peers", peers(status)),
+        ("tape", tape(&status.tape)),
         ("this node", served(&status.served)),
         (
             "its orders",

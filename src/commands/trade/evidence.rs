@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use evencast_client::{EvidenceError, NodeId, SignedBatch, Verified};
+use evencast_client::{BlockProof, EvidenceError, NodeId, SignedBatch, Verified};
 use evencast_types::{Ending, KeyEnd};
 use serde::Serialize;
 
 use super::{NodeArgs, unless_closed};
 use crate::commands::operate::files::VenueArgs;
 
-/// Several times the longest batch in base64.
-const MAX_FILE_BYTES: u64 = 256 << 10;
+/// The longest proof of a block that a node gives.
+const MAX_FILE_BYTES: u64 = 64 << 20;
 const KEY_ENDED: u8 = 3;
 
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ impl BatchArgs {
 const VERIFY_HELP: &str = "\
 It needs no node. It exits with 0 if a key that may still sign has signed the batch, and with 1 if no key of
 the publisher's has. It exits with 3 if the key has ended: whoever holds an old key can still sign with it, and
-can give the batch any instant.
+can give the batch any instant. For the proof of a block, the same three go by the clerks who signed it.
 
 A node keeps the rosters that it hears of in its data directory, and not in its venue file. So run this beside
 the node's config, name that with --config, or use a fresh file from `evencast venue export`.";
@@ -47,7 +47,7 @@ the node's config, name that with --config, or use a fresh file from `evencast v
 #[derive(clap::Args)]
 #[command(after_help = VERIFY_HELP)]
 pub struct VerifyArgs {
-    /// What `evencast batch` printed, or - for standard input
+    /// What `evencast batch` or `evencast tape --proof` printed, or - for standard input
     file: PathBuf,
     #[command(flatten)]
     files: VenueArgs,
@@ -75,20 +75,29 @@ impl VerifyArgs {
         let venue = files.newest()?;
         venue.check_in_force(&files.venue, false)?;
         let roster = venue.roster;
-        let check = || -> anyhow::Result<_> {
+        let read = || {
             let input: Box<dyn Read> = if self.file.as_os_str() == "-" {
                 Box::new(io::stdin())
             } else {
                 Box::new(std::fs::File::open(&self.file)?)
             };
-            let text = io::read_to_string(input.take(MAX_FILE_BYTES))?;
-            let batch: SignedBatch = text.trim_start_matches('\u{feff}').parse()?;
-            match batch.verify_at(&roster, self.roster.unwrap_or(roster.number())) {
+            io::read_to_string(input.take(MAX_FILE_BYTES))
+        };
+        let (name, as_of) = (self.file.display().to_string(), self.roster.unwrap_or(roster.number()));
+        let text = read().context(name.clone())?;
+        let text = text.trim_start_matches('\u{feff}').trim_start();
+        if text.starts_with(BlockProof::HEADING) {
+            let (shown, holds) = super::tape::verify(text, &roster, as_of, self.json).context(name)?;
+            unless_closed(writeln!(io::stdout(), "{shown}"))?;
+            return Ok(if holds { ExitCode::SUCCESS } else { KEY_ENDED.into() });
+        }
+        let check = || -> anyhow::Result<_> {
+            match text.parse::<SignedBatch>()?.verify_at(&roster, as_of) {
                 Err(EvidenceError::KeyEnded(verified)) => Ok((*verified, false)),
                 outcome => Ok((outcome?, true)),
             }
         };
-        let (verified, holds) = check().with_context(|| self.file.display().to_string())?;
+        let (verified, holds) = check().context(name)?;
         let newest_roster = roster.has_signers().then(|| roster.number());
         let text = if self.json {
             let withdrawn_by_roster =

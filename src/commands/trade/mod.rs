@@ -3,6 +3,7 @@
 mod evidence;
 mod publish;
 mod subscribe;
+mod tape;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -22,9 +23,11 @@ pub enum Command {
     Publish(publish::Args),
     /// Print every order in the venue as it reaches a node
     Subscribe(subscribe::Args),
+    /// Print every order in its final sequence, which is the same at every node
+    Tape(tape::Args),
     /// Print the signed batch behind an order, as evidence
     Batch(evidence::BatchArgs),
-    /// Check a signed batch against the venue file, and print its orders
+    /// Check a signed batch or the proof of a block against the venue file, and print its orders
     Verify(evidence::VerifyArgs),
 }
 
@@ -33,6 +36,7 @@ impl Command {
         match self {
             Self::Publish(args) => runtime()?.block_on(args.run()),
             Self::Subscribe(args) => args.run(),
+            Self::Tape(args) => args.run(),
             Self::Batch(args) => args.run(),
             Self::Verify(args) => args.run(),
         }

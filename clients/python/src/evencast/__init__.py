@@ -1,6 +1,7 @@
-"""The traders' client for Evencast. Both classes reconnect without losing or doubling an order."""
+"""The traders' client for Evencast. Its classes reconnect without losing or doubling an order."""
 
-from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected
+from ._blocks import Block, TapeOrder, TapeStopped
+from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected, TooOld
 from ._events import (
     Abandoned,
     Ahead,
@@ -24,6 +25,7 @@ from ._pending import Pending
 from ._publisher import Publisher
 from ._roster import KeyEnd
 from ._subscriber import Subscriber
+from ._tape import Tape
 from ._wire import MAX_ORDER_BYTES
 
 __all__ = [
@@ -31,6 +33,7 @@ __all__ = [
     "Abandoned",
     "Ahead",
     "Arrival",
+    "Block",
     "Disconnected",
     "EvencastError",
     "Event",
@@ -56,6 +59,10 @@ __all__ = [
     "SignedOrder",
     "Silent",
     "Subscriber",
+    "Tape",
+    "TapeOrder",
+    "TapeStopped",
+    "TooOld",
     "Verified",
     "fetch_batch",
     "verify_batch",

@@ -38,3 +38,14 @@ class OutcomeUnknown(EvencastError):
 
 class NoEvidence(EvencastError):
     """The node does not hold the batch, or the batch or the venue file does not verify."""
+
+
+class TooOld(EvencastError):
+    """The next block is past the node's retention. Its tape begins with block `first`."""
+
+    def __init__(self, first: int) -> None:
+        super().__init__(first)
+        self.first = first
+
+    def __str__(self) -> str:
+        return f"the node's tape begins at block {self.first}"

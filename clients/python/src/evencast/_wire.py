@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from . import _blocks
 from ._errors import Rejected
 from ._events import (
     Abandoned,
@@ -34,6 +35,7 @@ _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD = range(0x39, 0x3B)
+_TAPE = 0x0F
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
@@ -94,7 +96,9 @@ class Closed:
         return (ConnectionError if may_pass else Rejected)(f"the node closed the connection: {self.reason}")
 
 
-Message: TypeAlias = Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Skew | Closed
+Message: TypeAlias = (
+    Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Skew | Closed | _blocks.TapeMessage
+)
 
 
 def _frame(kind: int, body: bytes) -> bytes:
@@ -124,6 +128,10 @@ def subscribe(cursor: Mapping[int, int] | None) -> bytes:
     if cursor is None:
         return _frame(_SUBSCRIBE_NOW, b"")
     return _frame(_SUBSCRIBE_FROM, b"".join(_POSITION.pack(*position) for position in cursor.items()))
+
+
+def tape(start: int | None) -> bytes:
+    return _frame(_TAPE, b"" if start is None else start.to_bytes(8, "little"))
 
 
 def ask_time(now_ns: int) -> bytes:
@@ -217,6 +225,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return KeyReplaced(*struct.unpack_from("<HQI", body))
     if kind == _AHEAD:
         return Ahead(*struct.unpack_from("<HQQ", body))
+    if kind in _blocks.KINDS:
+        return _blocks.decode(kind, body)
     if kind == _SILENT:
         return Silent(*struct.unpack_from("<HI", body))
     return None

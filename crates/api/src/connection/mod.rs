@@ -87,6 +87,7 @@ pub struct Connection {
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
+    tape: Option<crate::tape::Reading>,
 }
 
 impl Connection {
@@ -113,6 +114,7 @@ impl Connection {
             history: History::default(),
             wanted_start: None,
             subscription: None,
+            tape: None,
         })
     }
 
@@ -168,6 +170,11 @@ impl Connection {
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
+            if self.is_tape_due()
+                && let Some(tape) = &mut self.tape
+            {
+                tape.feed(&mut self.wire);
+            }
             if self.is_feed_due()
                 && let Some(subscription) = &mut self.subscription
                 && let Err(reason) = subscription.feed(&mut self.wire, context.now, &context.tally)
@@ -186,7 +193,13 @@ impl Connection {
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        Ok(has_input || self.is_feed_due() || (was_full && self.wants_input(context)))
+        Ok(has_input || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+    }
+
+    fn is_tape_due(&self) -> bool {
+        self.is_streaming()
+            && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
+            && self.tape.as_ref().is_some_and(|it| it.can_be_fed())
     }
 
     fn is_feed_due(&self) -> bool {
@@ -253,8 +266,10 @@ impl Connection {
             Question::Alive => {
                 let is_well = context.health == Health::GOOD && reply.is_empty();
                 let status = if is_well { http::OK } else { http::UNAVAILABLE };
-                let body = serde_json::to_string(&context.health).expect("health has a JSON form");
-                self.respond(status, http::JSON, &(body + "\n"), context);
+                let mut body = serde_json::to_value(context.health).expect("health has a JSON form");
+                body["tape_lag_ms"] =
+                    (context.tape.lag(evencast_sys::host::clock::mono()).as_millis() as u64).into();
+                self.respond(status, http::JSON, &format!("{body}\n"), context);
             }
         }
     }
@@ -275,6 +290,7 @@ impl Connection {
                 self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n", context);
             }
             Phase::Streaming => {
+                self.tape.iter().for_each(|it| it.handle_tick(&mut self.wire));
                 let behind_since =
                     self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));
                 if [self.blocked_since, behind_since]

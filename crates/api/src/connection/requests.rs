@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
-use evencast_sys::host::clock;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
@@ -17,6 +16,7 @@ use crate::old_orders::Finding;
 use crate::room;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
+use crate::tape;
 use crate::wire::Incoming;
 
 /// All that a stranger can make the node hold.
@@ -72,7 +72,9 @@ impl Connection {
     fn handle_end(&mut self, context: &mut Context) {
         match self.phase {
             Phase::Opening | Phase::Greeting => self.enter(Phase::Over, context.now),
-            Phase::Streaming if self.acks.open_orders() == 0 && !self.is_subscribed() => {
+            Phase::Streaming
+                if self.acks.open_orders() == 0 && !self.is_subscribed() && self.tape.is_none() =>
+            {
                 self.stop_streaming(context)
             }
             _ => {}
@@ -145,6 +147,10 @@ impl Connection {
                 };
                 self.respond(status, http::TEXT, &body, context);
             }
+            Route::Block(number) => {
+                let (status, body) = tape::proof_page(&context.tape, number);
+                self.respond(status, http::TEXT, &body, context);
+            }
             Route::Upgrade(_) if !room::for_stream(context.streams, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(
@@ -194,8 +200,14 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
+            (Incoming::Request(Request::Tape { .. }), _) if self.tape.is_some() => {
+                self.reject("a connection reads the tape once", context)
+            }
+            (Incoming::Request(Request::Tape { from }), _) => {
+                self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+            }
             (Incoming::Request(Request::AskTime { asked }), _) => {
-                self.wire.send(&Message::Time { asked, time: self.wire.time(clock::now()) });
+                self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });
             }
             (Incoming::Request(Request::Steady), _) => {
                 self.wire.steady = self.wire.steady.or(Some(self.steady))
@@ -236,7 +248,7 @@ impl Connection {
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
         // A subscriber needs the node's time before its first order, to tell whether that is stale.
-        let now = clock::now();
+        let now = (context.venue_clock)();
         self.steady = SteadyClock::new(now);
         self.wire.send(&Message::Event(Event::Heartbeat { time: now.wall }));
     }

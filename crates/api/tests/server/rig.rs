@@ -70,6 +70,7 @@ impl Rig {
             credential: Credential::new(credential),
             node: ME,
             roster,
+            tape: Default::default(),
         };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {

@@ -2,7 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use evencast_config::PostConfig;
@@ -15,7 +15,7 @@ use evencast_types::Instant;
 use super::estimator;
 use super::status::{Board, Status, Totals};
 use super::time_source::TimeSource;
-use crate::driver::{read_clocks, stepped};
+use crate::clocks::Clocks;
 use crate::overload::Overload;
 use crate::parts::OnBurst;
 use crate::probing::Probing;
@@ -33,8 +33,8 @@ pub struct Driver {
     pub overload: Overload,
     /// The venue's longest delay.
     pub longest_hold: Duration,
-    pub wall_step_ns: Option<Arc<AtomicI64>>,
     pub dice: Option<[u8; 32]>,
+    pub clocks: Clocks,
     pub on_burst: Option<OnBurst>,
     pub time_source: TimeSource,
     pub sender: Sender<Burst<Production>>,
@@ -61,7 +61,7 @@ impl Driver {
             if has_icmp {
                 self.probing.receive(&mut counters, |arrived, packet| self.post.handle_icmp(arrived, packet));
             }
-            let now = read_clocks(&self.wall_step_ns);
+            let now = self.clocks.read();
             self.time_source.poll(now, |error| self.post.set_clock_error(error));
             if let Some(roster) = shared.take_roster() {
                 self.longest_hold = roster.rules().max_delay;
@@ -81,7 +81,7 @@ impl Driver {
             }
             self.drain(&mut counters)?;
             if now.mono >= self.post.poll_timeout() {
-                self.post.handle_timeout(read_clocks(&self.wall_step_ns));
+                self.post.handle_timeout(self.clocks.read());
                 self.drain(&mut counters)?;
             }
             if now.mono >= next_round {
@@ -101,12 +101,12 @@ impl Driver {
         for datagram in inbox.iter_mut().filter(|it| !is_letter(it.bytes)) {
             counters.datagrams_received += 1;
             counters.bytes_received += datagram.bytes.len() as u64;
-            self.post.handle_datagram(stepped(datagram.arrived, &self.wall_step_ns), datagram.bytes);
+            self.post.handle_datagram(self.clocks.of_host(datagram.arrived), datagram.bytes);
         }
     }
 
     fn drain(&mut self, counters: &mut SocketCounters) -> anyhow::Result<()> {
-        while let Some(output) = self.post.poll_output(read_clocks(&self.wall_step_ns)) {
+        while let Some(output) = self.post.poll_output(self.clocks.read()) {
             match output {
                 PostOutput::Burst(mut burst) => {
                     self.on_burst.iter_mut().for_each(|on_burst| on_burst(&mut burst));

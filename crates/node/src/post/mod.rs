@@ -29,8 +29,8 @@ pub use self::status::{Status, Totals};
 use self::time_source::TimeSource;
 pub use self::time_source::clock_error_now;
 use crate::chores::Chores;
+use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
-use crate::driver::read_clocks;
 use crate::network::Network;
 use crate::overload::Overload;
 use crate::parts::Parts;
@@ -65,7 +65,8 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
         Sender::new(plan, Arc::clone(&shared.wire), |_| {}).context("cannot start a sending thread")?;
     let board = serve_status(config, config_watch.credential.clone())?;
 
-    let now = read_clocks(&parts.wall_step_ns);
+    let clocks = Clocks::new(parts.wall_step_ns);
+    let now = clocks.read();
     let status = blank_status(config, &roster, secret.public());
     let names: Vec<_> = owners.iter().map(|owner| &owner.name).collect();
     tracing::info!(
@@ -92,8 +93,8 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
         config: config.clone(),
         overload: Overload::default(),
         longest_hold: roster.rules().max_delay,
-        wall_step_ns: parts.wall_step_ns,
         dice: parts.dice,
+        clocks,
         on_burst: parts.on_burst,
         time_source: TimeSource::new(parts.clock_error),
         sender,

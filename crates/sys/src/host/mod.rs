@@ -19,7 +19,7 @@ mod xdp;
 
 pub use inbox::{Inbox, Received};
 pub use link::{LinkSocket, PACKET_HEADER_BYTES, packet_header};
-pub use placement::Partner;
+pub use placement::{Partner, lower_priority};
 pub use probe::ProbeSocket;
 pub use raw::RawSocket;
 pub use routes::{NextHop, Routes, Uplink};

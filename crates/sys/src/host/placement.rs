@@ -1,4 +1,4 @@
-//! Keeping a thread off the core of the one that wakes it.
+//! Keeping one thread out of another's way.
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::{Pid, gettid};
@@ -26,6 +26,12 @@ impl Partner {
         // The kernel refuses an empty set, and the thread then stays as it was.
         let _ = others().and_then(|cores| sched_setaffinity(self.0, &cores));
     }
+}
+
+/// Makes the calling thread, and those that it starts, give way to the others.
+pub fn lower_priority(by: i32) {
+    // SAFETY: it takes no pointer. On Linux it acts on the calling thread alone.
+    unsafe { libc::nice(by) };
 }
 
 #[cfg(test)]

@@ -1,0 +1,81 @@
+"""What a node says to a reader of the tape."""
+
+import struct
+from dataclasses import dataclass
+from typing import TypeAlias
+
+KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE = range(0x40, 0x45)
+
+_BLOCK_HEAD = struct.Struct("<QQ32s32sI?I")
+_ORDER_HEAD = struct.Struct("<HQ16sQQ?H")
+
+
+@dataclass(slots=True)
+class TapeOrder:
+    publisher: int
+    sequence: int
+    id: int
+    instant_ns: int
+    time_ns: int
+    """Its time on the tape. That is its instant, unless it is late."""
+    late: bool
+    data: bytes
+
+
+@dataclass(slots=True)
+class Block:
+    number: int
+    end_ns: int
+    """The end of the time that it covers, by the venue's clock."""
+    hash: str
+    parent: str
+    """The hash of the block before."""
+    roster: int
+    """The number of the roster in force for it."""
+    orders: list[TapeOrder]
+
+
+@dataclass(frozen=True)
+class TapeStopped:
+    """The node's last block ended this long ago. Too few clerks are running, or in reach."""
+
+    lag_ms: int
+
+
+@dataclass(frozen=True)
+class Taping:
+    next: int
+
+
+@dataclass(frozen=True)
+class Part:
+    block: Block
+    has_more: bool
+
+
+@dataclass(frozen=True)
+class Lacking:
+    """No more blocks come. `first` is where the node's tape begins, or `None` if its disk is at fault."""
+
+    first: int | None
+
+
+TapeMessage: TypeAlias = Taping | Part | Lacking | TapeStopped
+
+
+def decode(kind: int, body: bytes) -> TapeMessage:
+    if kind != _BLOCK:
+        (number,) = struct.unpack_from("<Q", body)
+        if kind in (_TAPING, _STOPPED):
+            return Taping(number) if kind == _TAPING else TapeStopped(number)
+        return Lacking(number if kind == _TOO_OLD else None)
+    number, end_ns, hash, parent, roster, has_more, count = _BLOCK_HEAD.unpack_from(body)
+    orders, at = [], _BLOCK_HEAD.size
+    for _ in range(count):
+        publisher, sequence, id, instant_ns, time_ns, late, length = _ORDER_HEAD.unpack_from(body, at)
+        at += _ORDER_HEAD.size + length
+        data = body[at - length : at]
+        orders.append(TapeOrder(publisher, sequence, int.from_bytes(id), instant_ns, time_ns, late, data))
+    if at > len(body):
+        raise ValueError("a block is cut short")
+    return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders), has_more)

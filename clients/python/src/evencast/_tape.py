@@ -1,0 +1,135 @@
+"""Reads the tape: the same numbered blocks at every node, each once, across lost connections."""
+
+import time
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Self
+
+from . import _wire
+from ._blocks import Block, Lacking, Part, TapeStopped, Taping
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._errors import Rejected, TooOld
+from ._events import Disconnected
+
+_LONGEST_WAIT_S = 0.5
+
+
+class Tape:
+    """Iterate over it for the blocks, from number `start` or else from the next that the node gets.
+
+    Give the hash of the block before `start` as `parent`, and a node that has another tape is rejected. Only
+    the first connection is not retried. An exception from a signal's handler loses no block.
+    """
+
+    def __init__(
+        self,
+        endpoint: str | None = None,
+        *,
+        start: int | None = None,
+        parent: str | None = None,
+        credential: str | None = None,
+        silence_limit_s: float = 3.0,
+    ) -> None:
+        if start is not None and not 0 <= start < 2**64:
+            raise ValueError(f"start is a block's number, not {start!r}")
+        self._target = Target(endpoint, credential, silence_limit_s)
+        self._parent, self._is_closed = parent, False
+        connection = Connection(self._target)
+        try:
+            connection.send(_wire.tape(start))
+            while not isinstance(message := connection.receive(), Taping):
+                pass
+        except BaseException:
+            connection.close()
+            raise
+        self._next, self._venue = message.next, connection.welcome.venue
+        self._link: Connection | Attempt = connection
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Block]:
+        while event := self.receive():
+            # Not `isinstance`, since a signal's handler could run after that call, and lose the block.
+            if event.__class__ is Block:
+                yield event
+
+    @property
+    def cursor(self) -> int:
+        """The number of the next block. It serves as a `start` on any node."""
+        return self._next
+
+    def receive(self, timeout_s: float | None = None) -> Block | TapeStopped | Disconnected | None:
+        """The next block or the reason why none comes, or `None` once the timeout is over or it is closed."""
+        deadline = float("inf") if timeout_s is None else time.monotonic() + timeout_s
+        has_waited = False
+        while not self._is_closed:
+            link = self._link
+            if isinstance(link, Connection):
+                event, left = self._peek(link)
+                if isinstance(event, Block):
+                    # No call comes between these and the return, so no signal's handler can.
+                    self._next, self._parent = event.number + 1, event.hash
+                    link.messages = left
+                    return event
+                link.messages = left
+                if event:
+                    return event
+            left_s = deadline - time.monotonic()
+            if has_waited and left_s <= 0:
+                break
+            has_waited = True
+            if lost := self._wait(link, min(max(left_s, 0), _LONGEST_WAIT_S)):
+                return lost
+        return None
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._link.close()
+
+    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | None, deque[_wire.Message]]:
+        """The first event that has come whole, and the messages that are then left. Nothing changes."""
+        left = link.messages.copy()
+        parts: list[Part] = []
+        while left:
+            match left.popleft():
+                case Lacking(first):
+                    raise Rejected("the node cannot read that block") if first is None else TooOld(first)
+                case TapeStopped() as stopped if not parts:
+                    return stopped, left
+                case Part(block, has_more) as part:
+                    if block.number != self._next or self._parent not in (None, block.parent):
+                        raise Rejected(f"the node's block {self._next} does not follow the one before it")
+                    parts.append(part)
+                    if not has_more:
+                        orders = [order for it in parts for order in it.block.orders]
+                        return replace(block, orders=orders), left
+        left.extend(parts)
+        return None, left
+
+    def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
+        if isinstance(link, Connection):
+            try:
+                link.send()
+                link.read(timeout_s)
+            except OSError as error:
+                link.close()
+                if self._is_closed:
+                    return None
+                self._link = Attempt(self._target, 0)
+                return Disconnected(str(error))
+        elif isinstance(outcome := link.outcome(timeout_s), Connection):
+            if outcome.welcome.venue != self._venue:
+                outcome.close()
+                raise Rejected("another venue now answers at this address")
+            outcome.output += _wire.tape(self._next)
+            self._link = outcome
+        elif isinstance(outcome, OSError):
+            self._link = Attempt(self._target, RECONNECT_PAUSE_S)
+        elif outcome:
+            raise outcome
+        return None

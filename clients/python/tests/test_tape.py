@@ -1,0 +1,66 @@
+"""The tape in Python and on the WebSocket, against real nodes."""
+
+import json
+import time
+
+import pytest
+from test_other_interfaces import hear, run, stream
+from venue import PATIENCE_S, Venue
+
+from evencast import Block, Disconnected, Publisher, Rejected, Tape
+
+
+def read(tape: Tape, orders: int) -> list[Block]:
+    blocks: list[Block] = []
+    deadline = time.monotonic() + PATIENCE_S
+    while sum(len(block.orders) for block in blocks) < orders:
+        assert time.monotonic() < deadline
+        if isinstance(event := tape.receive(1), Block):
+            blocks.append(event)
+    return blocks
+
+
+def test_every_interface_reads_the_same_blocks_however_large(venue: Venue) -> None:
+    orders = [b"%d " % number + b"\x01" * 4000 for number in range(400)] + [b"\xff"]
+    with Publisher(venue.unix(0)) as publisher:
+        numbers = [receipt.confirmed() for receipt in [publisher.submit(order) for order in orders]]
+    with Tape(venue.unix(1), start=0) as tape:
+        blocks = read(tape, len(orders))
+    taped = [order for block in blocks for order in block.orders]
+    assert sorted((it.sequence, it.data) for it in taped) == sorted(zip(numbers, orders, strict=True))
+
+    code, lines = run(venue, 2, "tape", "--json", "--from", "0", "--to", str(blocks[-1].number))
+    printed = [json.loads(line) for line in lines]
+    assert code == 0
+    assert [(it["hash"], len(it["orders"])) for it in printed] == [(it.hash, len(it.orders)) for it in blocks]
+
+    with stream(venue, 3) as socket:
+        socket.send(json.dumps({"type": "tape", "from": 0}))
+        assert hear(socket, "taping", "invalid") == {"type": "taping", "next": 0}
+        for whole in printed:
+            parts = [hear(socket, "block")]
+            while parts[-1].get("more"):
+                parts.append(hear(socket, "block"))
+            assert parts[-1] | {"orders": [order for part in parts for order in part["orders"]]} == whole
+        socket.send(json.dumps({"type": "tape", "from": "beginning"}))
+        assert "block's number" in hear(socket, "invalid")["detail"]
+
+
+def test_a_reader_goes_on_when_its_node_comes_back_with_an_empty_disk(venue: Venue) -> None:
+    with Publisher(venue.unix(0)) as publisher, Tape(venue.unix(1), start=0) as tape:
+        publisher.submit(b"before").confirmed()
+        blocks = read(tape, 1)
+        venue.kill(1)
+        while not isinstance(event := tape.receive(PATIENCE_S), Disconnected):
+            blocks += [event] if isinstance(event, Block) else []
+        venue.wipe(1)
+        venue.start(1)
+        publisher.submit(b"after").confirmed()
+        blocks += read(tape, 1)
+    assert [block.number for block in blocks] == list(range(len(blocks)))
+    assert [order.data for block in blocks for order in block.orders] == [b"before", b"after"]
+
+
+def test_a_snapshot_of_another_tape_is_rejected(venue: Venue) -> None:
+    with Tape(venue.unix(0), start=1, parent="00" * 32) as tape, pytest.raises(Rejected):
+        read(tape, 1)

@@ -1,0 +1,163 @@
+//! What a node says to a reader of the tape, in either encoding.
+
+use std::fmt;
+
+use bytes::{Buf, BufMut, Bytes};
+use evencast_types::{NodeId, OrderId, WallTime};
+use serde::Serialize;
+
+use crate::binary::{DecodeError, frame};
+use crate::spelling::{hex_id, order_body};
+
+const TAPING: u8 = 0x40;
+const BLOCK: u8 = 0x41;
+const TOO_OLD: u8 = 0x42;
+const STOPPED: u8 = 0x43;
+const UNREADABLE: u8 = 0x44;
+pub(crate) const KINDS: std::ops::RangeInclusive<u8> = TAPING..=UNREADABLE;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum TapeMessage {
+    /// The number of the first block that the reader will get.
+    Taping {
+        next: u64,
+    },
+    Block(Block),
+    /// The next block is past the node's retention, which begins at `first`. No more blocks come.
+    TooOld {
+        first: u64,
+    },
+    /// The node's last block ended this long ago.
+    TapeStopped {
+        lag_ms: u64,
+    },
+    /// The node's disk cannot give the next block. No more blocks come.
+    Unreadable {
+        number: u64,
+    },
+}
+
+/// As text it is 64 hex digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockHash(pub [u8; 32]);
+
+impl fmt::Display for BlockHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl Serialize for BlockHash {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Block {
+    pub number: u64,
+    /// The end of the time that it covers, by the venue's clock.
+    #[serde(rename = "end_ns")]
+    pub end: WallTime,
+    pub hash: BlockHash,
+    /// The hash of the block before.
+    pub parent: BlockHash,
+    /// The number of the roster in force for it.
+    pub roster: u32,
+    /// A large block comes in parts, and this is set in all but the last. [`Tape`](crate::Tape) joins them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
+    pub orders: Vec<TapeOrder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TapeOrder {
+    pub publisher: NodeId,
+    pub sequence: u64,
+    #[serde(serialize_with = "hex_id")]
+    pub id: OrderId,
+    /// As its publisher stated it.
+    #[serde(rename = "instant_ns")]
+    pub instant: WallTime,
+    /// Its time on the tape. That is its instant, unless it is late.
+    #[serde(rename = "time_ns")]
+    pub time: WallTime,
+    pub late: bool,
+    #[serde(flatten, serialize_with = "order_body")]
+    pub bytes: Bytes,
+}
+
+pub(crate) fn encode(message: &TapeMessage, out: &mut Vec<u8>) {
+    let (kind, number) = match message {
+        TapeMessage::Taping { next } => (TAPING, next),
+        TapeMessage::Block(block) => return frame(out, BLOCK, |out| put_block(out, block)),
+        TapeMessage::TooOld { first } => (TOO_OLD, first),
+        TapeMessage::TapeStopped { lag_ms } => (STOPPED, lag_ms),
+        TapeMessage::Unreadable { number } => (UNREADABLE, number),
+    };
+    frame(out, kind, |out| out.put_u64_le(*number));
+}
+
+fn put_block(out: &mut Vec<u8>, block: &Block) {
+    out.put_u64_le(block.number);
+    out.put_u64_le(block.end.as_nanos());
+    out.put_slice(&block.hash.0);
+    out.put_slice(&block.parent.0);
+    out.put_u32_le(block.roster);
+    out.put_u8(block.more.into());
+    out.put_u32_le(block.orders.len() as u32);
+    for order in &block.orders {
+        out.put_u16_le(order.publisher.0);
+        out.put_u64_le(order.sequence);
+        out.put_u128(order.id.0);
+        out.put_u64_le(order.instant.as_nanos());
+        out.put_u64_le(order.time.as_nanos());
+        out.put_u8(order.late.into());
+        out.put_u16_le(order.bytes.len() as u16);
+        out.put_slice(&order.bytes);
+    }
+}
+
+pub(crate) fn decode(kind: u8, body: &mut Bytes) -> Result<TapeMessage, DecodeError> {
+    let number = body.try_get_u64_le()?;
+    Ok(match kind {
+        TAPING => TapeMessage::Taping { next: number },
+        BLOCK => TapeMessage::Block(get_block(number, body)?),
+        TOO_OLD => TapeMessage::TooOld { first: number },
+        STOPPED => TapeMessage::TapeStopped { lag_ms: number },
+        UNREADABLE => TapeMessage::Unreadable { number },
+        other => return Err(DecodeError::UnknownType(other)),
+    })
+}
+
+fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
+    let hash = |body: &mut Bytes| {
+        let mut hash = [0; 32];
+        body.try_copy_to_slice(&mut hash).map(|()| BlockHash(hash))
+    };
+    Ok(Block {
+        number,
+        end: WallTime::from_nanos(body.try_get_u64_le()?),
+        hash: hash(body)?,
+        parent: hash(body)?,
+        roster: body.try_get_u32_le()?,
+        more: body.try_get_u8()? != 0,
+        orders: (0..body.try_get_u32_le()?).map(|_| get_order(body)).collect::<Result<_, _>>()?,
+    })
+}
+
+fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
+    Ok(TapeOrder {
+        publisher: NodeId(body.try_get_u16_le()?),
+        sequence: body.try_get_u64_le()?,
+        id: OrderId(body.try_get_u128()?),
+        instant: WallTime::from_nanos(body.try_get_u64_le()?),
+        time: WallTime::from_nanos(body.try_get_u64_le()?),
+        late: body.try_get_u8()? != 0,
+        bytes: match usize::from(body.try_get_u16_le()?) {
+            length if length <= body.len() => body.split_to(length),
+            _ => return Err(DecodeError::Short),
+        },
+    })
+}

@@ -1,0 +1,32 @@
+//! The proof that a block is final, which `evencast verify` checks with the venue's roster alone.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+use crate::{EvidenceError, Target, http};
+
+/// As text it is [`Self::HEADING`], and then base64.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockProof(pub Vec<u8>);
+
+impl BlockProof {
+    pub const HEADING: &str = "evencast-block-1:";
+
+    /// Asks a node for it. It blocks.
+    pub fn fetch(target: &Target, number: u64) -> Result<Self, EvidenceError> {
+        let response = http::get(target, &format!("/v1/block/{number}"))?;
+        let proof = Self::parse(&response.body).filter(|_| response.status == 200);
+        proof.ok_or_else(|| EvidenceError::Declined(response.body.trim().into()))
+    }
+
+    /// Line breaks and spaces do not count.
+    pub fn parse(text: &str) -> Option<Self> {
+        let text: String = text.split_whitespace().collect();
+        BASE64_STANDARD.decode(text.strip_prefix(Self::HEADING)?).ok().map(Self)
+    }
+}
+
+impl std::fmt::Display for BlockProof {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}{}", Self::HEADING, BASE64_STANDARD.encode(&self.0))
+    }
+}

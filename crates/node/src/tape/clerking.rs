@@ -1,0 +1,202 @@
+//! Runs the node's clerk while the roster or the tape names it, and gives it the log's batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_clerk::{Hooks, Input as ToClerk, Output, Running, Standing};
+use evencast_proto::{Production, Record};
+use evencast_replica::Replica;
+use evencast_store::{Halt, Tail};
+use evencast_sys::host::lower_priority;
+use evencast_tape::{Certified, Ledger};
+use evencast_types::{Arrival, Instant, NodeId, Roster, Sequence, WallTime};
+
+use super::{ClerkStatus, Desk, Input, Setup, Voice};
+
+const START_AGAIN: Duration = Duration::from_secs(5);
+const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
+/// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
+const NICENESS: i32 = 5;
+const WANTED_BATCHES: usize = 1000;
+
+pub(super) struct Clerking {
+    untaped: BTreeMap<NodeId, Sequence>,
+    office: Option<Office>,
+    /// Why the clerk has not started, and when it is tried again.
+    failure: Option<(String, Instant)>,
+}
+
+struct Office {
+    clerk: Arc<Running>,
+    roster: Arc<Roster>,
+    is_caught_up: bool,
+    asked_hold_at: Instant,
+    /// When it last had not failed.
+    sound_at: Instant,
+    /// None until the tape has caught up, since what lies past an old cut may be final already.
+    tail: Option<Tail>,
+    /// Publishers with no batch on the tape, whose opening has been given to the clerk.
+    opened: BTreeSet<NodeId>,
+}
+
+impl Clerking {
+    pub fn new(untaped: BTreeMap<NodeId, Sequence>) -> Self {
+        Self { untaped, office: None, failure: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.office.is_some()
+    }
+
+    /// A clerk that does not vote follows the tape by what has been synced.
+    pub fn awaits_blocks(&self) -> bool {
+        self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
+    }
+
+    pub fn status(&self) -> Option<ClerkStatus> {
+        let failed =
+            self.failure.as_ref().map(|(why, _)| ClerkStatus { voting: false, detail: Some(why.clone()) });
+        let running = self.office.as_ref().map(|it| it.clerk.status());
+        running
+            .map(|it| ClerkStatus {
+                voting: it.is_voting(),
+                detail: (!it.is_voting()).then(|| it.standing.to_string()),
+            })
+            .or(failed)
+    }
+
+    /// `ledger` must be synced.
+    pub fn start(
+        &mut self,
+        now: Instant,
+        setup: &Setup,
+        desk: &Arc<Desk>,
+        roster: &Arc<Roster>,
+        ledger: &Ledger,
+    ) {
+        if let Some(office) = &mut self.office {
+            if !matches!(office.clerk.status().standing, Standing::Failed(_)) {
+                office.sound_at = now;
+            } else if now >= office.sound_at + START_AGAIN {
+                self.stop(desk);
+            }
+        }
+        if self.office.is_some() || self.failure.as_ref().is_some_and(|(_, again_at)| now < *again_at) {
+            return;
+        }
+        let (clocks, for_outputs) = (setup.clocks.clone(), Arc::clone(desk));
+        let hooks = Hooks {
+            clock: Box::new(move || clocks.read().wall),
+            on_thread: Box::new(|| lower_priority(NICENESS)),
+            on_output: Box::new(move |output| match output {
+                Output::Note { to, bytes } => for_outputs.send(Voice::Clerk, [(to, bytes)]),
+                Output::Final { certified, batches } => for_outputs.tell(Input::Final(certified, batches)),
+                Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
+            }),
+        };
+        let (me, secret, ledger, seed) = (setup.me, setup.secret.clone(), ledger.clone(), rand::random());
+        let clerk = evencast_clerk::Setup { me, secret, roster: Arc::clone(roster), ledger, seed };
+        let started = Running::start(clerk, &setup.clerk_dir, hooks);
+        match started.map(Arc::new) {
+            Ok(clerk) => {
+                desk.clerk.store(Some(Arc::clone(&clerk)));
+                let (roster, (is_caught_up, asked_hold_at, tail, opened)) =
+                    (Arc::clone(roster), Default::default());
+                self.office =
+                    Some(Office { clerk, roster, is_caught_up, asked_hold_at, sound_at: now, tail, opened });
+                self.failure = None;
+            }
+            Err(error) => {
+                if self.failure.is_none() {
+                    tracing::error!("this node's clerk cannot start: {error}");
+                }
+                self.failure = Some((format!("cannot start: {error}"), now + START_AGAIN));
+            }
+        }
+    }
+
+    /// It waits for the clerk's threads, so it must be this thread that drops the last handle, and never the core.
+    pub fn stop(&mut self, desk: &Desk) {
+        desk.clerk.store(None);
+        self.failure = None;
+        let mut shared = self.office.take().map(|it| it.clerk);
+        while let Some(Err(clerk)) = shared.map(Arc::try_unwrap) {
+            std::thread::yield_now();
+            shared = Some(clerk);
+        }
+    }
+
+    /// `is_synced` says that the clerk has been given every block that the replica has.
+    pub fn tend(&mut self, roster: &Arc<Roster>, replica: &Replica<Production>, is_synced: bool) {
+        let Some(office) = &mut self.office else { return };
+        if !Arc::ptr_eq(&office.roster, roster) {
+            office.roster = Arc::clone(roster);
+            office.clerk.tell(ToClerk::Roster(Arc::clone(roster)));
+        }
+        if !office.is_caught_up && replica.is_caught_up() && is_synced {
+            office.is_caught_up = true;
+            office.clerk.tell(ToClerk::CaughtUp(true));
+        }
+    }
+
+    pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {
+        if let Some(office) = self.office.as_mut().filter(|it| now >= it.asked_hold_at + ASK_HOLD_EVERY) {
+            office.asked_hold_at = now;
+            office.clerk.tell(ToClerk::Hold { us: reach().as_micros() as u32 });
+        }
+    }
+
+    pub fn handle_stored(&self, certified: Arc<Certified>) {
+        if let Some(office) = &self.office {
+            office.clerk.tell(ToClerk::Stored(certified));
+        }
+    }
+
+    /// Gives the clerk what is new in the log. True if there is more at once.
+    pub fn feed(&mut self, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
+        let Some(office) = self.office.as_mut().filter(|it| it.is_caught_up) else { return false };
+        let untaped = |publisher| self.untaped.get(&publisher).copied().unwrap_or_default();
+        let cursor = |publisher| ledger.cut().head(publisher).map_or(untaped(publisher), |head| head.end);
+        let (tail, mut records) = (office.tail.get_or_insert_with(|| log.replay(cursor)), Vec::new());
+        let outcome = tail.read(&mut records);
+        let has_more = outcome.is_ok() && !tail.is_caught_up();
+        if outcome == Err(Halt::Lapsed) {
+            office.tail = None;
+        }
+        for record in records {
+            let Record::Batch { batch, arrived, arrival } = record else { continue };
+            let (publisher, is_opening) = (batch.header().publisher, batch.header().is_opening());
+            let has_head = ledger.cut().head(publisher).is_some();
+            // What was sent before there was a tape must not get on it by way of a clerk's empty disk.
+            let is_history = || {
+                let latest = log.opening_before(publisher, Sequence::MAX);
+                let has_ended = latest.is_some_and(|it| it.header.first > batch.header().first);
+                arrival == Arrival::Replayed && (has_ended || office.roster.member(publisher).is_none())
+            };
+            if !has_head && is_opening && !is_history() {
+                office.opened.insert(publisher);
+            }
+            if has_head || office.opened.contains(&publisher) {
+                office.clerk.tell(ToClerk::Batch { batch, arrived });
+            }
+        }
+        has_more
+    }
+
+    pub fn handle_want(
+        &self,
+        log: &evencast_store::Reader,
+        publisher: NodeId,
+        after: Sequence,
+        now: WallTime,
+    ) {
+        let Some(office) = &self.office else { return };
+        let next = |after| log.batch_after(publisher, after).ok()?;
+        for batch in
+            std::iter::successors(next(after), |batch| next(batch.header().end())).take(WANTED_BATCHES)
+        {
+            office.clerk.tell(ToClerk::Batch { batch, arrived: now });
+        }
+    }
+}

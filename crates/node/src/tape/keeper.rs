@@ -1,0 +1,328 @@
+//! The tape's thread. It keeps the replica, the venue's time and the hold, and looks after the clerk.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use evencast_proto::batch::Batch;
+use evencast_proto::{Production, SecretKey};
+use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
+use evencast_sys::host::clock;
+use evencast_tape::Certified;
+use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
+
+use super::clerking::Clerking;
+use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
+use crate::clocks::Clocks;
+
+const TURN: Duration = Duration::from_millis(50);
+/// While a clerk waits for the log's batches, or the replica for the stream.
+const QUICK_TURN: Duration = Duration::from_millis(5);
+const INPUTS_PER_TURN: usize = 256;
+const SYNC_EVERY: Duration = Duration::from_millis(500);
+const OPEN_AGAIN: Duration = Duration::from_secs(5);
+const CLAIM_EVERY: Duration = Duration::from_secs(4);
+/// A reach that has moved by this much is claimed at once.
+const NEW_REACH: Duration = Duration::from_millis(1);
+
+pub struct Setup {
+    pub me: NodeId,
+    pub secret: SecretKey,
+    pub roster: Arc<Roster>,
+    pub dir: PathBuf,
+    pub clerk_dir: PathBuf,
+    pub retention_bytes: u64,
+    pub reader: Reader,
+    pub log: evencast_store::Reader,
+    /// Where each chain in the log ended before the core began.
+    pub log_ends: Vec<(NodeId, Sequence)>,
+    pub clocks: Clocks,
+    pub wake_readers: Box<dyn Fn() + Send>,
+}
+
+struct Keeper {
+    setup: Setup,
+    desk: Arc<Desk>,
+    outlook: Outlook,
+    replica: Replica<Production>,
+    clerking: Clerking,
+    terms: Terms,
+    time: VenueTime,
+    claims: Claims,
+    /// This node's last claim, when it was made, and how many peers were up.
+    claimed: (Duration, Instant, usize),
+    unsynced: VecDeque<Arc<Certified>>,
+    sync: mpsc::SyncSender<()>,
+    synced_at: Instant,
+    sync_error: Option<String>,
+    tended_at: Instant,
+}
+
+pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) {
+    let open = || -> std::io::Result<_> {
+        let untaped = untaped::load_or_note(&setup.dir, setup.log_ends.clone())?;
+        let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
+        let replica = Replica::open(clock::mono(), reader, setup.retention_bytes, roster, rand::random())?;
+        Ok((replica, untaped, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
+    };
+    let (replica, untaped, sync) = loop {
+        let why = match open() {
+            Ok(opened) => break opened,
+            Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
+        };
+        if desk.status.load().stopped_because.as_ref() != Some(&why) {
+            tracing::error!("running without the tape, since {why}");
+        }
+        desk.status.store(Arc::new(TapeStatus { stopped_because: Some(why), ..TapeStatus::default() }));
+        let again_at = clock::mono() + OPEN_AGAIN;
+        while clock::mono() < again_at {
+            match inbox.recv_timeout(TURN) {
+                Ok(Input::Stop) => return,
+                Ok(Input::Note { .. }) => drop(desk.notes_in.fetch_sub(1, Ordering::Relaxed)),
+                _ => {}
+            }
+        }
+    };
+    let roster = Arc::clone(&setup.roster);
+    let mut keeper = Keeper {
+        terms: Terms { clerks: roster.clerks().to_vec(), reach: Duration::ZERO },
+        outlook: Outlook {
+            roster,
+            peers: Vec::new(),
+            own_reach: Duration::ZERO,
+            is_caught_up: false,
+            is_behind: false,
+            has_posts: false,
+        },
+        clerking: Clerking::new(untaped),
+        setup,
+        desk,
+        replica,
+        time: VenueTime::default(),
+        claims: Claims::default(),
+        claimed: Default::default(),
+        unsynced: VecDeque::new(),
+        sync,
+        synced_at: Instant::ZERO,
+        sync_error: None,
+        tended_at: Instant::ZERO,
+    };
+    keeper.announce_growth();
+    keeper.run(inbox);
+    keeper.clerking.stop(&keeper.desk);
+    let _ = keeper.setup.reader.sync();
+}
+
+/// A sync can take long, and the clerk must have its batches meanwhile.
+fn start_syncer(reader: Reader, desk: Arc<Desk>) -> std::io::Result<mpsc::SyncSender<()>> {
+    let (sync, requests) = mpsc::sync_channel(1);
+    let work = move || requests.iter().for_each(|()| desk.tell(Input::Synced(reader.sync())));
+    std::thread::Builder::new().name("tape-sync".into()).spawn(work).map(|_| sync)
+}
+
+struct Logged<'a>(&'a evencast_store::Reader, &'a Outlook);
+
+impl Stream for Logged<'_> {
+    fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
+        self.0.batch_after(publisher, end - 1).ok()?.filter(|batch| batch.header().end() == end)
+    }
+
+    fn has_started(&self) -> bool {
+        self.1.is_caught_up
+    }
+
+    fn has_room(&self) -> bool {
+        !self.1.is_behind
+    }
+}
+
+impl Keeper {
+    fn run(&mut self, inbox: &mpsc::Receiver<Input>) {
+        let mut wait = Duration::ZERO;
+        loop {
+            for input in inbox.recv_timeout(wait).into_iter().chain(inbox.try_iter().take(INPUTS_PER_TURN)) {
+                if !self.handle(input) {
+                    return;
+                }
+            }
+            wait = self.turn(clock::mono());
+        }
+    }
+
+    /// False if the node is stopping.
+    fn handle(&mut self, input: Input) -> bool {
+        match input {
+            Input::Outlook(outlook) => {
+                self.replica.set_roster(Arc::clone(&outlook.roster));
+                (self.outlook, self.tended_at) = (outlook, Instant::ZERO);
+                self.list_peers();
+            }
+            Input::Note { arrived, from, note } => {
+                self.desk.notes_in.fetch_sub(1, Ordering::Relaxed);
+                Note::decode(&note).into_iter().for_each(|note| self.handle_note(arrived, from, note));
+            }
+            Input::Final(certified, batches) => {
+                self.replica.handle_final(clock::mono(), Arc::unwrap_or_clone(certified), batches)
+            }
+            Input::Want(publisher, after) => {
+                self.clerking.handle_want(&self.setup.log, publisher, after, self.setup.clocks.read().wall)
+            }
+            Input::Synced(Ok(next)) => {
+                self.sync_error = None;
+                while let Some(certified) = self.unsynced.pop_front_if(|it| it.tip().blocks <= next) {
+                    self.clerking.handle_stored(certified);
+                }
+            }
+            Input::Synced(Err(error)) => {
+                self.sync_error = Some(format!("the disk does not sync its blocks: {error}"))
+            }
+            Input::Stop => return false,
+        }
+        true
+    }
+
+    fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
+        let is_clerk = |id| self.terms.clerks.contains(&id);
+        match note {
+            Note::AskTime { asked } if is_clerk(self.setup.me) => {
+                let now = self.setup.clocks.of_host(clock::now());
+                let (arrived, answered) = (now.wall_at(arrived.mono).as_nanos(), now.wall.as_nanos());
+                self.desk
+                    .send(Voice::Replica, [(from, Note::Time { asked, arrived, answered }.encode().into())]);
+            }
+            Note::Time { asked, arrived: there, answered } if is_clerk(from) => {
+                let times = [there, answered].map(WallTime::from_nanos);
+                self.time.handle_answer(arrived.mono, from, Instant::from_nanos(asked), times);
+            }
+            Note::Reach { micros } => self.claims.handle_claim(from, Duration::from_micros(micros.into())),
+            note => self.replica.handle_note(clock::mono(), from, note),
+        }
+    }
+
+    /// Returns how long to wait for the next input.
+    fn turn(&mut self, now: Instant) -> Duration {
+        let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook));
+        self.desk.send(Voice::Replica, self.replica.take_notes());
+        if self.replica.take_jump() {
+            self.unsynced.clear();
+            self.clerking.stop(&self.desk);
+        }
+        let appended = self.replica.take_appended();
+        let is_handover = appended.iter().any(|it| it.tip().next.is_some());
+        if !appended.is_empty() {
+            self.unsynced.extend(appended);
+            self.announce_growth();
+        }
+        if !self.unsynced.is_empty()
+            && (is_handover || now >= self.synced_at + SYNC_EVERY || self.clerking.awaits_blocks())
+        {
+            self.synced_at = now;
+            let _ = self.sync.try_send(());
+        }
+        if now >= self.tended_at + TURN || is_handover {
+            self.tended_at = now;
+            self.keep_time(now);
+            self.keep_terms(now);
+            self.keep_clerk(now);
+            self.publish_status();
+        }
+        let has_batches = self.clerking.feed(&self.setup.log, self.replica.ledger());
+        match (has_more || has_batches, self.clerking.is_running() || self.replica.is_waiting()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => QUICK_TURN,
+            (false, false) => TURN,
+        }
+    }
+
+    fn announce_growth(&self) {
+        if self.replica.ledger().blocks() > 0 {
+            let now = self.setup.clocks.read();
+            self.setup.reader.set_lag(now.mono, now.wall - self.replica.ledger().tip().end);
+        }
+        (self.setup.wake_readers)();
+    }
+
+    fn list_peers(&mut self) {
+        let peer = |&(id, round_trip)| Peer { id, round_trip, is_clerk: self.terms.clerks.contains(&id) };
+        self.replica.set_peers(self.outlook.peers.iter().map(peer).collect());
+    }
+
+    fn keep_time(&mut self, now: Instant) {
+        let (me, clerks, clocks) = (self.setup.me, &self.terms.clerks, &self.setup.clocks);
+        let ask = Note::AskTime { asked: now.as_nanos() };
+        self.desk.send(
+            Voice::Replica,
+            self.time.poll_asks(now, me, clerks).into_iter().map(|to| (to, ask.encode().into())),
+        );
+        // Posts send by their own clocks. Their owner goes by its own too, or the clerks could spread its copies.
+        let offset_ns = if self.outlook.has_posts {
+            0
+        } else {
+            self.time.offset_ns(clocks.of_host(clock::now()), me, clerks)
+        };
+        if (clocks.set_venue_offset(offset_ns) == 0) != (offset_ns == 0) {
+            match offset_ns {
+                0 => tracing::info!("this host's clock agrees with the venue's again"),
+                _ => tracing::warn!(
+                    "this host's clock is {:+.1} ms off the venue's, so the node goes by the venue's",
+                    -offset_ns as f64 / 1e6
+                ),
+            }
+        }
+    }
+
+    fn keep_terms(&mut self, now: Instant) {
+        let Outlook { roster, own_reach, peers, .. } = &self.outlook;
+        let mut clerks = roster.clerks().to_vec();
+        clerks.extend(self.replica.ledger().bench(roster).iter().flat_map(|it| it.ids()));
+        clerks.sort_unstable();
+        clerks.dedup();
+        let terms = Terms { clerks, reach: self.replica.reach().unwrap_or_default() };
+        let (claimed, claimed_at, peers_then) = self.claimed;
+        let is_news = claimed.abs_diff(*own_reach) >= NEW_REACH
+            || peers.len() != peers_then
+            || terms.clerks != self.terms.clerks;
+        if now >= claimed_at + if is_news { CLAIM_EVERY / 16 } else { CLAIM_EVERY } {
+            self.claimed = (*own_reach, now, peers.len());
+            self.claims.handle_claim(self.setup.me, *own_reach);
+            let claim = Note::Reach { micros: own_reach.as_micros() as u32 };
+            self.desk.send(Voice::Replica, terms.clerks.iter().map(|&to| (to, claim.encode().into())));
+        }
+        self.clerking.ask_for_hold(now, || self.claims.venue_reach(roster));
+        if terms != self.terms {
+            self.desk.terms.store(Some(Arc::new(terms.clone())));
+            self.desk.shared.waker.wake();
+            self.terms = terms;
+        }
+    }
+
+    fn keep_clerk(&mut self, now: Instant) {
+        let Self { clerking, setup, desk, outlook, replica, .. } = self;
+        if !self.terms.clerks.contains(&setup.me) {
+            return clerking.stop(desk);
+        }
+        if self.unsynced.is_empty() {
+            clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
+        }
+        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+    }
+
+    fn publish_status(&self) {
+        let bench = self.replica.ledger().bench(&self.outlook.roster);
+        let trouble = self.replica.trouble().map(ToString::to_string).or(self.sync_error.clone());
+        if let Some(why) = trouble.as_ref().filter(|_| self.desk.status.load().stopped_because != trouble) {
+            tracing::error!("the tape cannot go on here: {why}");
+        }
+        self.desk.status.store(Arc::new(TapeStatus {
+            stopped_because: trouble,
+            clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
+            quorum: bench.as_ref().map_or(0, |it| it.quorum()),
+            feed: self.replica.feed(),
+            clerk: self.clerking.status(),
+            clock_offset_us: self.setup.clocks.venue_offset_ns() / 1000,
+            ..TapeStatus::default()
+        }));
+    }
+}

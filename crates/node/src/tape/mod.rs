@@ -1,0 +1,226 @@
+//! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
+
+mod clerking;
+mod keeper;
+mod status;
+mod untaped;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use bytes::Bytes;
+use evencast_clerk::{Input as ToClerk, Running};
+use evencast_proto::batch::Batch;
+use evencast_proto::notice::Notice;
+use evencast_proto::{Core, Production, TapeNews};
+use evencast_replica::Reader;
+use evencast_store::Log;
+use evencast_sys::host::clock;
+use evencast_tape::Certified;
+use evencast_types::{Instant, NodeId, Now, Roster, Sequence};
+
+use crate::shared::Shared;
+
+pub use keeper::Setup;
+pub use status::{ClerkStatus, TapeStatus};
+
+/// Past this, notes in either direction are lost, as on a wire.
+const MOST_NOTES: usize = 8192;
+/// The core seals no more than this between two looks at its socket.
+const NOTES_PER_TURN: usize = 128;
+const TELL_EVERY: Duration = Duration::from_millis(250);
+const TELL_SOONEST: Duration = Duration::from_millis(20);
+
+/// What the core knows, and the tape needs.
+struct Outlook {
+    roster: Arc<Roster>,
+    /// Those that have a session, with their round trips.
+    peers: Vec<(NodeId, Duration)>,
+    own_reach: Duration,
+    is_caught_up: bool,
+    is_behind: bool,
+    has_posts: bool,
+}
+
+enum Input {
+    Outlook(Outlook),
+    Note {
+        arrived: Now,
+        from: NodeId,
+        note: Bytes,
+    },
+    Final(Arc<Certified>, Vec<Batch>),
+    /// The clerk has had to refuse this publisher's batches past this end.
+    Want(NodeId, Sequence),
+    Synced(io::Result<u64>),
+    Stop,
+}
+
+#[derive(Clone, Copy)]
+enum Voice {
+    Replica,
+    Clerk,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+struct Terms {
+    clerks: Vec<NodeId>,
+    reach: Duration,
+}
+
+/// What the core thread shares with the tape's.
+struct Desk {
+    shared: Arc<Shared>,
+    inputs: mpsc::Sender<Input>,
+    notes_in: AtomicUsize,
+    notes_out: Mutex<VecDeque<(Voice, NodeId, Bytes)>>,
+    has_notes_out: AtomicBool,
+    /// Terms that the core has not yet taken.
+    terms: ArcSwapOption<Terms>,
+    clerk: ArcSwapOption<Running>,
+    status: ArcSwap<TapeStatus>,
+}
+
+impl Desk {
+    fn tell(&self, input: Input) {
+        let _ = self.inputs.send(input);
+    }
+
+    fn send(&self, voice: Voice, notes: impl IntoIterator<Item = (NodeId, Bytes)>) {
+        let mut notes = notes.into_iter().map(|(to, note)| (voice, to, note)).peekable();
+        if notes.peek().is_none() {
+            return;
+        }
+        let mut waiting = self.notes_out.lock().expect("no thread panics with the lock");
+        let room = MOST_NOTES.saturating_sub(waiting.len());
+        waiting.extend(notes.take(room));
+        self.has_notes_out.store(true, Ordering::Release);
+        drop(waiting);
+        self.shared.waker.wake();
+    }
+}
+
+/// The core thread's end. Dropping it stops the tape's threads.
+pub struct Tape {
+    desk: Arc<Desk>,
+    reader: Reader,
+    thread: Option<JoinHandle<()>>,
+    told_at: Instant,
+    /// How many sessions had been made then, and whether the stream had caught up.
+    told: (u64, bool),
+    bytes_received: u64,
+    bytes_sent: u64,
+}
+
+impl Tape {
+    pub fn start(setup: Setup, core: &mut Core<Production, Log>, shared: Arc<Shared>) -> io::Result<Self> {
+        let (inputs, inbox) = mpsc::channel();
+        let (notes_in, notes_out, has_notes_out, terms, clerk, status) = Default::default();
+        let desk =
+            Arc::new(Desk { shared, inputs, notes_in, notes_out, has_notes_out, terms, clerk, status });
+        core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
+        let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
+        let keep = move || keeper::run(setup, for_thread, &inbox);
+        let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
+        Ok(Self {
+            desk,
+            reader,
+            thread,
+            told_at: Instant::ZERO,
+            told: Default::default(),
+            bytes_received: 0,
+            bytes_sent: 0,
+        })
+    }
+
+    /// True if more notes wait to be sent.
+    pub fn exchange(&mut self, core: &mut Core<Production, Log>, now: Instant) -> bool {
+        let desk = &self.desk;
+        if let Some(Terms { clerks, reach }) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
+            core.set_tape_terms(clerks, reach);
+        }
+        while let Some((arrived, news)) = core.poll_tape() {
+            if let TapeNews::Note { note, .. } | TapeNews::ClerkNote { note, .. } = &news {
+                self.bytes_received += note.len() as u64;
+            }
+            match (news, &*desk.clerk.load()) {
+                (TapeNews::Notice(notice), Some(clerk)) => {
+                    let Notice { publisher, instant, seal, .. } = *notice;
+                    clerk.tell(ToClerk::Notice { publisher, instant, seal, arrived: arrived.wall });
+                }
+                (TapeNews::ClerkNote { from, note }, Some(clerk)) => {
+                    clerk.tell(ToClerk::Note { from, bytes: note })
+                }
+                (TapeNews::Note { from, note }, _) if desk.notes_in.load(Ordering::Relaxed) < MOST_NOTES => {
+                    desk.notes_in.fetch_add(1, Ordering::Relaxed);
+                    desk.tell(Input::Note { arrived, from, note });
+                }
+                _ => {}
+            }
+        }
+        self.tell_outlook(core, now);
+        self.send_notes(core)
+    }
+
+    fn tell_outlook(&mut self, core: &mut Core<Production, Log>, now: Instant) {
+        if now < self.told_at + TELL_SOONEST {
+            return;
+        }
+        let news = (core.counters().sessions, core.health().caught_up);
+        if news == self.told && now < self.told_at + TELL_EVERY {
+            return;
+        }
+        (self.told, self.told_at) = (news, now);
+        self.desk.tell(Input::Outlook(Outlook {
+            roster: Arc::clone(core.roster()),
+            peers: core.round_trips().collect(),
+            own_reach: core.own_reach(),
+            is_caught_up: news.1,
+            is_behind: core.is_behind(),
+            has_posts: core.has_posts(),
+        }));
+    }
+
+    fn send_notes(&mut self, core: &mut Core<Production, Log>) -> bool {
+        if !self.desk.has_notes_out.load(Ordering::Acquire) {
+            return false;
+        }
+        // The thread that has the lock may be waiting for a core. It wakes this one when it is done.
+        let Ok(mut waiting) = self.desk.notes_out.try_lock() else { return false };
+        let count = waiting.len().min(NOTES_PER_TURN);
+        for (voice, to, note) in waiting.drain(..count) {
+            self.bytes_sent += note.len() as u64;
+            match voice {
+                Voice::Replica => core.send_tape_note(to, &note),
+                Voice::Clerk => core.send_clerk_note(to, &note),
+            }
+        }
+        self.desk.has_notes_out.store(!waiting.is_empty(), Ordering::Release);
+        !waiting.is_empty()
+    }
+
+    pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
+        let Self { bytes_received, bytes_sent, .. } = *self;
+        TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.as_of(
+            clock::mono(),
+            &self.reader,
+            core.hold(),
+        )
+    }
+}
+
+impl Drop for Tape {
+    fn drop(&mut self) {
+        self.desk.tell(Input::Stop);
+        // A disk that hangs must not keep the node from stopping. The tape survives a crash.
+        let (thread, stop_by) = (self.thread.take(), clock::mono() + Duration::from_secs(1));
+        while thread.as_ref().is_some_and(|it| !it.is_finished()) && clock::mono() < stop_by {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}

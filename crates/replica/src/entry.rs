@@ -1,0 +1,98 @@
+//! An entry: a certified stretch of blocks with their batches, as a member keeps it and gives it to its peers.
+//!
+//! It holds the batches themselves, because the stream may yet abandon one that is final on the tape.
+
+use bytes::{Buf, BufMut, Bytes};
+use evencast_proto::batch::Batch;
+use evencast_tape::{Block, Brief, Certified, Ledger, Placed};
+use evencast_types::{NodeId, Sequence};
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub certified: Certified,
+    /// One for each place in the blocks, in the same order.
+    batches: Vec<Batch>,
+}
+
+impl Entry {
+    /// None unless `batches` has every one that the blocks name.
+    pub fn new(certified: Certified, batches: impl IntoIterator<Item = Batch>) -> Option<Self> {
+        let by_hash: FxHashMap<_, _> = batches.into_iter().map(|it| (it.receipt().hash(), it)).collect();
+        let places = certified.blocks.iter().flat_map(|block| &block.entries);
+        let batches = places.map(|place| by_hash.get(&place.hash).cloned()).collect::<Option<_>>()?;
+        Some(Self { certified, batches })
+    }
+
+    /// None if `batch_ending` lacks a batch, or has another version of it.
+    pub fn from_brief(
+        brief: &Brief,
+        before: &Ledger,
+        batch_ending: impl Fn(NodeId, Sequence) -> Option<Batch>,
+    ) -> Option<Self> {
+        let mut by_hash = FxHashMap::default();
+        let certified = brief.expand(before, |publisher, end| {
+            let batch = batch_ending(publisher, end)?;
+            let (hash, instant) = (batch.receipt().hash(), batch.header().instant);
+            by_hash.insert(hash, batch).is_none().then_some((hash, instant))
+        })?;
+        let places = certified.blocks.iter().flat_map(|block| &block.entries);
+        let batches = places.map(|place| by_hash.remove(&place.hash)).collect::<Option<_>>()?;
+        Some(Self { certified, batches })
+    }
+
+    /// Each block, with its batches in the tape's order.
+    pub fn blocks(&self) -> impl Iterator<Item = (&Block, Vec<Placed>)> {
+        let mut batches = self.batches.iter().cloned();
+        self.certified.blocks.iter().map(move |block| {
+            let placed = block.entries.iter().zip(batches.by_ref()).map(|(place, batch)| Placed {
+                time: place.time,
+                late: place.time != batch.header().instant,
+                batch,
+            });
+            (block, placed.collect())
+        })
+    }
+
+    /// Leaves out the blocks before `number`.
+    pub fn start_at(&mut self, number: u64) {
+        let known = self.certified.blocks.partition_point(|block| block.number < number);
+        let places: usize = self.certified.blocks.drain(..known).map(|block| block.entries.len()).sum();
+        self.batches.drain(..places);
+    }
+
+    /// The brief, and then the blocks and each batch, all with their lengths. Also gives where the brief ends.
+    pub fn encode_after(&self, before: &Ledger) -> (Vec<u8>, usize) {
+        let places = self.certified.blocks.iter().flat_map(|block| &block.entries);
+        let instants: FxHashMap<_, _> =
+            places.map(|it| it.hash).zip(self.batches.iter().map(|it| it.header().instant)).collect();
+        let brief = Brief::of(&self.certified, before, |place| instants[&place.hash]).encode();
+        let (certified, mut out) = (self.certified.encode(), Vec::new());
+        for part in [&brief[..], &certified].into_iter().chain(self.batches.iter().map(|it| &it.bytes()[..]))
+        {
+            out.put_u32_le(part.len() as u32);
+            out.put_slice(part);
+        }
+        (out, 4 + brief.len())
+    }
+
+    pub fn decode_brief(mut bytes: Bytes) -> Option<Brief> {
+        Brief::decode(&next_part(&mut bytes)?)
+    }
+
+    /// Checks that the batches are those of the blocks, but not the certificate.
+    pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        next_part(&mut bytes)?;
+        let certified = Certified::decode(&next_part(&mut bytes)?)?;
+        let places = certified.blocks.iter().flat_map(|block| &block.entries);
+        let batches = places
+            .map(|place| Batch::decode(next_part(&mut bytes)?).filter(|it| it.receipt().hash() == place.hash))
+            .collect::<Option<_>>()?;
+        bytes.is_empty().then_some(Self { certified, batches })
+    }
+}
+
+fn next_part(bytes: &mut Bytes) -> Option<Bytes> {
+    let length = bytes.try_get_u32_le().ok()? as usize;
+    (length <= bytes.len()).then(|| bytes.split_to(length))
+}

@@ -1,0 +1,128 @@
+//! Gives a member's tape to the peers that ask for it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rustc_hash::FxHashMap;
+
+use crate::Outbox;
+use crate::archive::{ReadError, Reader};
+use crate::note::{Form, Note, PIECE_BYTES, WINDOW_PIECES};
+
+/// A follower renews it three times as often.
+pub(crate) const LEASE: Duration = Duration::from_millis(1500);
+/// Those that are turned away follow other members, so the busiest clerks' load does not grow with the venue.
+const MOST_FOLLOWERS: usize = 256;
+/// The members' shares together are this many pieces a second, and so is the pool that those use who have spent theirs.
+const PIECES_PER_S: u32 = 10_000;
+const BURST: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Feeder {
+    followers: BTreeMap<NodeId, Instant>,
+    /// When each peer that has asked lately will have paid for its answers, and the same for the pool.
+    paid_at: FxHashMap<NodeId, Instant>,
+    pool_paid_at: Instant,
+}
+
+pub(crate) struct Ask {
+    pub number: u64,
+    pub offset: u32,
+    pub form: Form,
+    pub follow: bool,
+}
+
+impl Feeder {
+    pub fn handle_ask(
+        &mut self,
+        now: Instant,
+        tape: &Reader,
+        members: usize,
+        from: NodeId,
+        ask: Ask,
+        out: &mut Outbox,
+    ) {
+        let each = Duration::from_secs(1) / PIECES_PER_S;
+        let share = self.paid_at.entry(from).or_default();
+        let (paid_at, price) = match *share <= now + BURST {
+            true => (share, each * members as u32),
+            false if self.pool_paid_at <= now + BURST => (&mut self.pool_paid_at, each),
+            false => return,
+        };
+        let (before, next) = (out.len(), tape.numbers().end);
+        let is_sound = answer(tape, from, &ask, out).is_some();
+        *paid_at = now.max(*paid_at) + price * (1 + out.len() - before) as u32;
+        if !is_sound {
+            return;
+        }
+        if self.followers.len() >= MOST_FOLLOWERS {
+            self.followers.retain(|_, until| now < *until);
+        }
+        let will_feed =
+            ask.follow && (self.followers.len() < MOST_FOLLOWERS || self.followers.contains_key(&from));
+        // One that is far behind would only throw new entries away.
+        if will_feed && out.len() - before < WINDOW_PIECES {
+            self.followers.insert(from, now + LEASE);
+        }
+        out.push((from, Note::End { next, will_feed }.encode().into()));
+    }
+
+    /// A follower asks for whatever is beyond one window.
+    pub fn handle_entry(&mut self, now: Instant, numbers: Range<u64>, bare: &[u8], out: &mut Outbox) {
+        self.followers.retain(|_, until| now < *until);
+        let window = &bare[..bare.len().min(WINDOW_PIECES * PIECE_BYTES)];
+        let rest = (window.len() < bare.len())
+            .then(|| Note::End { next: numbers.end, will_feed: true }.encode().into());
+        for note in pieces(numbers, Form::Bare, bare.len() as u32, 0, window).chain(rest) {
+            out.extend(self.followers.keys().map(|&to| (to, note.clone())));
+        }
+    }
+}
+
+/// None if nothing more is to be said.
+fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> {
+    let (mut number, mut offset, full) = (ask.number, ask.offset, out.len() + WINDOW_PIECES);
+    while out.len() < full {
+        let found = match if ask.form == Form::Start { tape.base(number) } else { tape.find(number) } {
+            Ok(found) => found,
+            Err(ReadError::NotYet) => break,
+            Err(ReadError::TooOld { .. }) => {
+                out.push((to, Note::TooOld { first: tape.safe_start() }.encode().into()));
+                return None;
+            }
+            Err(ReadError::Unreadable(_)) => return None,
+        };
+        // A brief means something only to one whose tape ends just before it.
+        let form = if ask.form == Form::Bare && found.place.numbers.start != number {
+            Form::Whole
+        } else {
+            ask.form
+        };
+        let total = if form == Form::Bare { found.place.bare_bytes } else { found.place.whole_bytes };
+        let room = ((full - out.len()) * PIECE_BYTES) as u32;
+        let bytes = found.read_unchecked(offset.min(total)..total.min(offset.saturating_add(room))).ok()?;
+        out.extend(pieces(found.place.numbers.clone(), form, total, offset, &bytes).map(|note| (to, note)));
+        if form == Form::Start || offset == u32::MAX {
+            break;
+        }
+        (number, offset) = (found.place.numbers.end, 0);
+    }
+    Some(())
+}
+
+fn pieces(
+    numbers: Range<u64>,
+    form: Form,
+    total: u32,
+    offset: u32,
+    bytes: &[u8],
+) -> impl Iterator<Item = bytes::Bytes> {
+    let (first, next) = (numbers.start, numbers.end);
+    bytes.chunks(PIECE_BYTES).enumerate().map(move |(index, bytes)| {
+        Note::Piece { first, next, form, total, offset: offset + (index * PIECE_BYTES) as u32, bytes }
+            .encode()
+            .into()
+    })
+}

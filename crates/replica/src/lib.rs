@@ -1,0 +1,32 @@
+//! The tape at every member, clerk or not: how it is fetched, checked and kept. There is no socket or clock here.
+//!
+//! A [`Replica`] follows one peer and feeds others, by [`Note`]s. It keeps each [`Entry`] in an archive, which any
+//! thread can read through a [`Reader`]. [`VenueTime`] and [`Claims`] work out the two things that all publishers
+//! must share for a fair race: the time of day, and the length of the hold.
+
+mod archive;
+mod entry;
+mod feeder;
+mod follower;
+mod note;
+mod proof;
+mod reach;
+mod replica;
+mod roll_call;
+mod transfer;
+mod venue_time;
+
+pub use archive::{Found, ReadError, Reader};
+pub use entry::Entry;
+pub use follower::Peer;
+pub use note::Note;
+pub use proof::{Proof, ProofError, Proven};
+pub use reach::Claims;
+pub use replica::{Replica, Stream, Trouble};
+pub use venue_time::VenueTime;
+
+/// A tape whose last block ended longer ago has stopped. The death of a leader costs less.
+pub const STOPPED_AFTER: std::time::Duration = std::time::Duration::from_secs(3);
+
+/// Encoded notes, and whom each is for.
+pub type Outbox = Vec<(evencast_types::NodeId, bytes::Bytes)>;

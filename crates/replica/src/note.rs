@@ -1,0 +1,63 @@
+//! What one member's replica says to another's. Nothing in a note is believed until a certificate bears it out.
+
+use serde::{Deserialize, Serialize};
+
+/// With its fields and its frame, a piece fills a datagram.
+pub const PIECE_BYTES: usize = 1180;
+/// The most pieces in one answer. A burst of more would crowd the timed copies in the asker's socket.
+pub const WINDOW_PIECES: usize = 64;
+
+/// How much of an entry is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Form {
+    /// The brief of its blocks. The asker has the batches from the stream.
+    Bare,
+    /// With the blocks in full, and their batches.
+    Whole,
+    /// In its place, the checkpoint that its segment begins with.
+    Start,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note<'a> {
+    /// Send the entries from this byte of the one that has this block. If I `follow`, go on with new ones.
+    /// The highest offset asks only for the answer's end.
+    Ask { number: u64, offset: u32, form: Form, follow: bool },
+    /// Part of the entry of the blocks `first..next`.
+    Piece { first: u64, next: u64, form: Form, total: u32, offset: u32, bytes: &'a [u8] },
+    /// Ends an answer. It says where the sender's tape ends, and whether it will send new entries unasked.
+    End { next: u64, will_feed: bool },
+    /// The sender no longer has that entry. It has a checkpoint just before block `first`.
+    TooOld { first: u64 },
+    /// `asked` is by the sender's monotonic clock.
+    AskTime { asked: u64 },
+    /// The sender's own wall clock, when the question arrived and when this answer was made.
+    Time { asked: u64, arrived: u64, answered: u64 },
+    /// To a clerk: the longest one-way delay from the sender to any member.
+    Reach { micros: u32 },
+}
+
+impl<'a> Note<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a note is plain data")
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::wire::{Frame, MAX_FRAMES_BYTES};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_piece_fits_a_datagram() {
+        let (first, next, total, offset) = (u64::MAX, u64::MAX, u32::MAX, u32::MAX);
+        let note =
+            Note::Piece { first, next, form: Form::Whole, total, offset, bytes: &[0; PIECE_BYTES] }.encode();
+        assert!(Frame::Tape { note: &note }.to_bytes().len() <= MAX_FRAMES_BYTES);
+    }
+}

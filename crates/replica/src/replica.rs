@@ -1,0 +1,400 @@
+//! One member's copy of the tape: it takes entries from its clerk and its peers, checks them, and keeps them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::Suite;
+use evencast_proto::batch::Batch;
+use evencast_tape::{Certified, Ledger, Rejection};
+use evencast_types::{Instant, NodeId, Roster, Sequence};
+
+use crate::archive::{Archive, Reader};
+use crate::feeder::{Ask, Feeder};
+use crate::follower::{Follower, Peer};
+use crate::note::{Form, Note};
+use crate::roll_call::{Answer, RollCall};
+use crate::transfer::{Piece, Transfer};
+use crate::{Entry, Outbox};
+
+/// How soon the next entry is due, after one with orders and after one without. An idle tape makes fewer blocks.
+const BUSY_PATIENCE: Duration = Duration::from_millis(200);
+const IDLE_PATIENCE: Duration = Duration::from_millis(650);
+/// How long the stream has to bring a final batch, before the tape fetches it too.
+const STREAM_PATIENCE: Duration = Duration::from_millis(100);
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
+const DISK_REST: Duration = Duration::from_secs(1);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
+const OTHERS_CALLED: usize = 8;
+const ENTRIES_PER_TURN: usize = 64;
+
+/// What the replica needs of the node's stream.
+pub trait Stream {
+    fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch>;
+
+    /// It has met its peers since the node started.
+    fn has_started(&self) -> bool;
+
+    /// False while the node cannot keep up with the orders. Fetching them twice would only make that worse.
+    fn has_room(&self) -> bool;
+}
+
+/// Why the tape does not grow here, though the clerks may be making blocks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("the disk does not take its blocks: {0}")]
+    Disk(String),
+    #[error("its next clerks were named by a roster that this node does not have yet")]
+    RosterBehind,
+    #[error(
+        "the clerks have certified a block {0} that does not follow this node's last, so a third of them have lied or lost their disks"
+    )]
+    Fork(u64),
+}
+
+/// A checkpoint that is being fetched, and the offers that are left if it fails.
+struct Jump {
+    number: u64,
+    transfer: Transfer,
+    give_up_at: Instant,
+    offers: Vec<(u64, Peer)>,
+}
+
+pub struct Replica<S> {
+    roster: Arc<Roster>,
+    ledger: Ledger,
+    archive: Archive,
+    /// The committee of the last segment's base.
+    base_committee: u32,
+    follower: Follower,
+    feeder: Feeder,
+    roll_call: Option<RollCall>,
+    jump: Option<Jump>,
+    is_caught_up: bool,
+    grown_at: Instant,
+    is_fed_here: bool,
+    has_jumped: bool,
+    /// The feed has said since the start that it has no more.
+    is_level_with_feed: bool,
+    /// Since when the next entry has waited for the stream.
+    lacking_since: Option<Instant>,
+    rest_until: Instant,
+    hold_us: Option<u32>,
+    trouble: Option<Trouble>,
+    appended: Vec<Arc<Certified>>,
+    out: Outbox,
+    suite: std::marker::PhantomData<S>,
+}
+
+impl<S: Suite> Replica<S> {
+    pub fn open(
+        now: Instant,
+        reader: Reader,
+        retention_bytes: u64,
+        roster: Arc<Roster>,
+        seed: [u8; 32],
+    ) -> io::Result<Self> {
+        let mut archive = Archive::open(reader, retention_bytes)?;
+        if !archive.reader().is_open() {
+            archive.begin_segment(0, &Ledger::genesis(&roster).encode())?;
+        }
+        let (reader, mut hold_us) = (archive.reader(), None);
+        let unsound = || io::Error::new(io::ErrorKind::InvalidData, "its last segment makes no sense");
+        let next = reader.numbers().end;
+        let mut ledger =
+            Ledger::decode(&reader.base(next).map_err(io::Error::other)?.read()?).ok_or_else(unsound)?;
+        let base_committee = ledger.tip().committee;
+        while ledger.blocks() < next {
+            let entry = reader.entry(ledger.blocks()).map_err(io::Error::other)?;
+            hold_us =
+                Some(ledger.replay(&entry.certified).ok().and_then(<[_]>::last).ok_or_else(unsound)?.hold_us);
+        }
+        Ok(Self {
+            follower: Follower::new(now, ledger.blocks(), seed),
+            roster,
+            ledger,
+            archive,
+            base_committee,
+            feeder: Feeder::default(),
+            roll_call: None,
+            jump: None,
+            is_caught_up: false,
+            grown_at: now,
+            is_fed_here: false,
+            has_jumped: false,
+            is_level_with_feed: false,
+            lacking_since: None,
+            rest_until: now,
+            hold_us,
+            trouble: None,
+            appended: Vec::new(),
+            out: Vec::new(),
+            suite: std::marker::PhantomData,
+        })
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The venue's reach, by the last block.
+    pub fn reach(&self) -> Option<Duration> {
+        self.hold_us.map(|us| Duration::from_micros(us.into()))
+    }
+
+    /// Since its start it has had every block that the members whom it could reach had.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.trouble.as_ref()
+    }
+
+    pub fn feed(&self) -> Option<NodeId> {
+        self.follower.feed()
+    }
+
+    /// Whether [`Self::advance`] has work that no note will announce.
+    pub fn is_waiting(&self) -> bool {
+        self.lacking_since.is_some() || !self.is_caught_up
+    }
+
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.roster = roster;
+    }
+
+    /// The peers that have a session.
+    pub fn set_peers(&mut self, peers: Vec<Peer>) {
+        self.follower.set_peers(peers);
+    }
+
+    pub fn take_notes(&mut self) -> Outbox {
+        std::mem::take(&mut self.out)
+    }
+
+    /// Whether it has taken a checkpoint since the last call. That is the last thing that [`Self::advance`] does.
+    pub fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
+    }
+
+    /// They are not yet synced.
+    pub fn take_appended(&mut self) -> Vec<Arc<Certified>> {
+        std::mem::take(&mut self.appended)
+    }
+
+    pub fn handle_note(&mut self, now: Instant, from: NodeId, note: Note<'_>) {
+        let (wanted, out) = (self.ledger.blocks(), &mut self.out);
+        let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
+        match note {
+            Note::Ask { number, offset, form, follow } => {
+                let (ask, members) = (Ask { number, offset, form, follow }, self.roster.ids().len());
+                self.feeder.handle_ask(now, self.archive.reader(), members, from, ask, out);
+            }
+            Note::Piece { first, next, form, total, offset, bytes } => {
+                let piece = Piece { numbers: first..next, form, total, offset, bytes };
+                match jump {
+                    Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
+                    _ if form != Form::Start => self.follower.handle_piece(from, piece),
+                    _ => {}
+                }
+            }
+            Note::End { next, will_feed } => {
+                if let Some(jump) =
+                    jump.filter(|it| it.transfer.has_progress && it.transfer.checkpoint().is_none())
+                {
+                    jump.transfer.ask(now, jump.number, Form::Start, false, out);
+                }
+                self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
+                self.follower.handle_end(now, from, next, will_feed, out);
+                let called =
+                    self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::EndsAt(next)));
+                if let Some(peer) = called.filter(|_| next > wanted && self.follower.feed().is_none()) {
+                    self.follower.try_peer(now, peer, out);
+                }
+            }
+            Note::TooOld { first } => {
+                self.follower.drop_source(from);
+                if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
+                    self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
+                }
+                self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
+            }
+            Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
+        }
+    }
+
+    /// What this node's own clerk has seen become final. If it cannot be appended, peers bring it later.
+    pub fn handle_final(&mut self, now: Instant, certified: Certified, batches: Vec<Batch>) {
+        if let Some(entry) = Entry::new(certified, batches) {
+            self.append(now, entry, None);
+        }
+    }
+
+    /// Call it after each group of notes, and at least twenty times a second. True if it has more to do at once.
+    pub fn advance(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        let has_more = now >= self.rest_until && (0..ENTRIES_PER_TURN).all(|_| self.take_next(now, stream));
+        self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
+        self.call_the_roll(now, stream);
+        self.fetch_checkpoint(now);
+        has_more
+    }
+
+    /// True if the tape has grown.
+    fn take_next(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        let mut lacks = false;
+        for (peer, form, bytes) in self.follower.ready() {
+            match self.read_entry(form, bytes, stream) {
+                Ok(Some(entry)) => return self.append(now, entry, Some(peer)),
+                Ok(None) => lacks = true,
+                Err(Malformed) => self.follower.shun(now, peer),
+            }
+        }
+        let since = *self.lacking_since.get_or_insert(now);
+        if !lacks {
+            self.lacking_since = None;
+        } else if now >= since + STREAM_PATIENCE && stream.has_room() {
+            self.follower.want_batches(now, &mut self.out);
+        } else {
+            self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
+        }
+        false
+    }
+
+    /// None if the stream lacks some of its batches.
+    fn read_entry(&self, form: Form, bytes: Bytes, stream: &impl Stream) -> Result<Option<Entry>, Malformed> {
+        if form == Form::Whole {
+            return Entry::decode(bytes).map(Some).ok_or(Malformed);
+        }
+        let brief =
+            Entry::decode_brief(bytes).filter(|it| it.first() == self.ledger.blocks()).ok_or(Malformed)?;
+        Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
+    }
+
+    fn append(&mut self, now: Instant, mut entry: Entry, source: Option<NodeId>) -> bool {
+        let (first, mut after) = (self.ledger.blocks(), self.ledger.clone());
+        let trouble = match after.append::<S>(&entry.certified, &self.roster) {
+            Ok([.., last]) => {
+                let hold_us = last.hold_us;
+                entry.start_at(first);
+                match self.keep(now, &entry) {
+                    Ok(()) => {
+                        let is_idle = entry.certified.blocks.iter().all(|it| it.entries.is_empty());
+                        (self.hold_us, self.is_fed_here) = (Some(hold_us), source.is_none());
+                        self.appended.push(Arc::new(entry.certified));
+                        self.move_to(now, after, source, if is_idle { IDLE_PATIENCE } else { BUSY_PATIENCE });
+                        return true;
+                    }
+                    Err(error) => {
+                        self.fail(now, &error);
+                        return false;
+                    }
+                }
+            }
+            Err(Rejection::Fork) => Some(Trouble::Fork(first)),
+            Err(Rejection::RosterBehind) => Some(Trouble::RosterBehind),
+            Ok([]) | Err(Rejection::Gap | Rejection::Uncertified) => None,
+        };
+        match source {
+            Some(peer) if trouble == Some(Trouble::RosterBehind) => self.follower.drop_source(peer),
+            Some(peer) => self.follower.shun(now, peer),
+            None => {}
+        }
+        self.trouble = trouble.or(self.trouble.take());
+        false
+    }
+
+    fn keep(&mut self, now: Instant, entry: &Entry) -> io::Result<()> {
+        // A joiner believes only a checkpoint of recent clerks, so the last segment always begins with one.
+        if self.archive.wants_segment() || self.base_committee != self.ledger.tip().committee {
+            self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
+            self.base_committee = self.ledger.tip().committee;
+        }
+        let (numbers, (bytes, bare_bytes)) =
+            (self.ledger.blocks()..entry.certified.tip().blocks, entry.encode_after(&self.ledger));
+        self.archive.append(numbers.clone(), bare_bytes, &bytes)?;
+        self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);
+        Ok(())
+    }
+
+    fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
+        self.follower.advance(now, ledger.blocks(), source, patience);
+        (self.ledger, self.grown_at) = (ledger, now);
+        (self.trouble, self.lacking_since, self.jump) = (None, None, None);
+    }
+
+    /// The log needs the disk more, since it holds orders that nobody else has.
+    fn fail(&mut self, now: Instant, error: &io::Error) {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            let _ = self.archive.make_room();
+        }
+        (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
+    }
+
+    fn call_the_roll(&mut self, now: Instant, stream: &impl Stream) {
+        if !self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() && stream.has_started() {
+            self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
+        }
+        let Some(roll_call) = &mut self.roll_call else { return };
+        let wanted = self.ledger.blocks();
+        roll_call.handle_timeout(now, wanted, &mut self.out);
+        let is_stuck = self.lacking_since.is_some() || self.trouble.is_some();
+        if roll_call.has_no_more(wanted)
+            || (roll_call.is_old(now) && self.is_level_with_feed && now < self.grown_at + IDLE_PATIENCE)
+        {
+            (self.is_caught_up, self.roll_call) = (true, None);
+        } else if roll_call.is_overdue(now, self.grown_at) && !is_stuck {
+            let offers = roll_call.offers(wanted);
+            self.is_caught_up |= offers.is_empty();
+            self.roll_call = None;
+            self.try_offer(now, offers);
+        }
+    }
+
+    /// The earliest checkpoint comes first, since it gives up least.
+    fn try_offer(&mut self, now: Instant, mut offers: Vec<(u64, Peer)>) {
+        self.jump = offers.pop().map(|(number, peer)| {
+            let mut transfer = Transfer::new(peer.id, peer.round_trip);
+            transfer.ask(now, number, Form::Start, false, &mut self.out);
+            Jump { number, transfer, give_up_at: now + CHECKPOINT_PATIENCE + 8 * peer.round_trip, offers }
+        });
+    }
+
+    fn fetch_checkpoint(&mut self, now: Instant) {
+        let Some(mut jump) = self.jump.take() else { return };
+        let Some(bytes) = jump.transfer.checkpoint() else {
+            if now >= jump.give_up_at {
+                self.is_caught_up |= jump.offers.is_empty();
+                return self.try_offer(now, jump.offers);
+            }
+            if now >= jump.transfer.asked_at + jump.transfer.round_trip + BUSY_PATIENCE {
+                jump.transfer.ask(now, jump.number, Form::Start, false, &mut self.out);
+            }
+            return self.jump = Some(jump);
+        };
+        let is_good = |it: &Ledger| it.blocks() > self.ledger.blocks() && it.is_genuine::<S>(&self.roster);
+        match Ledger::decode(&bytes).filter(is_good) {
+            Some(ledger) => match self.archive.begin_segment(ledger.blocks(), &bytes) {
+                Ok(()) => {
+                    self.base_committee = ledger.tip().committee;
+                    (self.is_caught_up, self.is_level_with_feed) = (false, false);
+                    self.has_jumped = true;
+                    self.appended.clear();
+                    self.move_to(now, ledger, None, Duration::ZERO);
+                }
+                Err(error) => self.fail(now, &error),
+            },
+            None => {
+                // It may be of clerks who are no longer believed. The peer's latest is not.
+                let peer =
+                    Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
+                jump.offers.splice(..0, (jump.number != u64::MAX).then_some((u64::MAX, peer)));
+                self.is_caught_up |= jump.offers.is_empty();
+                self.try_offer(now, jump.offers);
+            }
+        }
+    }
+}
+
+struct Malformed;

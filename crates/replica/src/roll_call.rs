@@ -1,0 +1,82 @@
+//! Asks the clerks and a few other members how far their tapes reach, both ways.
+//!
+//! A node that starts has caught up once nobody has more. A node whose next block is past a peer's retention takes a
+//! checkpoint only if nobody who answers still has that block, so no peer can make it give up its tape.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use crate::Outbox;
+use crate::follower::Peer;
+use crate::note::{Form, Note};
+
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// How long it waits for those who say nothing, or claim blocks that they do not give.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    EndsAt(u64),
+    BeginsAt(u64),
+}
+
+pub(crate) struct RollCall {
+    began: Instant,
+    asked_at: Instant,
+    called: BTreeMap<NodeId, (Peer, Option<Answer>)>,
+}
+
+impl RollCall {
+    pub fn new(now: Instant, peers: Vec<Peer>) -> Self {
+        Self {
+            began: now,
+            asked_at: Instant::ZERO,
+            called: peers.into_iter().map(|it| (it.id, (it, None))).collect(),
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, wanted: u64, out: &mut Outbox) {
+        if now >= self.asked_at + ASK_AGAIN {
+            self.asked_at = now;
+            // From beyond any entry's end, so that no blocks come.
+            let ask = Note::Ask { number: wanted, offset: u32::MAX, form: Form::Whole, follow: false };
+            let silent = self.called.iter().filter(|(_, (_, answer))| answer.is_none());
+            out.extend(silent.map(|(&id, _)| (id, ask.encode().into())));
+        }
+    }
+
+    /// The peer, if this is its first answer.
+    pub fn handle_answer(&mut self, from: NodeId, answer: Answer) -> Option<Peer> {
+        let (peer, known) = self.called.get_mut(&from).filter(|(_, known)| known.is_none())?;
+        *known = Some(answer);
+        Some(*peer)
+    }
+
+    /// Whether everyone has answered, and nobody has block `wanted` or any later.
+    pub fn has_no_more(&self, wanted: u64) -> bool {
+        self.called
+            .values()
+            .all(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next <= wanted))
+    }
+
+    pub fn is_overdue(&self, now: Instant, grown_at: Instant) -> bool {
+        now >= self.began.max(grown_at) + PATIENCE
+    }
+
+    pub fn is_old(&self, now: Instant) -> bool {
+        now >= self.began + PATIENCE
+    }
+
+    /// The checkpoints that were offered, the latest first.
+    pub fn offers(&self, wanted: u64) -> Vec<(u64, Peer)> {
+        let offer = |(peer, answer): &(Peer, Option<Answer>)| match answer {
+            Some(Answer::BeginsAt(first)) if *first > wanted => Some((*first, *peer)),
+            _ => None,
+        };
+        let mut offers: Vec<_> = self.called.values().filter_map(offer).collect();
+        offers.sort_unstable_by_key(|(first, _)| std::cmp::Reverse(*first));
+        offers
+    }
+}

@@ -1,0 +1,160 @@
+//! What has come from one peer, and what to ask it for next.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_types::{Instant, NodeId};
+
+use crate::Outbox;
+use crate::note::{Form, Note, PIECE_BYTES, WINDOW_PIECES};
+
+/// All that one peer can make this node hold, but for the one entry that it needs next.
+const MOST_BYTES_AHEAD: usize = 8 << 20;
+const MOST_ENTRIES_AHEAD: usize = 256;
+const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
+
+struct Part {
+    next: u64,
+    form: Form,
+    total: u32,
+    bytes: Vec<u8>,
+    /// Pieces that came before the ones that they follow.
+    early: BTreeMap<u32, Vec<u8>>,
+    whole: Option<Bytes>,
+}
+
+pub(crate) struct Piece<'a> {
+    pub numbers: Range<u64>,
+    pub form: Form,
+    pub total: u32,
+    pub offset: u32,
+    pub bytes: &'a [u8],
+}
+
+pub(crate) struct Transfer {
+    pub peer: NodeId,
+    pub round_trip: Duration,
+    pub asked_at: Instant,
+    /// Where the peer last said that its tape ends.
+    pub claimed: u64,
+    /// Something new has come since it was last asked.
+    pub has_progress: bool,
+    /// By first block.
+    parts: BTreeMap<u64, Part>,
+    held_bytes: usize,
+}
+
+impl Transfer {
+    pub fn new(peer: NodeId, round_trip: Duration) -> Self {
+        let (asked_at, claimed, has_progress, parts, held_bytes) = Default::default();
+        Self { peer, round_trip, asked_at, claimed, has_progress, parts, held_bytes }
+    }
+
+    /// `wanted` is the next block that this node needs.
+    pub fn handle_piece(&mut self, wanted: u64, Piece { numbers, form, total, offset, bytes }: Piece<'_>) {
+        let is_needed = self.parts.range(..numbers.start).next().is_none() && numbers.start <= wanted;
+        let is_stale = numbers.end <= wanted && form != Form::Start;
+        let has_room = self.parts.len() < MOST_ENTRIES_AHEAD && self.held_bytes < MOST_BYTES_AHEAD;
+        if is_stale
+            || total > LARGEST_ENTRY_BYTES
+            || !(is_needed && self.parts.contains_key(&numbers.start) || has_room)
+        {
+            return;
+        }
+        self.claimed = self.claimed.max(numbers.end);
+        let blank = || Part {
+            next: numbers.end,
+            form,
+            total,
+            bytes: Vec::new(),
+            early: BTreeMap::new(),
+            whole: None,
+        };
+        let part = self.parts.entry(numbers.start).or_insert_with(blank);
+        if form > part.form {
+            *part = blank();
+        }
+        let window = part.bytes.len()..part.bytes.len() + WINDOW_PIECES * PIECE_BYTES;
+        if (part.form, part.total) != (form, total)
+            || part.whole.is_some()
+            || !window.contains(&(offset as usize))
+            || part.early.len() >= WINDOW_PIECES
+        {
+            return;
+        }
+        self.held_bytes += bytes.len();
+        part.early.insert(offset, bytes.to_vec());
+        while let Some(bytes) = part.early.remove(&(part.bytes.len() as u32)) {
+            self.has_progress |= !bytes.is_empty();
+            part.bytes.extend(bytes);
+        }
+        if part.bytes.len() >= total as usize {
+            part.whole = Some(std::mem::take(&mut part.bytes).into());
+        }
+    }
+
+    /// The entry that has block `wanted`, if all of it has come.
+    pub fn ready(&self, wanted: u64) -> Option<(Form, Bytes)> {
+        let (_, part) = self.part_with(wanted)?;
+        Some((part.form, part.whole.clone()?))
+    }
+
+    pub fn checkpoint(&self) -> Option<Bytes> {
+        self.parts.values().find(|it| it.form == Form::Start)?.whole.clone()
+    }
+
+    fn part_with(&self, number: u64) -> Option<(u64, &Part)> {
+        let (&first, part) = self.parts.range(..=number).next_back()?;
+        (number < part.next && part.form != Form::Start && (part.form != Form::Bare || first == number))
+            .then_some((first, part))
+    }
+
+    /// The first block from `wanted` on whose entry has not come in full.
+    pub fn frontier(&self, mut wanted: u64) -> u64 {
+        while let Some((_, part)) = self.part_with(wanted).filter(|(_, part)| part.whole.is_some()) {
+            wanted = part.next;
+        }
+        wanted
+    }
+
+    /// Whether something has come that follows a piece which has not.
+    pub fn has_hole(&self, wanted: u64) -> bool {
+        let frontier = self.frontier(wanted);
+        match self.part_with(frontier) {
+            Some((_, part)) => !part.early.is_empty() || self.claimed > part.next,
+            None => self.claimed > frontier,
+        }
+    }
+
+    pub fn forget_before(&mut self, wanted: u64) {
+        self.retain(|first, part| part.next > wanted && (part.form != Form::Bare || first >= wanted));
+    }
+
+    pub fn forget_briefs(&mut self) {
+        self.retain(|_, part| part.form != Form::Bare);
+    }
+
+    fn retain(&mut self, keeps: impl Fn(u64, &Part) -> bool) {
+        self.parts.retain(|&first, part| keeps(first, part));
+        let size =
+            |it: &Part| it.whole.as_ref().map_or(it.bytes.len() + it.early.len() * PIECE_BYTES, Bytes::len);
+        self.held_bytes = self.parts.values().map(size).sum();
+    }
+
+    pub fn ask(&mut self, now: Instant, wanted: u64, form: Form, follow: bool, out: &mut Outbox) {
+        let number = if form == Form::Start { wanted } else { self.frontier(wanted) };
+        let begun = match form {
+            Form::Start => self.parts.values().find(|it| it.form == Form::Start),
+            _ => self.part_with(number).map(|(_, part)| part).filter(|it| it.form >= form),
+        };
+        let (offset, form) = begun.map_or((0, form), |part| (part.bytes.len() as u32, part.form));
+        let is_full = number > wanted
+            && (self.parts.len() >= MOST_ENTRIES_AHEAD || self.held_bytes >= MOST_BYTES_AHEAD);
+        (self.asked_at, self.has_progress) = (now, false);
+        if !is_full {
+            out.push((self.peer, Note::Ask { number, offset, form, follow }.encode().into()));
+        }
+    }
+}

@@ -1,0 +1,192 @@
+mod venue;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::Production;
+use evencast_replica::{Note, Proof, ProofError, ReadError};
+use evencast_types::NodeId;
+use venue::{Venue, secret};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn every_member_gets_the_same_tape_though_a_fifth_of_the_notes_are_lost() {
+    let mut venue = Venue::new(10, 4);
+    venue.loss = 0.2;
+    venue.nodes[9].has_stream = false;
+    venue.run(10 * SECOND);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn clerks_that_cut_the_tape_into_different_stretches_feed_the_same_members() {
+    let mut venue = Venue::new(8, 4);
+    venue.nodes.iter_mut().zip([2, 3, 4, 5]).for_each(|(node, stretch)| node.stretch = stretch);
+    venue.loss = 0.05;
+    venue.run(9 * SECOND);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn a_member_that_has_the_batches_is_sent_a_few_bytes_for_each() {
+    let mut venue = Venue::new(2, 1);
+    venue.orders_per_block = 1000;
+    venue.run(2 * SECOND);
+    venue.assert_all_agree();
+    assert!(
+        venue.nodes[1].received_bytes < 4 * 1000 * venue.blocks.len(),
+        "{}",
+        venue.nodes[1].received_bytes
+    );
+}
+
+#[test]
+fn a_member_with_no_batches_fetches_entries_of_many_windows() {
+    let mut venue = Venue::new(3, 1);
+    (venue.orders_per_block, venue.loss, venue.nodes[2].has_stream) = (1000, 0.01, false);
+    venue.run(SECOND / 2);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn a_feed_that_dies_costs_under_half_a_second() {
+    let mut venue = Venue::new(5, 4);
+    venue.run(3 * SECOND);
+    let feed = venue.nodes[4].replica.as_ref().unwrap().feed().unwrap();
+    venue.nodes[feed.index()].replica = None;
+    venue.run(SECOND / 2);
+    assert!(venue.behind(4) <= 1);
+}
+
+#[test]
+fn a_feed_that_forges_blocks_or_holds_them_back_loses_its_place() {
+    let forge = |_, note: Bytes| {
+        let mut bytes = note.to_vec();
+        *bytes.last_mut()? ^= u8::from(matches!(Note::decode(&note), Some(Note::Piece { .. })));
+        Some(Bytes::from(bytes))
+    };
+    let mut sent_at = evencast_types::Instant::ZERO;
+    let drip = move |now, note: Bytes| {
+        let is_due = now >= sent_at + Duration::from_millis(150);
+        sent_at = if is_due { now } else { sent_at };
+        is_due.then_some(note)
+    };
+    let tricks: [Box<dyn FnMut(evencast_types::Instant, Bytes) -> Option<Bytes>>; 2] =
+        [Box::new(forge), Box::new(drip)];
+    for mut trick in tricks {
+        let mut venue = Venue::new(5, 4);
+        venue.run(3 * SECOND);
+        let liar = venue.nodes[4].replica.as_ref().unwrap().feed().unwrap().index();
+        venue.meddler = Box::new(
+            move |now, from, to, note| if (from, to) == (liar, 4) { trick(now, note) } else { Some(note) },
+        );
+        venue.run(3 * SECOND);
+        assert!(venue.behind(4) <= 1);
+        venue.assert_all_agree();
+    }
+}
+
+#[test]
+fn members_that_a_full_clerk_turns_away_are_fed_by_other_members() {
+    let mut venue = Venue::new(300, 1);
+    venue.run(3 * SECOND);
+    let feeds: Vec<_> = venue.nodes[1..].iter().map(|it| it.replica.as_ref().unwrap().feed()).collect();
+    assert!(feeds.iter().filter(|&&feed| feed == Some(NodeId(0))).count() <= 256);
+    assert!((0..300).all(|node| venue.behind(node) <= 2));
+}
+
+#[test]
+fn a_tape_that_is_torn_or_damaged_anywhere_in_its_last_segment_is_made_whole() {
+    let mut venue = Venue::new(2, 1);
+    venue.run(SECOND / 4);
+    let path = venue.path(1).join(format!("{:020}.tape", 0));
+    let sound = std::fs::read(&path).unwrap();
+    for at in (0..sound.len()).step_by(397) {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 0x10;
+        for bytes in [&sound[..at], &flipped] {
+            std::fs::write(&path, bytes).unwrap();
+            venue.start(1);
+            venue.assert_all_agree();
+        }
+    }
+}
+
+#[test]
+fn a_member_with_an_empty_disk_fetches_the_whole_tape_while_it_grows() {
+    let mut venue = Venue::new(5, 4);
+    venue.run(30 * SECOND);
+    std::fs::remove_dir_all(venue.path(4)).unwrap();
+    venue.nodes[4].has_stream = false;
+    venue.start(4);
+    venue.run(SECOND / 10);
+    assert!(!venue.nodes[4].replica.as_ref().unwrap().is_caught_up());
+    venue.run(3 * SECOND);
+    assert!(venue.behind(4) <= 4 && venue.nodes[4].reader.numbers().start == 0);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn a_member_past_everyones_retention_starts_from_a_checkpoint() {
+    let mut venue = Venue::new(5, 4);
+    for node in 0..4 {
+        venue.nodes[node].retention_bytes = 400_000;
+        venue.start(node);
+    }
+    venue.run(SECOND);
+    venue.nodes[4].replica = None;
+    venue.run(30 * SECOND);
+    let kept: u64 =
+        std::fs::read_dir(venue.path(0)).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
+    assert!((300_000..=410_000).contains(&kept), "{kept}");
+
+    venue.start(4);
+    venue.run(4 * SECOND);
+    assert!(venue.behind(4) <= 1);
+    let first = venue.nodes[4].reader.numbers().start;
+    assert!(
+        first > 100
+            && matches!(venue.nodes[4].reader.entry(5), Err(ReadError::TooOld { first: it }) if it == first)
+    );
+    venue.start(4);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn a_member_takes_no_checkpoint_while_any_peer_has_its_next_block() {
+    let mut venue = Venue::new(5, 4);
+    for node in 1..4 {
+        venue.nodes[node].retention_bytes = 100_000;
+        venue.start(node);
+    }
+    venue.nodes[4].replica = None;
+    venue.run(30 * SECOND);
+    venue.start(4);
+    venue.assert_all_agree();
+    assert_eq!(venue.nodes[4].reader.numbers().start, 0);
+}
+
+#[test]
+fn a_proof_holds_only_as_the_clerks_signed_it() {
+    let mut venue = Venue::new(4, 4);
+    venue.nodes.iter_mut().for_each(|node| node.stretch = 3);
+    venue.run(SECOND);
+    let entry = venue.nodes[0].reader.entry(4).unwrap();
+    let check = |bytes: &[u8]| {
+        Proof::check::<Production>(bytes, &venue.roster).map(|it| (it.block, it.batches.len()))
+    };
+    let proof = Proof::of(entry.clone(), 4).unwrap().encode();
+    assert_eq!(check(&proof), Ok((venue.blocks[4].clone(), 3)));
+
+    let mut other_order = proof.clone();
+    *other_order.last_mut().unwrap() ^= 1;
+    assert_eq!(check(&other_order), Err(ProofError::OtherOrders));
+    let (mut other_time, mut other_clerks) = (entry.clone(), entry.clone());
+    other_time.certified.blocks[1].entries[0].time += Duration::from_nanos(1);
+    other_clerks.certified.certificate =
+        venue.certify(entry.certified.tip().clone(), |seat| secret(seat + 9));
+    for forged in [other_time, other_clerks] {
+        assert_eq!(check(&Proof::of(forged, 4).unwrap().encode()), Err(ProofError::Uncertified));
+    }
+}

@@ -1,0 +1,255 @@
+//! Replicas in virtual time, and clerks who simply sign what they are told to.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::{Production, SecretKey, Suite};
+use evencast_replica::{Note, Peer, Reader, Replica, Stream};
+use evencast_tape::{Ballot, Block, Certificate, Certified, Entry, Ledger, Tip, Vote};
+use evencast_types::{Instant, Member, NodeId, OrderId, Roster, Rules, Sequence, WallTime};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const STEP: Duration = Duration::from_millis(5);
+pub const STEPS_PER_BLOCK: u64 = 10;
+const ONE_WAY: Duration = Duration::from_millis(10);
+
+pub fn secret(id: u16) -> SecretKey {
+    SecretKey::from_bytes(blake3::hash(&id.to_le_bytes()).into())
+}
+
+pub struct Log {
+    batches: HashMap<Sequence, Batch>,
+}
+
+struct View<'a>(Option<&'a Log>);
+
+impl Stream for View<'_> {
+    fn batch_ending(&self, _: NodeId, end: Sequence) -> Option<Batch> {
+        self.0?.batches.get(&end).cloned()
+    }
+
+    fn has_started(&self) -> bool {
+        true
+    }
+
+    fn has_room(&self) -> bool {
+        true
+    }
+}
+
+pub struct Node {
+    pub replica: Option<Replica<Production>>,
+    pub reader: Reader,
+    pub retention_bytes: u64,
+    /// False if its stream has none of the batches.
+    pub has_stream: bool,
+    /// As a clerk, it learns of so many blocks at a time.
+    pub stretch: usize,
+    pub received_bytes: usize,
+}
+
+/// May change, drop or keep a note from the first node to the second.
+pub type Meddler = Box<dyn FnMut(Instant, usize, usize, Bytes) -> Option<Bytes>>;
+
+pub struct Venue {
+    pub dir: tempfile::TempDir,
+    pub roster: Arc<Roster>,
+    pub nodes: Vec<Node>,
+    pub blocks: Vec<Block>,
+    pub orders_per_block: usize,
+    pub is_ticking: bool,
+    pub loss: f64,
+    pub meddler: Meddler,
+    ledger: Ledger,
+    log: Log,
+    head: Place,
+    now: Instant,
+    steps: u64,
+    flying: BTreeMap<(Instant, u64), (usize, usize, Bytes)>,
+    rng: ChaCha8Rng,
+}
+
+impl Venue {
+    pub fn new(members: u16, clerks: u16) -> Self {
+        let member = |n: u16| Member {
+            id: NodeId(n),
+            name: format!("firm-{n}"),
+            keys: vec![secret(n).public()],
+            address: format!("192.0.2.1:{}", 1 + n).parse().unwrap(),
+            gateway: None,
+        };
+        let roster = Roster::new(
+            "venue".into(),
+            [0; 32],
+            Rules::default(),
+            (0..members).map(member).collect(),
+            Vec::new(),
+        );
+        let roster = Arc::new(roster.unwrap().with_clerks(&Vec::from_iter((0..clerks).map(NodeId))));
+        let (dir, now) = (tempfile::tempdir().unwrap(), Instant::from_nanos(1 << 40));
+        let node = |n: u16| Node {
+            replica: None,
+            reader: Reader::new(&dir.path().join(n.to_string()), now),
+            retention_bytes: 1 << 30,
+            has_stream: true,
+            stretch: 1,
+            received_bytes: 0,
+        };
+        let mut venue = Self {
+            nodes: (0..members).map(node).collect(),
+            ledger: Ledger::genesis(&roster),
+            dir,
+            roster,
+            blocks: Vec::new(),
+            orders_per_block: 3,
+            is_ticking: true,
+            loss: 0.0,
+            meddler: Box::new(|_, _, _, note| Some(note)),
+            log: Log { batches: HashMap::new() },
+            head: Place::default(),
+            now,
+            steps: 0,
+            flying: BTreeMap::new(),
+            rng: ChaCha8Rng::seed_from_u64(1),
+        };
+        (0..members.into()).for_each(|node| venue.start(node));
+        venue
+    }
+
+    pub fn path(&self, node: usize) -> std::path::PathBuf {
+        self.dir.path().join(node.to_string())
+    }
+
+    pub fn start(&mut self, index: usize) {
+        let reader = Reader::new(&self.path(index), self.now);
+        let (node, roster) = (&mut self.nodes[index], Arc::clone(&self.roster));
+        let mut replica =
+            Replica::open(self.now, reader.clone(), node.retention_bytes, roster, self.rng.random()).unwrap();
+        let others = self.roster.ids().iter().filter(|id| id.index() != index);
+        let peer = |&id: &NodeId| Peer {
+            id,
+            round_trip: 2 * ONE_WAY + Duration::from_micros(id.index().abs_diff(index) as u64),
+            is_clerk: self.roster.clerks().contains(&id),
+        };
+        replica.set_peers(others.map(peer).collect());
+        (node.replica, node.reader) = (Some(replica), reader);
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / STEP.as_millis() {
+            (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+            if self.is_ticking && self.steps.is_multiple_of(STEPS_PER_BLOCK) {
+                self.make_block();
+            }
+            while let Some(due) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
+                let (from, to, bytes) = due.remove();
+                self.nodes[to].received_bytes += bytes.len();
+                if let Some((replica, note)) = self.nodes[to].replica.as_mut().zip(Note::decode(&bytes)) {
+                    replica.handle_note(self.now, NodeId(from as u16), note);
+                }
+            }
+            for (from, node) in self.nodes.iter_mut().enumerate() {
+                let Some(replica) = &mut node.replica else { continue };
+                while replica.advance(self.now, &View(node.has_stream.then_some(&self.log))) {}
+                replica.take_appended();
+                for (to, note) in replica.take_notes() {
+                    let note = (self.meddler)(self.now, from, to.index(), note)
+                        .filter(|_| !self.rng.random_bool(self.loss));
+                    // Those that leave together arrive in any order.
+                    let key = (self.now + ONE_WAY, self.rng.random());
+                    self.flying.extend(note.map(|note| (key, (from, to.index(), note))));
+                }
+            }
+        }
+    }
+
+    fn make_block(&mut self) {
+        let (tip, end) = (self.ledger.tip().clone(), WallTime::from_nanos(self.now.as_nanos()));
+        let mut entries = Vec::new();
+        for place in 0..self.orders_per_block {
+            let (mut draft, instant) = (Draft::default(), tip.end + Duration::from_micros(1 + place as u64));
+            draft.push(OrderId(self.head.end.0.into()), &[b'x'; 200]);
+            let header =
+                Header { publisher: NodeId(0), previous: self.head, first: self.head.end, count: 0, instant };
+            let batch = draft.sign::<Production>(header, &secret(0), "venue");
+            self.head = batch.receipt().place();
+            entries.push(Entry {
+                publisher: NodeId(0),
+                end: self.head.end,
+                hash: self.head.hash,
+                time: instant,
+            });
+            self.log.batches.insert(self.head.end, batch);
+        }
+        let block =
+            Block { number: tip.blocks, end, parent: tip.hash, roster: tip.roster, hold_us: 0, entries };
+        let mut cut = self.ledger.cut().clone();
+        cut.advance(&block);
+        let certificate = self
+            .certify(Tip { blocks: tip.blocks + 1, hash: block.hash(), end, cut: cut.hash(), ..tip }, secret);
+        self.ledger
+            .replay(&Certified { blocks: vec![block.clone()], certificate: certificate.clone() })
+            .unwrap();
+        self.blocks.push(block);
+        for node in &mut self.nodes[..self.roster.clerks().len()] {
+            if let Some(replica) =
+                node.replica.as_mut().filter(|_| self.blocks.len().is_multiple_of(node.stretch))
+            {
+                let blocks = self.blocks[self.blocks.len() - node.stretch..].to_vec();
+                let batches = blocks
+                    .iter()
+                    .flat_map(|it| &it.entries)
+                    .map(|it| self.log.batches[&it.end].clone())
+                    .collect();
+                replica.handle_final(
+                    self.now,
+                    Certified { blocks, certificate: certificate.clone() },
+                    batches,
+                );
+            }
+        }
+    }
+
+    pub fn certify(&self, tip: Tip, key_of: impl Fn(u16) -> SecretKey) -> Certificate {
+        let (bench, ballot) = (
+            self.ledger.bench(&self.roster).unwrap(),
+            Ballot { height: 0, parent: [0; 32], grounds: [0; 32], tip },
+        );
+        let digest = Vote::Finalize { view: 1, parent_view: 0, ballot: ballot.digest() }.digest(&bench, 0);
+        let signatures = (0..bench.quorum() as u8)
+            .map(|seat| (seat, Production::sign(&key_of(seat.into()), &digest).into()));
+        Certificate { ballot, view: 1, parent_view: 0, signatures: signatures.collect() }
+    }
+
+    /// How many blocks the node lacks.
+    pub fn behind(&self, node: usize) -> u64 {
+        self.blocks.len() as u64 - self.nodes[node].reader.numbers().end
+    }
+
+    /// Stops the clerks, lets the rest settle, and reads every running node's tape back.
+    pub fn assert_all_agree(&mut self) {
+        self.is_ticking = false;
+        self.run(Duration::from_secs(4));
+        for (index, node) in self.nodes.iter().enumerate().filter(|(_, it)| it.replica.is_some()) {
+            let mut read: Vec<Block> = Vec::new();
+            let (first, next) = (node.reader.numbers().start, self.blocks.len() as u64);
+            while first + (read.len() as u64) < next {
+                let entry = node
+                    .reader
+                    .entry(first + read.len() as u64)
+                    .unwrap_or_else(|error| panic!("node {index}: {error}"));
+                read.extend(entry.certified.blocks);
+            }
+            assert!(read == self.blocks[first as usize..], "node {index} has another tape");
+            assert!(
+                node.replica.as_ref().unwrap().is_caught_up(),
+                "node {index} does not know that it has caught up"
+            );
+        }
+        self.is_ticking = true;
+    }
+}

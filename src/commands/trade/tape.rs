@@ -1,0 +1,136 @@
+//! `evencast tape`: the venue's orders in their final sequence, and the proof of a block.
+
+use std::fmt::Write as _;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use evencast_client::{Block, BlockProof, Error, Tape, TapeEvent, TapeMessage};
+use evencast_proto::Production;
+use evencast_replica::Proof;
+use evencast_types::Roster;
+
+use super::{NodeArgs, runtime, unless_closed};
+
+const TOO_OLD: u8 = 3;
+
+const HELP: &str = "\
+Each line is one order: its block, its publisher's id, its sequence number, `late` or `on_time`, and its bytes.
+Blocks with no orders show only with --json, where each line is one block.
+
+To resume, give --from the number after the last block that you have whole. It means the same on every node.
+It exits with 3 if that block is past the node's retention.
+
+Examples:
+  evencast tape --from 0
+  evencast tape --proof 1234 > block.proof && evencast verify block.proof";
+
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub struct Args {
+    /// Start with this block [default: the next one]
+    #[arg(long, value_name = "BLOCK")]
+    from: Option<u64>,
+    /// Stop after the block that brings the number of orders to this
+    #[arg(long, value_name = "ORDERS", value_parser = clap::value_parser!(u64).range(1..))]
+    count: Option<u64>,
+    /// Stop after this block
+    #[arg(long, value_name = "BLOCK")]
+    to: Option<u64>,
+    /// Print one JSON object for each block
+    #[arg(long)]
+    json: bool,
+    /// Print the proof that this block is final, for `evencast verify`
+    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["from", "count", "to", "json"])]
+    proof: Option<u64>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Some(number) = self.proof else { return runtime()?.block_on(self.follow()) };
+        let proof = BlockProof::fetch(&self.node.target()?, number)
+            .with_context(|| format!("asking the node at {} (--api names another)", self.node.api))?;
+        unless_closed(writeln!(io::stdout(), "{proof}"))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn follow(self) -> anyhow::Result<ExitCode> {
+        let mut tape = self.node.explain(Tape::connect(self.node.target()?, self.from).await)?;
+        let (mut orders, mut is_stopped) = (0, false);
+        while self.count.is_none_or(|count| orders < count) && self.to.is_none_or(|to| tape.cursor() <= to) {
+            match tape.next_event().await {
+                Ok(TapeEvent::Block(block)) => {
+                    if std::mem::take(&mut is_stopped) {
+                        say("the tape goes on");
+                    }
+                    orders += block.orders.len() as u64;
+                    let text = if self.json { json(block)? + "\n" } else { lines(&block) };
+                    if !unless_closed(io::stdout().write_all(text.as_bytes()))? {
+                        break;
+                    }
+                }
+                Ok(TapeEvent::Stopped { lag_ms }) if !is_stopped => {
+                    is_stopped = true;
+                    let seconds = lag_ms / 1000;
+                    say(&format!(
+                        "the tape has stopped for {seconds} s, and `evencast status` says why; waiting"
+                    ));
+                }
+                Ok(TapeEvent::Stopped { .. }) => {}
+                Ok(TapeEvent::Disconnected { detail }) => say(&format!("{detail}; connecting again")),
+                Err(error @ Error::TooOld { first }) => {
+                    if self.json {
+                        let line = serde_json::to_string(&TapeMessage::TooOld { first })?;
+                        unless_closed(writeln!(io::stdout(), "{line}"))?;
+                    }
+                    say(&format!("too_old: {error}"));
+                    return Ok(TOO_OLD.into());
+                }
+                Err(error) => return self.node.explain(Err(error)),
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn say(text: &str) {
+    let _ = writeln!(io::stderr(), "evencast: {text}");
+}
+
+fn json(block: Block) -> serde_json::Result<String> {
+    serde_json::to_string(&TapeMessage::Block(block))
+}
+
+fn lines(block: &Block) -> String {
+    block.orders.iter().fold(String::new(), |mut text, order| {
+        let (timing, bytes) = (if order.late { "late" } else { "on_time" }, order.bytes.escape_ascii());
+        let _ = writeln!(text, "{} {} {} {timing} {bytes}", block.number, order.publisher, order.sequence);
+        text
+    })
+}
+
+/// What `evencast verify` prints for the proof of a block, and whether its clerks are still in office.
+pub fn verify(text: &str, roster: &Roster, as_of: u32, is_json: bool) -> anyhow::Result<(String, bool)> {
+    let proof = BlockProof::parse(text).ok_or(evencast_replica::ProofError::Malformed)?;
+    let proven = Proof::check::<Production>(&proof.0, roster)?;
+    anyhow::ensure!(proven.committee <= as_of, "its clerks came only with roster {}", proven.committee);
+    let block = evencast_api::client_block(&proven.block, &proven.batches);
+    let successor = roster.committees().iter().map(|it| it.from).find(|&from| from > proven.committee);
+    let holds = successor.is_none_or(|from| from > as_of);
+    if is_json {
+        let mut object = serde_json::to_value(TapeMessage::Block(block))?;
+        object["holds"] = holds.into();
+        return Ok((object.to_string(), holds));
+    }
+    let (number, hash, signatures) = (block.number, block.hash, proven.signatures);
+    let doubt = successor.filter(|_| !holds).map(|from| {
+        format!(", whom roster {from} has REPLACED or given new keys; they may have signed it since")
+    });
+    let heading = format!("block {number} has the hash {hash}, and is final by {signatures} of the clerks");
+    Ok((
+        format!("{heading}{}\n{}", doubt.unwrap_or_default(), lines(&block)).trim_end_matches('\n').into(),
+        holds,
+    ))
+}
