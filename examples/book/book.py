@@ -1,103 +1,117 @@
-"""A limit order book whose trades depend on the set of orders alone, and not on how they arrived."""
+"""A matching engine that any number of firms can run from the tape, each with the same trades."""
 
-import bisect
-import hashlib
+import argparse
 import heapq
+import json
+import os
 import re
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Self
 
 import evencast
 
 ORDER = re.compile(rb"(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})")
-
-# For each publisher, the first sequence number that is left out. `Subscriber.cursor` is one.
-Cut = Mapping[int, int]
-Name = tuple[int, int]
+# A publisher that has lost its disk can send a retried order twice. Its id shows that for this long.
+ID_MEMORY_NS = 600 * 10**9
+SNAPSHOT_EVERY_NS = 10**9
 
 
 @dataclass(frozen=True)
 class Trade:
-    maker: Name
-    taker: Name
+    """An order is named by its publisher and its sequence number, as in `3:17`."""
+
+    block: int
+    maker: str
+    taker: str
     price: int
     size: int
 
 
 @dataclass(order=True)
 class Resting:
-    priority: tuple[int, int]
-    name: Name = field(compare=False)
-    size: int = field(compare=False)
+    # The best price is the lowest, so a bid's is negative.
+    price: int
+    place: int
+    name: str
+    size: int
 
 
-def match(orders: Iterable[evencast.Order]) -> list[Trade]:
-    """Price, then time. What is not an order such as `buy 10 at 99` is passed over."""
-    sides: dict[int, list[Resting]] = {1: [], -1: []}
-    trades = []
-    for place, order in enumerate(orders):
-        if not (parsed := ORDER.fullmatch(order.data)):
-            continue
-        sign, size, price = 1 if parsed[1] == b"buy" else -1, int(parsed[2]), int(parsed[3])
-        name, facing = (order.publisher, order.sequence), sides[-sign]
-        while size and facing and facing[0].priority[0] <= sign * price:
+@dataclass
+class Book:
+    """It depends on the blocks alone, and has no clock of its own."""
+
+    next_block: int = 0
+    last_hash: str | None = None
+    places: int = 0
+    bids: list[Resting] = field(default_factory=list)
+    asks: list[Resting] = field(default_factory=list)
+    # When each recent id was first seen, the oldest first.
+    ids: dict[str, int] = field(default_factory=dict)
+
+    def apply(self, block: evencast.Block) -> list[Trade]:
+        """Price, then time. What is not an order such as `buy 10 at 99` is passed over."""
+        while self.ids and self.ids[oldest := next(iter(self.ids))] < block.end_ns - ID_MEMORY_NS:
+            del self.ids[oldest]
+        trades: list[Trade] = []
+        for order in block.orders:
+            id = f"{order.publisher}:{order.id:x}"
+            if id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
+                self.ids[id] = block.end_ns
+                name, is_buy = f"{order.publisher}:{order.sequence}", parsed[1] == b"buy"
+                trades += self.match(block.number, name, is_buy, int(parsed[2]), int(parsed[3]))
+        self.next_block, self.last_hash = block.number + 1, block.hash
+        return trades
+
+    def match(self, block: int, name: str, is_buy: bool, size: int, price: int) -> Iterator[Trade]:
+        own, facing, limit = (self.bids, self.asks, price) if is_buy else (self.asks, self.bids, -price)
+        while size and facing and facing[0].price <= limit:
             filled = min(size, facing[0].size)
-            trades.append(Trade(facing[0].name, name, abs(facing[0].priority[0]), filled))
+            yield Trade(block, facing[0].name, name, abs(facing[0].price), filled)
             size -= filled
             facing[0].size -= filled
             if not facing[0].size:
                 heapq.heappop(facing)
         if size:
-            heapq.heappush(sides[sign], Resting((-sign * price, place), name, size))
-    return trades
+            heapq.heappush(own, Resting(-limit, self.places, name, size))
+            self.places += 1
+
+    def save(self, path: Path) -> None:
+        """A crash leaves the old snapshot or the new one."""
+        draft = path.with_name(path.name + ".new")
+        with draft.open("w") as file:
+            json.dump(asdict(self), file)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        if not path.exists():
+            return cls()
+        saved = json.loads(path.read_text())
+        return cls(**saved | {side: [Resting(**it) for it in saved[side]] for side in ("bids", "asks")})
 
 
-class Replica:
-    """Keeps each publisher's stream, and matches any cut of them."""
-
-    def __init__(self) -> None:
-        self.streams: defaultdict[int, list[evencast.Order]] = defaultdict(list)
-        # The numbers at which each stream went on after a restart.
-        self.restarts: defaultdict[int, set[int]] = defaultdict(set)
-
-    def handle(self, event: evencast.Event) -> None:
-        match event:
-            case evencast.Order():
-                self.streams[event.publisher].append(event)
-            case evencast.Restart(publisher, first):
-                self.restarts[publisher].add(first)
-            case evencast.Abandoned(publisher, start):
-                self.restarts[publisher] = {it for it in self.restarts[publisher] if it <= start}
-                self.streams[publisher] = [it for it in self.streams[publisher] if it.sequence < start]
-            case evencast.Gap():
-                raise LookupError(f"{event}: this replica must start again from another's snapshot")
-            case evencast.Fork(equivocated=True):
-                raise LookupError(
-                    f"publisher {event.publisher} signed two streams; only a consensus can pick one"
-                )
-
-    def has(self, cut: Cut) -> bool:
-        """A stream that has merely passed a cut's number may have left out orders that the cut holds."""
-        return all(self.has_stood_at(publisher, end) for publisher, end in cut.items())
-
-    def has_stood_at(self, publisher: int, end: int) -> bool:
-        stream = self.streams[publisher]
-        below = bisect.bisect_left(stream, end, key=lambda it: it.sequence)
-        return end in self.restarts[publisher] or end == (stream[below - 1].sequence + 1 if below else 0)
-
-    def trades(self, cut: Cut) -> list[Trade]:
-        ranked = []
-        for publisher, end in cut.items():
-            instant_ns = 0
-            for order in self.streams[publisher]:
-                if order.sequence < end:
-                    # A publisher's clock may step back, and its orders still keep their sequence.
-                    instant_ns = max(instant_ns, order.instant_ns)
-                    ranked.append(((instant_ns, lot(publisher, instant_ns), order.sequence), order))
-        return match(order for _, order in sorted(ranked, key=lambda it: it[0]))
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("snapshot", type=Path, help="it goes on from this file, which may be another's")
+    parser.add_argument("--api", help="the node's client API")
+    options = parser.parse_args()
+    book, saved_ns = Book.load(options.snapshot), 0
+    try:
+        with evencast.Tape(options.api, start=book.next_block, parent=book.last_hash) as tape:
+            for block in tape:
+                trades = [asdict(trade) for trade in book.apply(block)]
+                # After a crash the blocks since the snapshot are printed again, with the same trades.
+                print(json.dumps({"block": block.number, "hash": block.hash, "trades": trades}), flush=True)
+                if block.end_ns >= saved_ns + SNAPSHOT_EVERY_NS:
+                    book.save(options.snapshot)
+                    saved_ns = block.end_ns
+    except evencast.TooOld as error:
+        parser.exit(3, f"{error}: copy a newer snapshot from another replica to {options.snapshot}\n")
 
 
-def lot(publisher: int, instant_ns: int) -> bytes:
-    """Breaks a tie between publishers, so that a low id is no advantage."""
-    return hashlib.blake2b(b"%d %d" % (publisher, instant_ns), digest_size=8).digest()
+if __name__ == "__main__":
+    main()

@@ -6,57 +6,45 @@ from pathlib import Path
 
 import evencast
 
-from book import Replica, Trade, match
+from book import Book, Trade
 
 
-def order(publisher, sequence, instant_ns, text):
-    return evencast.Order(publisher, sequence, 0, instant_ns, 0, evencast.Arrival.ON_TIME, text.encode())
+def block(number, texts, first=0, ids=None):
+    ids = ids or range(first, first + len(texts))
+    orders = [
+        evencast.TapeOrder(0, first + place, id, 0, 0, False, text.encode())
+        for place, (id, text) in enumerate(zip(ids, texts, strict=True))
+    ]
+    return evencast.Block(number, number * 10**9, f"{number + 1:064x}", f"{number:064x}", 0, orders)
 
 
 def test_the_best_price_and_then_the_earliest_order_fills_first():
-    texts = [
-        "sell 5 at 101",
-        "sell 5 at 100",
-        "sell 5 at 100",
-        "hello",
-        "buy 12 at 101",
-        "buy 1 at 99",
-        "sell 2 at 98",
-    ]
-    trades = match(order(0, place, place, text) for place, text in enumerate(texts))
+    sells = ["sell 5 at 101", "sell 5 at 100", "sell 5 at 100"]
+    trades = Book().apply(block(0, [*sells, "hello", "buy 12 at 101", "buy 1 at 99", "sell 2 at 98"]))
     fills = [(1, 4, 100, 5), (2, 4, 100, 5), (0, 4, 101, 2), (5, 6, 99, 1)]
-    assert trades == [Trade((0, maker), (0, taker), price, size) for maker, taker, price, size in fills]
-
-
-def test_replicas_agree_whatever_they_saw_first_or_saw_abandoned():
-    draw = random.Random(1)
-
-    def text():
-        return f"{draw.choice(['buy', 'sell'])} {draw.randint(1, 9)} at {draw.randint(98, 102)}"
-
-    streams = [
-        [order(p, n, draw.randrange(n * 10, n * 10 + 30), text()) for n in range(50)] for p in range(3)
+    assert trades == [
+        Trade(0, f"0:{maker}", f"0:{taker}", price, size) for maker, taker, price, size in fills
     ]
-    first, second = Replica(), Replica()
-    for event in [*streams[0], *streams[1], *streams[2]]:
-        first.handle(event)
-    lost = [order(2, 0, 0, "buy 99 at 200"), evencast.Abandoned(2, 0, 1)]
-    for event in [*lost, *streams[2], *streams[1], *streams[0]]:
-        second.handle(event)
-    cut = {0: 50, 1: 40, 2: 50}
-    assert first.trades(cut) == second.trades(cut) != []
-    assert first.has(cut)
-    assert not first.has({0: 51})
 
 
-def test_a_replica_holds_a_cut_only_where_its_own_stream_has_stood():
-    replica = Replica()
-    for event in [order(1, 10, 0, "hello"), evencast.Restart(1, 500)]:
-        replica.handle(event)
-    assert [replica.has({1: end}) for end in (0, 11, 12, 500, 501)] == [True, True, False, True, False]
-    for event in [evencast.Abandoned(1, 11, 500), evencast.Restart(1, 900), order(1, 900, 0, "later")]:
-        replica.handle(event)
-    assert [replica.has({1: end}) for end in (11, 12, 500, 901)] == [True, False, False, True]
+def test_a_book_goes_on_from_a_snapshot_as_if_it_had_never_stopped(tmp_path):
+    draw, steady, path = random.Random(1), Book(), tmp_path / "book.json"
+    for number in range(30):
+        texts = [
+            f"{draw.choice(['buy', 'sell'])} {draw.randint(1, 9)} at {draw.randint(98, 102)}"
+            for _ in range(20)
+        ]
+        restarted, next_block = Book.load(path), block(number, texts, first=20 * number)
+        assert restarted.apply(next_block) == steady.apply(next_block) != []
+        restarted.save(path)
+    assert Book.load(path) == steady
+
+
+def test_an_order_that_is_sent_twice_trades_once():
+    book = Book()
+    book.apply(block(0, ["sell 5 at 100", "buy 1 at 100"], ids=[7, 8]))
+    assert book.apply(block(1, ["buy 1 at 100"], first=900, ids=[8])) == []
+    assert len(book.apply(block(2, ["buy 1 at 100"], first=901, ids=[9]))) == 1
 
 
 def test_four_replicas_converge_under_faults():
