@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use evencast_client::{Event, Health, Positions};
+use evencast_client::{Block, Event, Health, Positions};
 use evencast_types::{NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,54 @@ pub enum Fact {
     /// By the subscriber's number.
     Subscriber(u32, Sight),
     Note(Note),
+    /// By the reader's number.
+    Tape(u32, Taped),
+}
+
+/// What a reader of the tape was shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Taped {
+    /// It starts with this block.
+    From(u64),
+    /// `digest` stands for all of it, so only the first reader of each digest need list the orders.
+    Block {
+        number: u64,
+        digest: Digest,
+        end: WallTime,
+        orders: Vec<TapedOrder>,
+    },
+    TooOld {
+        first: u64,
+    },
+    /// Its node was removed.
+    Left,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapedOrder {
+    pub ticket: Ticket,
+    pub sequence: u64,
+    pub instant: WallTime,
+    pub time: WallTime,
+    pub late: bool,
+}
+
+impl Taped {
+    /// `is_new` says whether nobody has recorded a block with that digest yet.
+    pub fn of(block: &Block, is_new: impl FnOnce(Digest) -> bool) -> Self {
+        let order = |it: &evencast_client::TapeOrder| TapedOrder {
+            ticket: Ticket::new(it.publisher, it.id, &it.bytes),
+            sequence: it.sequence,
+            instant: it.instant,
+            time: it.time,
+            late: it.late,
+        };
+        let (number, end, orders) = (block.number, block.end, Vec::from_iter(block.orders.iter().map(order)));
+        let all = (number, end, block.hash.0, block.roster, &orders);
+        let digest = Digest::of(&postcard::to_stdvec(&all).expect("plain data"));
+        Self::Block { number, digest, end, orders: if is_new(digest) { orders } else { Vec::new() } }
+    }
 }
 
 /// What a trader did, or its library told it.

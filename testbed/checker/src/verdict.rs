@@ -30,6 +30,9 @@ pub enum Promise {
     NeverEarly,
     Surveying,
     NewHolder,
+    OneTape,
+    TapeOrder,
+    Taped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -66,6 +69,13 @@ pub struct Tally {
     pub rerouted: u64,
     /// The earliest of those, if it was over a millisecond early.
     pub earliest_us: Option<u64>,
+    pub blocks: u64,
+    /// The orders in those, and how many of them are marked late.
+    pub taped: u64,
+    pub taped_late: u64,
+    /// Confirmed orders that are in no block, and orders that are in two, of publishers that lost a disk, a key or a seat.
+    pub untaped: u64,
+    pub taped_twice: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -117,6 +127,11 @@ impl Tally {
         self.abandoned += other.abandoned;
         self.forks += other.forks;
         self.gaps += other.gaps;
+        self.blocks += other.blocks;
+        self.taped += other.taped;
+        self.taped_late += other.taped_late;
+        self.untaped += other.untaped;
+        self.taped_twice += other.taped_twice;
         self.isolations += other.isolations;
         self.slowest_cut_off_ms = self.slowest_cut_off_ms.max(other.slowest_cut_off_ms);
         self.slowest_catch_up_ms = self.slowest_catch_up_ms.max(other.slowest_catch_up_ms);
@@ -139,6 +154,16 @@ impl fmt::Display for Tally {
             f,
             "{lost_disks} lost disks, {abandoned} deliveries abandoned, {forks} fork events, {gaps} gaps"
         )?;
+        let Self { blocks, taped, taped_late, untaped, taped_twice, .. } = self;
+        if *blocks > 0 {
+            writeln!(f, "{blocks} blocks of the tape with {taped} orders, {taped_late} of them late")?;
+        }
+        if untaped + taped_twice > 0 {
+            writeln!(
+                f,
+                "after lost disks, keys or seats, {untaped} confirmed orders are in no block and {taped_twice} in two"
+            )?;
+        }
         if self.roster_changes > 0 {
             writeln!(f, "{} removals, rotations and revocations", self.roster_changes)?;
         }

@@ -1,6 +1,6 @@
 //! Each test spoils a good record in one way, and names exactly the promises that this must break.
 
-use evencast_checker::record::{self, Entry, Fact, Note, Sight, Step, Ticket};
+use evencast_checker::record::{self, Digest, Entry, Fact, Note, Sight, Step, Taped, TapedOrder, Ticket};
 use evencast_checker::{Promise, judge};
 use evencast_client::Health;
 use evencast_types::{NodeId, OrderId, Refusal, WallTime};
@@ -452,4 +452,38 @@ fn a_warning_that_outlasts_its_fault() {
     story.see(&[1], Sight::Health(Health { caught_up: false, ..Health::GOOD })).note(Note::Settled);
     story.breaks(&[Promise::Recovery]);
     story.see(&[1], Sight::Health(Health::GOOD)).breaks(&[]);
+}
+
+fn block(number: u64, orders: &[(u128, u64, u64)]) -> Taped {
+    let order = |&(id, sequence, time_ns)| {
+        let time = WallTime::from_nanos(time_ns);
+        TapedOrder { ticket: ticket(id), sequence, instant: time, time, late: false }
+    };
+    let (digest, end) =
+        (Digest::of(format!("{orders:?}").as_bytes()), WallTime::from_nanos(100 * (number + 1)));
+    Taped::Block { number, digest, end, orders: orders.iter().map(order).collect() }
+}
+
+#[test]
+fn a_tape_that_differs_skips_reorders_invents_doubles_or_loses() {
+    let (first, second) = (block(0, &[(1, 101, 10)]), block(1, &[(2, 102, 110)]));
+    let told = |one: &[&Taped], other: &[&Taped]| {
+        let mut story = Story::new();
+        for (reader, blocks) in [(0, one), (1, other)] {
+            story.add(1, Fact::Tape(reader, Taped::From(0)));
+            blocks.iter().for_each(|&block| _ = story.add(1, Fact::Tape(reader, block.clone())));
+        }
+        story
+    };
+    let both = |blocks: &[&Taped]| told(blocks, blocks);
+    both(&[&first, &second]).breaks(&[]);
+    for other in [&[&first, &block(1, &[])][..], &[&second], &[&first], &[&first, &first, &second]] {
+        told(&[&first, &second], other).breaks(&[Promise::OneTape]);
+    }
+    for wrong in [[(2, 102, 10), (1, 101, 20)], [(1, 101, 20), (2, 102, 10)], [(1, 101, 10), (2, 102, 101)]] {
+        both(&[&block(0, &wrong)]).breaks(&[Promise::TapeOrder]);
+    }
+    both(&[&first]).breaks(&[Promise::Taped]);
+    both(&[&first, &second, &block(2, &[(9, 103, 210)])]).breaks(&[Promise::Taped]);
+    both(&[&first, &second, &block(2, &[(2, 103, 210)])]).breaks(&[Promise::Taped]);
 }

@@ -17,8 +17,9 @@ use crate::quantiles::{INFINITE, percentile, span};
 const FLOOR_READS: f64 = 30e6;
 /// A peer that stays up for this long after an order was submitted has no excuse for missing it.
 const TIME_TO_READ: Duration = Duration::from_secs(2);
-/// How long after its farthest delay a publisher may still be sending an order.
+/// How long after the venue's longest delay a publisher may still be sending an order.
 const TIME_TO_SEND: Duration = Duration::from_millis(15);
+const LOOKOUTS: usize = 64;
 
 /// The venue as the measures see it.
 pub(crate) struct Scene {
@@ -27,6 +28,7 @@ pub(crate) struct Scene {
     pub has_honest_neighbour: Vec<bool>,
     absences: Vec<Vec<Range<Instant>>>,
     farthest: Vec<OnceLock<Duration>>,
+    longest: OnceLock<Duration>,
     nearest_honest: Vec<OnceLock<Duration>>,
     /// For each owner of posts and each peer: the nearest of the owner's hosts.
     servers: FxHashMap<NodeId, OnceLock<Vec<NodeId>>>,
@@ -57,7 +59,9 @@ pub(crate) struct Figures {
     pub late: i64,
     /// The same among the peers whose own link holds no queue.
     pub late_unqueued: i64,
+    /// The publisher's farthest true one-way delay, and the venue's longest.
     pub farthest_ns: i64,
+    pub longest_ns: i64,
     pub sampled: Option<Sampled>,
     /// The true delay to each host, if this batch may be drawn in the picture.
     pub distances: Option<Vec<Duration>>,
@@ -117,6 +121,7 @@ impl Scene {
             has_honest_neighbour: plan.peers.iter().map(|peer| honest_in_city[&*peer.city] > 1).collect(),
             absences: vec![Vec::new(); count],
             farthest: vec![OnceLock::new(); count],
+            longest: OnceLock::new(),
             nearest_honest: vec![OnceLock::new(); count],
             servers: plan.fleets.keys().map(|&owner| (owner, OnceLock::new())).collect(),
             plan,
@@ -125,6 +130,7 @@ impl Scene {
 
     pub fn forget_distances(&mut self) {
         self.farthest.fill(OnceLock::new());
+        self.longest.take();
         self.nearest_honest.fill(OnceLock::new());
         self.servers.values_mut().for_each(|servers| *servers = OnceLock::new());
     }
@@ -163,11 +169,12 @@ impl Scene {
         };
         let counted: Vec<_> = reads.by_node.iter().enumerate().map(counts).collect();
         let farthest = self.farthest(reads.publisher, truth);
+        let longest = self.longest(truth).max(farthest);
         let verdict = if !counted.contains(&true) {
             Verdict::Void
         } else if self.plan.peers[publisher].colluder {
             Verdict::FromColluder
-        } else if self.went_down(publisher, submitted..submitted + farthest + TIME_TO_SEND) {
+        } else if self.went_down(publisher, submitted..submitted + longest + TIME_TO_SEND) {
             Verdict::Interrupted
         } else {
             let key = hash((reads.publisher, submitted - self.plan.span.start));
@@ -188,6 +195,7 @@ impl Scene {
                 late,
                 late_unqueued: if unqueued.contains(&true) { extremes(&times, &unqueued).1 } else { late },
                 farthest_ns: nanos(farthest),
+                longest_ns: nanos(longest),
                 sampled: self.is_sampled(key).then(|| self.sample(&reads, &times, &counted, key, truth)),
                 distances: (key < picture_below).then(|| (0..times.len()).map(distance).collect()),
             })
@@ -212,6 +220,17 @@ impl Scene {
     fn farthest(&self, from: NodeId, truth: &dyn Truth) -> Duration {
         let find = || self.others(from).map(|to| truth.one_way(from, to)).max().unwrap_or_default();
         *self.farthest[from.index()].get_or_init(find)
+    }
+
+    /// In a large venue it looks from only some of the members, which can only make the added delay seem longer.
+    fn longest(&self, truth: &dyn Truth) -> Duration {
+        let count = self.plan.peers.len();
+        let from = (0..count).step_by(count.div_ceil(LOOKOUTS).max(1)).map(node);
+        let to_and_from = |from| {
+            let to = self.others(from).max_by_key(|&to| truth.one_way(from, to))?;
+            Some(truth.one_way(from, to).max(self.farthest(to, truth)))
+        };
+        *self.longest.get_or_init(|| from.filter_map(to_and_from).max().unwrap_or_default())
     }
 
     fn nearest_honest(&self, from: NodeId, truth: &dyn Truth) -> Duration {

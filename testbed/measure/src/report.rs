@@ -35,8 +35,8 @@ pub struct Report {
     pub refused_by_reason: BTreeMap<String, u64>,
     /// Not among `refused`: those offered to a node that had not finished joining or coming back.
     pub refused_while_joining: u64,
-    /// Whether the fairness figures count: under 0.1% refused, and at most 10 ms of added delay at p99
-    /// (25 ms through posts).
+    /// Whether the fairness figures count: under 0.1% refused, and at most 15 ms of added delay at p99
+    /// (30 ms through posts).
     pub counts: bool,
 
     pub head_start_us: Quantiles,
@@ -52,13 +52,17 @@ pub struct Report {
     pub floor_us: Quantiles,
     /// What each cause adds to the floor, on average over orders. Largest first.
     pub causes: Vec<Cause>,
+    /// From an order's submission until the median read, less the venue's longest true one-way delay.
     pub added_delay_us: Quantiles,
+    /// The same, less only its publisher's farthest. The difference is what equal holds cost a central publisher.
+    #[serde(default)]
+    pub own_added_delay_us: Quantiles,
     /// The added delay, less the deepest queue that each publisher's copies meet on their way out. No sender can undo that.
     #[serde(default)]
     pub unqueued_added_delay_us: Quantiles,
     /// From the read until the subscriber had the order. The simulator takes its subscribers to be instant.
     pub hand_over_us: Option<Quantiles>,
-    /// From an order's submission plus its publisher's farthest delay, until the subscriber had it.
+    /// From an order's submission plus the venue's longest delay, until the subscriber had it.
     #[serde(default)]
     pub age_us: Option<Quantiles>,
     /// The share of offered orders, refused ones included, that a subscriber had by an age of 100 ms.

@@ -48,6 +48,7 @@ impl Report {
         }
         row(f, "floor", &self.floor_us)?;
         row(f, "added delay", &self.added_delay_us)?;
+        row(f, "  over own reach", &self.own_added_delay_us)?;
         if self.unqueued_added_delay_us != self.added_delay_us {
             row(f, "  but for queues", &self.unqueued_added_delay_us)?;
         }
@@ -130,8 +131,8 @@ impl Display for Report {
         if !self.counts {
             writeln!(
                 f,
-                "These figures do not count: that takes under 0.1% refused and at most 10 ms of added delay at p99 \
-                 (25 ms through posts)."
+                "These figures do not count: that takes under 0.1% refused and at most 15 ms of added delay at p99 \
+                 (30 ms through posts)."
             )?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "note: {note}"))

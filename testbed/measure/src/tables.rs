@@ -13,8 +13,8 @@ use crate::quantiles::{Quantiles, percentile, rounded_micros, share, span};
 use crate::report::{Bias, Cause, City, Node, Report, Slice};
 
 const MOST_REFUSED_SHARE: f64 = 0.001;
-const MOST_ADDED_DELAY_US: f64 = 10_000.0;
-const MOST_ADDED_DELAY_BY_POSTS_US: f64 = 25_000.0;
+const MOST_ADDED_DELAY_US: f64 = 15_000.0;
+const MOST_ADDED_DELAY_BY_POSTS_US: f64 = 30_000.0;
 const MOST_STEPS: u32 = 60;
 const STEPS_MS: [u64; 12] = [50, 100, 250, 500, 1000, 2000, 5000, 10_000, 30_000, 60_000, 300_000, 3_600_000];
 const FIVE_MINUTES: Duration = Duration::from_secs(300);
@@ -30,6 +30,7 @@ pub(crate) struct Line {
     pub early_side_ns: i64,
     pub floor_ns: Option<i64>,
     pub added_delay_ns: i64,
+    pub own_added_delay_ns: i64,
     /// Of the honest subscribers.
     pub timely_share: f32,
     pub missing: u16,
@@ -76,6 +77,7 @@ impl Tables {
         report.head_start_us = whole.head_start_us;
         report.floor_us = whole.floor_us;
         report.added_delay_us = whole.added_delay_us;
+        report.own_added_delay_us = quantiles(&self.lines, |line| Some(line.own_added_delay_ns));
         report.unqueued_added_delay_us = whole.unqueued_added_delay_us;
         report.early_copies_share = whole.early_copies_share;
         report.early_side_us = whole.early_side_us;

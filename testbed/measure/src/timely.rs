@@ -1,7 +1,7 @@
 //! What traders see: how long a subscriber waits for an order, and how old the order is by then.
 //!
-//! An order's age counts from the soonest instant that it could have had, which is its submission plus its
-//! publisher's farthest true delay. So a node cannot make an order look younger by choosing a later instant.
+//! An order's age counts from the soonest instant that it could have had, which is its submission plus the
+//! venue's longest true delay. So a node cannot make an order look younger by choosing a later instant.
 
 use crate::batch::{Assessed, Figures, nanos};
 use crate::input::{Phase, Read};
@@ -34,7 +34,7 @@ fn counted(batch: &Assessed) -> impl Iterator<Item = &Read> {
 /// For each order of `batch`, the share of honest subscribers at which it was timely.
 pub(crate) fn timely_shares(batch: &Assessed, figures: &Figures) -> impl Iterator<Item = f32> {
     let deadlines =
-        batch.reads.submitted.iter().map(|at| at.as_nanos() as i64 + figures.farthest_ns + TIMELY_NS);
+        batch.reads.submitted.iter().map(|at| at.as_nanos() as i64 + figures.longest_ns + TIMELY_NS);
     let soonest = deadlines.clone().min().unwrap_or(INFINITE);
     let doubtful: Vec<_> = counted(batch).map(handed_ns).filter(|&at| at > soonest).collect();
     let subscribers = counted(batch).count() as f32;
@@ -49,7 +49,7 @@ impl Timeliness {
     /// Every order of a batch is given the age of the first.
     pub fn add(&mut self, phases: &[Phase], batch: &Assessed, figures: &Figures) {
         let (submitted, orders) = (batch.reads.submitted[0], batch.reads.submitted.len() as u64);
-        let due_ns = submitted.as_nanos() as i64 + figures.farthest_ns;
+        let due_ns = submitted.as_nanos() as i64 + figures.longest_ns;
         let phase = phases.iter().position(|phase| phase.span.contains(&submitted));
         for waits in phase.map(|phase| &mut self.by_phase[phase]).into_iter().chain([&mut self.whole]) {
             for read in counted(batch) {

@@ -132,7 +132,7 @@ fn causes_add_up_to_the_head_start_over_the_floor() {
 
 #[test]
 fn figures_do_not_count_with_refusals_or_a_long_hold() {
-    let slow = measure(plan(5, &[]), &Line::default(), [order(0, &[5001; 4])]).report;
+    let slow = measure(plan(5, &[]), &Line::default(), [order(0, &[10_001; 4])]).report;
     assert!(!slow.counts);
 
     let mut meter = Meter::new(plan(5, &[4]));

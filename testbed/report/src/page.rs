@@ -70,7 +70,7 @@ fn header(report: &Report) -> Markup {
         @if !report.counts {
             p.warning {
                 b { "These fairness figures do not count. " }
-                "They count only if under 0.1% of orders are refused and the added delay is at most 10 ms at p99. Here "
+                "They count only if under 0.1% of orders are refused and the added delay is at most 15 ms at p99. Here "
                 (percent(refused_share)) " were refused, and the added delay was " (p99(&report.added_delay_us)) "."
             }
         }

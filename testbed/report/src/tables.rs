@@ -19,7 +19,7 @@ pub(crate) fn measures(report: &Report) -> Markup {
         ("Early side", "from the earliest read to the honest median", report.early_side_us),
         ("Late side", "from the honest median to the 99th-percentile honest peer", report.late_side_us),
         ("Head start with no attack", "in the honest twin run", or_none(report.honest_head_start_us)),
-        ("Added delay", "beyond the publisher's farthest one-way delay", report.added_delay_us),
+        ("Added delay", "beyond the venue's longest one-way delay", report.added_delay_us),
         ("Hand-over", "from the read until the trader's client has the order", or_none(report.hand_over_us)),
         (
             "Age",

@@ -1,12 +1,12 @@
 //! Real traders and subscribers, on the client libraries, that write down all that they do and see.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use evencast_client::{Connection, Cursor, Event, Positions, Start, Target};
+use evencast_client::{Block, Connection, Cursor, Event, Positions, Start, Target};
 use evencast_types::NodeId;
 use rand::seq::IndexedRandom;
 use tokio::runtime::Runtime;
@@ -14,13 +14,14 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{interval, sleep, timeout};
 
 use super::interface::{Door, Interface, Reader, Writer};
+use super::tape_readers;
 use super::workload::{Order, Workload};
 use crate::judge::judge;
-use crate::record::{Entry, Fact, Note, Sight, Step};
+use crate::record::{Digest, Entry, Fact, Note, Sight, Step, Taped};
 use crate::verdict::Promise;
 
 const LOAD_TICK: Duration = Duration::from_millis(2);
-const ROAM_EVERY: Duration = Duration::from_millis(1_700);
+pub(super) const ROAM_EVERY: Duration = Duration::from_millis(1_700);
 /// The record ends once no subscriber has been shown an order for this long.
 const QUIET: Duration = Duration::from_secs(5);
 /// A host that stalls just then shows a fault for a moment. The record then goes on until health has been good for the
@@ -41,11 +42,12 @@ pub struct Setup {
     pub seed: u64,
 }
 
-struct Recorder {
+pub(super) struct Recorder {
     start: Instant,
     entries: Mutex<Vec<Entry>>,
     is_ending: AtomicBool,
     removed: Mutex<Vec<NodeId>>,
+    blocks: Mutex<HashSet<Digest>>,
 }
 
 impl Recorder {
@@ -53,7 +55,7 @@ impl Recorder {
         self.entries.lock().expect("no client has panicked")
     }
 
-    fn add(&self, fact: Fact) {
+    pub(super) fn add(&self, fact: Fact) {
         let mut entries = self.entries();
         entries.push(Entry { at_us: self.start.elapsed().as_micros() as u64, fact });
     }
@@ -63,12 +65,18 @@ impl Recorder {
         sights.for_each(|sight| self.add(Fact::Subscriber(number, sight)));
     }
 
+    /// The lock is kept until the fact is added, so that the first record of a block lists its orders.
+    pub(super) fn see_block(&self, number: u32, block: &Block) {
+        let mut known = self.blocks.lock().expect("no client has panicked");
+        self.add(Fact::Tape(number, Taped::of(block, |digest| known.insert(digest))));
+    }
+
     fn take_if(&self, is_done: impl FnOnce(&[Entry]) -> bool) -> Option<Vec<Entry>> {
         let mut entries = self.entries();
         is_done(&entries).then(|| std::mem::take(&mut *entries))
     }
 
-    fn removed(&self) -> MutexGuard<'_, Vec<NodeId>> {
+    pub(super) fn removed(&self) -> MutexGuard<'_, Vec<NodeId>> {
         self.removed.lock().expect("no client has panicked")
     }
 
@@ -106,12 +114,16 @@ impl Clients {
             entries: Mutex::default(),
             is_ending: false.into(),
             removed: Mutex::default(),
+            blocks: Mutex::default(),
         });
         let (entrances, first_cursor, load) = runtime.block_on(async {
             let (mut entrances, mut first_cursor) = (Vec::new(), Positions::new());
+            let mut nodes = Vec::new();
             for target in &setup.subscribers {
                 entrances.extend(open(target, &setup.interfaces).await?);
+                nodes.extend(entrances.last().map(|(node, _)| (*node, target.clone())));
             }
+            tape_readers::start(&recorder, nodes).await?;
             let all = Arc::<[Entrance]>::from(entrances.as_slice());
             for (entrance, number) in entrances.iter().zip(0..) {
                 let reader = subscribe(&recorder, number, entrance, Start::Now).await?;
@@ -153,8 +165,10 @@ impl Clients {
             let (limit, mut good_from) = (Instant::now() + CLEARING[1], Instant::now());
             loop {
                 let is_done = |record: &[Entry]| {
-                    let (now, is_bad) =
-                        (Instant::now(), judge(record).broken.contains_key(&Promise::Recovery));
+                    let (now, broken) = (Instant::now(), judge(record).broken);
+                    let is_bad = [Promise::Recovery, Promise::OneTape, Promise::Taped]
+                        .iter()
+                        .any(|it| broken.contains_key(it));
                     good_from = if is_bad { now + CLEARING[0] } else { good_from };
                     if is_bad { now > limit } else { now >= good_from }
                 };

@@ -9,6 +9,7 @@ mod memory;
 pub mod plan;
 mod rosters;
 mod supervisor;
+mod tape_readers;
 pub mod virtual_time;
 mod workload;
 

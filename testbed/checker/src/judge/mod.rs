@@ -5,6 +5,7 @@ mod distances;
 mod holders;
 mod orders;
 mod readers;
+mod tape;
 mod timing;
 
 use evencast_types::NodeId;
@@ -32,6 +33,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     timing::check(record, &notes, &orders, &readers, &mut verdict);
     distances::check(record, &notes, &orders, &mut verdict);
     holders::check(record, &orders, &mut verdict);
+    tape::check(record, &notes, &orders, &mut verdict);
     verdict
 }
 

@@ -93,7 +93,7 @@ pub fn follow(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Ve
             Fact::Subscriber(number, ref sight) => {
                 follower.see(entry.at_us, number, by_number.entry(number).or_default(), sight);
             }
-            Fact::Trader(..) | Fact::Note(_) => {}
+            Fact::Trader(..) | Fact::Note(_) | Fact::Tape(..) => {}
         }
     }
     Readers { by_number, meanings: follower.meanings }

@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Times the tape on real daemons in the lab, and says what it costs each node.
+
+bench/tape.py target/release/evencast --nodes 4 --one-city --rate 20000
+bench/tape.py target/release/evencast --nodes 7 --rate 200 --kill --seconds 70
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import evencast
+
+ORDER = b"x" * 200 + b"\n"
+WARM_UP_S = 3
+TICK_S = 0.002
+THREADS = ("tape", "clerk", "evencast-core")
+
+
+def read(api: str, from_ns: int, until_ns: int) -> tuple[list[float], int]:
+    """For each order whose instant is in that span, the milliseconds until it was final here. Also the late ones."""
+    times, late = [], 0
+    with evencast.Tape(api) as tape:
+        for block in tape:
+            now_ns = time.time_ns()
+            orders = [
+                order
+                for order in block.orders
+                if from_ns <= order.instant_ns < until_ns
+            ]
+            times += [(now_ns - order.instant_ns) / 1e6 for order in orders]
+            late += sum(order.late for order in orders)
+            if block.end_ns > until_ns + 2 * 10**9:
+                break
+    return times, late
+
+
+def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
+    """The seconds that each kind of thread has run, and the tape's bytes."""
+    status = subprocess.run(
+        [binary, "status", "--json", "--api", node["api"]], capture_output=True
+    ).stdout
+    tape = json.loads(status)["tape"]
+    used = Counter(
+        {
+            "in": tape["bytes_received"],
+            "out": tape["bytes_sent"],
+            "clerk?": bool(tape["clerk"]),
+        }
+    )
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if node["config"].encode() in (process / "cmdline").read_bytes():
+                for task in (process / "task").iterdir():
+                    name = (task / "comm").read_text().strip().removesuffix("-sync")
+                    used[name] += int((task / "schedstat").read_text().split()[0])
+    return used
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("binary")
+    parser.add_argument(
+        "--nodes", type=int, default=4, help="those past 31 are no clerks"
+    )
+    parser.add_argument(
+        "--rate",
+        type=int,
+        default=200,
+        help="orders a second, from the first four nodes",
+    )
+    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--one-city", action="store_true")
+    parser.add_argument(
+        "--kill", action="store_true", help="kill each other clerk in turn, for 3 s"
+    )
+    options = parser.parse_args()
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        venue = f"--nodes {options.nodes} --colluders 0 --listed --seed {options.seed} --dir {folder}/lab"
+        if options.one_city:
+            (folder / "city.csv").write_text(",East,West\nEast,0,1\nWest,1,0\n")
+            venue += f" --rtt-matrix {folder}/city.csv"
+        up = subprocess.Popen(
+            [options.binary, "lab", "up", *venue.split()],
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        stack.enter_context(up)
+        stack.callback(up.terminate)
+        if not any("The venue is ready" in line for line in up.stdout or ()):
+            sys.exit("the lab did not start")
+        nodes = json.loads((folder / "lab/lab.json").read_text())["nodes"]
+        time.sleep(WARM_UP_S)
+        print(measure(options, nodes, folder / "lab", stack))
+
+
+def measure(
+    options: argparse.Namespace,
+    nodes: list[dict[str, Any]],
+    lab: Path,
+    stack: ExitStack,
+) -> str:
+    publishers = nodes[: 1 if options.kill else 4]
+    watched = publishers if options.kill else nodes[:7] + nodes[31:]
+    from_ns = time.time_ns() + WARM_UP_S * 10**9
+    until_ns = from_ns + options.seconds * 10**9
+    pool = stack.enter_context(multiprocessing.Pool(len(watched)))
+    readings = pool.starmap_async(
+        read, [(node["api"], from_ns, until_ns) for node in watched]
+    )
+    pipes = []
+    for node in publishers:
+        command = [options.binary, "publish", "--api", node["api"]]
+        writer = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0
+        )
+        pipes.append(stack.enter_context(writer).stdin.fileno() if writer.stdin else -1)
+    victims = [str(node["id"]) for node in nodes[1:]] if options.kill else []
+    faults = [[verb, victim] for victim in victims for verb in ("kill", "restart")]
+    before = [usage(options.binary, node) for node in watched]
+    began, sent, struck = time.monotonic(), 0, 0
+    while time.time_ns() < until_ns:
+        elapsed = time.monotonic() - began
+        due = int(elapsed * options.rate / len(pipes))
+        for pipe in pipes:
+            os.write(pipe, ORDER * (due - sent))
+        sent = due
+        if (
+            struck < len(faults)
+            and elapsed > WARM_UP_S + struck // 2 * 10 + struck % 2 * 3
+        ):
+            verb, victim = faults[struck]
+            subprocess.Popen(
+                [options.binary, "lab", verb, "--dir", lab, victim],
+                stdout=subprocess.DEVNULL,
+            )
+            struck += 1
+        time.sleep(TICK_S)
+    after, seconds = (
+        [usage(options.binary, node) for node in watched],
+        time.monotonic() - began,
+    )
+    lines = [
+        f"{'':14} orders  p50 ms  p99 ms  most  late %  KB/s in, out  cores: {', '.join(THREADS)}"
+    ]
+    for node, (times, late), first, last in zip(
+        watched, readings.get(60), before, after, strict=True
+    ):
+        times.sort()
+        p50, p99, most = (
+            times[int(share * (len(times) - 1))] for share in (0.5, 0.99, 1)
+        )
+        rates = [(last[key] - first[key]) / seconds for key in ("in", "out", *THREADS)]
+        lines.append(
+            f"{node['city']:13} {len(times):7} {p50:7.0f} {p99:7.0f} {most:5.0f} {100 * late / len(times):7.2f}"
+            f"  {rates[0] / 1e3:7.1f} {rates[1] / 1e3:6.1f}  "
+            + " ".join(f"{rate / 1e9:.3f}" for rate in rates[2:])
+            + ("" if last["clerk?"] else "  no clerk")
+        )
+    return "\n".join(lines)
+
+
+if __name__ == "__main__":
+    main()
