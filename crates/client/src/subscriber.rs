@@ -26,7 +26,7 @@ pub struct Subscriber {
     state: State,
 }
 
-type Reopening = Pin<Box<dyn Future<Output = Result<(Connection, Welcome), Error>> + Send>>;
+pub(crate) type Reopening = Pin<Box<dyn Future<Output = Result<(Connection, Welcome), Error>> + Send>>;
 
 enum State {
     Open(Connection),

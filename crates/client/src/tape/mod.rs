@@ -3,8 +3,7 @@
 pub(crate) mod message;
 mod proof;
 
-use std::pin::Pin;
-
+use crate::subscriber::Reopening;
 use crate::{Connection, Error, Message, Request, Target, Welcome};
 
 pub use message::{Block, BlockHash, TapeMessage, TapeOrder};
@@ -36,7 +35,7 @@ pub struct Tape {
 
 enum State {
     Open(Connection),
-    Reopening(Pin<Box<dyn Future<Output = Result<(Connection, Welcome), Error>> + Send>>),
+    Reopening(Reopening),
 }
 
 impl Tape {

@@ -206,7 +206,7 @@ impl Tape {
 
     pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
         let Self { bytes_received, bytes_sent, .. } = *self;
-        TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.as_of(
+        TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.completed(
             clock::mono(),
             &self.reader,
             core.hold(),

@@ -39,7 +39,7 @@ pub struct ClerkStatus {
 }
 
 impl TapeStatus {
-    pub(super) fn as_of(self, now: Instant, tape: &Reader, hold: Duration) -> Self {
+    pub(super) fn completed(self, now: Instant, tape: &Reader, hold: Duration) -> Self {
         let (numbers, lag) = (tape.numbers(), tape.lag(now));
         let no_quorum =
             || format!("it needs {} of its {} clerks, running and in touch", self.quorum, self.clerks);

@@ -72,8 +72,8 @@ fn a_feed_that_forges_blocks_or_holds_them_back_loses_its_place() {
         sent_at = if is_due { now } else { sent_at };
         is_due.then_some(note)
     };
-    let tricks: [Box<dyn FnMut(evencast_types::Instant, Bytes) -> Option<Bytes>>; 2] =
-        [Box::new(forge), Box::new(drip)];
+    type Trick = Box<dyn FnMut(evencast_types::Instant, Bytes) -> Option<Bytes>>;
+    let tricks: [Trick; 2] = [Box::new(forge), Box::new(drip)];
     for mut trick in tricks {
         let mut venue = Venue::new(5, 4);
         venue.run(3 * SECOND);
