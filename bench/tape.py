@@ -47,7 +47,9 @@ def read(api: str, from_ns: int, until_ns: int) -> tuple[list[float], int]:
 def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
     """The seconds that each kind of thread has run, and the tape's bytes."""
     status = subprocess.run(
-        [binary, "status", "--json", "--api", node["api"]], capture_output=True
+        [binary, "status", "--json", "--api", node["api"]],
+        capture_output=True,
+        check=False,
     ).stdout
     tape = json.loads(status)["tape"]
     used = Counter(
