@@ -11,6 +11,8 @@ use std::time::Duration;
 use anyhow::Context;
 use evencast_sys::host::Signals;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
 
 const QUEUED_LINES: usize = 256;
 /// How long an ending process waits for its last lines to be taken.
@@ -33,8 +35,10 @@ pub fn init_logging() -> anyhow::Result<()> {
     let (queue, lines) = sync_channel(QUEUED_LINES);
     Signals::withheld(|| std::thread::Builder::new().name("messages".into()).spawn(|| write(lines, out)))??;
     let _ = QUEUE.set(queue);
-    let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(|| Queued);
-    logger.try_init().map_err(anyhow::Error::from_boxed)
+    let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_ansi(false);
+    // Libraries' messages are left out. The consensus engine's would show that an order is on its way.
+    let own = Targets::new().with_target("evencast", level);
+    Ok(tracing::subscriber::set_global_default(logger.with_writer(|| Queued).finish().with(own))?)
 }
 
 /// Writes `text` after every earlier line, unless the reader has stalled.
