@@ -1,9 +1,10 @@
 //! `evencast sim tape`: how soon orders are final, and what that costs.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use evencast_netmodel::{Map, Network};
+use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Brief, Ledger};
 use evencast_types::{NodeId, TapeRules};
 use evencast_world::{Flow, ProfileName};
@@ -267,11 +268,11 @@ fn follow(venue: &Venue, at: usize) -> (usize, Duration) {
         let brief =
             Brief::of(certified, &ledger, |it| batch_of(it.publisher, it.end).expect("it was sent").1)
                 .encode();
-        let began = Instant::now();
+        let began = thread_cpu_time();
         let expanded =
             Brief::decode(&brief).and_then(|it| it.expand(&ledger, batch_of)).expect("it has the batches");
         ledger.append::<Switched>(&expanded, venue.roster()).expect("it is the same tape");
-        (bytes, cpu) = (bytes + brief.len(), cpu + began.elapsed());
+        (bytes, cpu) = (bytes + brief.len(), cpu + thread_cpu_time() - began);
     }
     (bytes, cpu)
 }

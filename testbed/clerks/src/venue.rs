@@ -6,10 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_clerk::{Clerk, Input, Output, Setup, Status, wiretap};
 use evencast_proto::{BATCH_EVERY, Suite};
-use evencast_tape::{Certified, Rejection};
+use evencast_sys::host::clock::thread_cpu_time;
+use evencast_tape::{Certified, Hash, Rejection};
 use evencast_types::{NodeId, Roster, Sequence, TapeRules};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 
 use crate::flow::{Publisher, Sent};
 use crate::host::{BEGINNING, Event};
@@ -57,6 +59,7 @@ pub struct Venue {
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
     pub record: Record,
+    stretches: FxHashMap<(usize, Hash), Arc<Certified>>,
 }
 
 impl Venue {
@@ -81,6 +84,7 @@ impl Venue {
             owed: 0.0,
             backdaters: Vec::new(),
             record: Record::default(),
+            stretches: FxHashMap::default(),
             plan,
         }
     }
@@ -226,7 +230,7 @@ impl Venue {
     }
 
     /// A reaction is made `early` before the batches that are signed now will land, and is dated just before them.
-    fn send(&mut self, id: NodeId, early: Option<u64>) -> evencast_tape::Hash {
+    fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
         let lands = self.now + self.plan.hold_ms;
         let instant =
             BEGINNING + Duration::from_millis(lands) + Duration::from_micros(early.map_or(500, |_| 499));
@@ -309,13 +313,14 @@ impl Venue {
             self.open(at, when, event, &mut inputs);
         }
         let host = &mut self.hosts[at];
-        let (clocks, disk, began) = (host.clocks(now), host.disk.clone(), std::time::Instant::now());
+        let (clocks, disk, began) =
+            (host.clocks(now), host.disk.clone(), self.plan.real_signatures.then(thread_cpu_time));
         let (clerk, syncs, mut outputs) = (host.clerk.as_mut().expect("it is up"), disk.syncs(), Vec::new());
         let synced_at = || now + (disk.syncs() - syncs) * self.plan.sync_ms;
         inputs.into_iter().for_each(|input| clerk.take(input, clocks));
         let due =
             clerk.poll(clocks, &mut |output| outputs.extend((!disk.is_off()).then(|| (synced_at(), output))));
-        host.cpu += began.elapsed();
+        host.cpu += began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
         host.busy_until = synced_at().max(if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 });
         outputs.into_iter().for_each(|(when, output)| self.carry(at, when, output));
@@ -358,7 +363,9 @@ impl Venue {
         if host.conduct == Conduct::Honest {
             blocks.iter().for_each(|block| self.record.block(block, &self.publishers, host.id, when));
         }
-        host.tape.push(certified);
+        // Hosts share one copy of a stretch, to save memory.
+        let key = (certified.blocks.len(), certified.certificate.ballot.digest());
+        host.tape.push(self.stretches.entry(key).or_insert(certified).clone());
         host.last_block = when;
         let synced = Event::Synced(host.tape.len());
         self.post(at, when + 2 * self.plan.sync_ms + 1, synced);
