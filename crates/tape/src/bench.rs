@@ -44,6 +44,19 @@ impl Bench {
         roster.committees().iter().find(|it| it.from == committee).map(|it| Self::new(roster, it))
     }
 
+    /// The same, but clerks count as having left only if the roster that replaced the committee removed them. Otherwise
+    /// the last of a committee that was replaced long ago could sign for it alone.
+    pub(crate) fn when_replaced(roster: &Roster, committee: u32) -> Option<Self> {
+        let mut bench = Self::of(roster, committee)?;
+        let replaced =
+            roster.committees().iter().map(|it| it.from).find(|&it| it > committee).unwrap_or(u32::MAX);
+        for seat in &mut bench.seats {
+            seat.has_left &=
+                roster.key_spans(seat.id).iter().all(|it| it.end.is_some_and(|it| it.roster <= replaced));
+        }
+        Some(bench)
+    }
+
     /// The committee that acts for `committee`. That is itself, unless all of its clerks have left the venue.
     pub fn acting(roster: &Roster, committee: u32) -> Option<Self> {
         let from_there = roster.committees().iter().skip_while(|it| it.from != committee);

@@ -106,10 +106,13 @@ impl Certificate {
 
     /// Whether a quorum of the committee that it names has signed it. A roster that is too old to know them says no.
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        let Some(bench) = Bench::of(roster, self.tip().committee) else { return false };
+        Bench::when_replaced(roster, self.tip().committee).is_some_and(|it| self.is_signed_by::<S>(&it))
+    }
+
+    pub(crate) fn is_signed_by<S: Suite>(&self, bench: &Bench) -> bool {
         let vote =
             Vote::Finalize { view: self.view, parent_view: self.parent_view, ballot: self.ballot.digest() };
-        bench.is_certified::<S>(&vote.digest(&bench, self.tip().epoch), &self.signatures)
+        bench.is_certified::<S>(&vote.digest(bench, self.tip().epoch), &self.signatures)
     }
 }
 

@@ -80,7 +80,11 @@ impl Ledger {
         let ((epoch, committee), tip) = (self.tip.term(), certified.tip());
         let acting = self.bench(roster).filter(|_| tip.committee <= roster.number());
         let in_office = committee..=acting.ok_or(Rejection::RosterBehind)?.committee();
-        if tip.epoch != epoch || !in_office.contains(&tip.committee) || !certified.is_genuine::<S>(roster) {
+        let bench = Bench::of(roster, tip.committee)
+            .filter(|_| tip.epoch == epoch && in_office.contains(&tip.committee));
+        if !tip.ends(&certified.blocks)
+            || !bench.is_some_and(|it| certified.certificate.is_signed_by::<S>(&it))
+        {
             return Err(Rejection::Uncertified);
         }
         self.replay(certified)

@@ -72,6 +72,10 @@ impl Proposal {
         Self { ballot, rounds: Vec::new() }
     }
 
+    pub fn is_stub(&self) -> bool {
+        self.rounds.is_empty()
+    }
+
     /// Whether it holds what its ballot says. A stub does not.
     pub fn is_whole(&self) -> bool {
         self.ballot.grounds == grounds_of(&self.rounds)

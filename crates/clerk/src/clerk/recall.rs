@@ -25,9 +25,10 @@ const STUCK: Duration = Duration::from_millis(1500);
 const LAST_RESORT: Duration = Duration::from_secs(10);
 /// A clerk is caught up if it is within so many blocks.
 const NEAR: u64 = 40;
-/// A clerk that keeps asking for new epochs waits twice as long for each, up to the second of these.
-const LEAST_WAIT: Duration = Duration::from_secs(1);
-const MOST_WAIT: Duration = Duration::from_secs(256);
+/// A new epoch delays a few blocks, and a false clerk can ask for one. So they are granted at this pace, after a burst.
+/// Each serves every clerk that is waiting.
+const EPOCH_EVERY: Duration = Duration::from_secs(15);
+const EPOCH_BURST: Duration = EPOCH_EVERY.saturating_mul(6);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Health {
@@ -59,19 +60,14 @@ pub enum Wait {
     Everyone,
 }
 
-#[derive(Default)]
-struct Peer {
-    hello: Option<(Hello, Instant)>,
-    /// How long it had to wait for its last new epoch, and when it may have another.
-    wait: (Duration, Instant),
-}
-
 pub struct Recall {
     store: Store,
     own: Own,
     /// None once it is safe to vote.
     nonce: Option<u64>,
-    peers: BTreeMap<NodeId, Peer>,
+    hellos: BTreeMap<NodeId, (Hello, Instant)>,
+    /// When the epochs so far would have been granted at their pace.
+    epochs_paid: Instant,
     /// The highest vote that has come from each other clerk.
     votes: BTreeMap<NodeId, SignedVote>,
     votes_saved: Instant,
@@ -87,12 +83,13 @@ impl Recall {
     pub fn new(store: Store, found: Found, nonce: u64) -> Self {
         let own = store.get(FOLDER, b"own").and_then(|it| decode(&it)).unwrap_or_default();
         let votes = store.get(FOLDER, b"votes").and_then(|it| decode(&it)).unwrap_or_default();
-        let peers = BTreeMap::new();
+        let (hellos, epochs_paid) = (BTreeMap::new(), Instant::ZERO);
         let mut recall = Self {
             store,
             own,
             nonce: Some(nonce),
-            peers,
+            hellos,
+            epochs_paid,
             votes,
             votes_saved: Instant::ZERO,
             spared_since: None,
@@ -145,19 +142,19 @@ impl Recall {
     }
 
     pub fn hello_to(&self, id: NodeId, office: Office, blocks: u64) -> Hello {
-        let asked = self.peers.get(&id).and_then(|it| it.hello.as_ref()?.0.nonce);
+        let asked = self.hellos.get(&id).and_then(|it| it.0.nonce);
         let answer = asked.map(|nonce| (nonce, self.votes.get(&id).copied()));
         Hello { office, blocks, nonce: self.nonce, is_witness: self.own.health == Health::Whole, answer }
     }
 
     /// True if it asks something new, and so should be answered at once.
     pub fn hear(&mut self, from: NodeId, hello: Hello, now: Instant) -> bool {
-        let (nonce, peer) = (hello.nonce, self.peers.entry(from).or_default());
-        peer.hello.replace((hello, now)).is_none_or(|it| nonce.is_some() && it.0.nonce != nonce)
+        let nonce = hello.nonce;
+        self.hellos.insert(from, (hello, now)).is_none_or(|it| nonce.is_some() && it.0.nonce != nonce)
     }
 
     fn hello(&self, id: NodeId, now: Instant) -> Option<&Hello> {
-        self.peers.get(&id)?.hello.as_ref().filter(|it| now < it.1 + SILENCE).map(|it| &it.0)
+        self.hellos.get(&id).filter(|it| now < it.1 + SILENCE).map(|it| &it.0)
     }
 
     pub fn is_voting(&self, id: NodeId, now: Instant) -> bool {
@@ -173,12 +170,12 @@ impl Recall {
     pub fn deserves_epoch(&self, id: NodeId, office: Office, blocks: u64, now: Instant) -> bool {
         self.hello(id, now).is_some_and(|it| it.nonce.is_some() && it.office == office)
             && self.is_caught_up(id, blocks, now)
-            && self.peers[&id].wait.1 <= now
+            && self.epochs_paid <= now + EPOCH_BURST
     }
 
     /// The nonces that a handover should name.
     pub fn nonces(&self, now: Instant) -> Vec<u64> {
-        self.peers.keys().filter_map(|&id| self.hello(id, now)?.nonce).collect()
+        self.hellos.keys().filter_map(|&id| self.hello(id, now)?.nonce).collect()
     }
 
     /// An epoch has ended.
@@ -186,13 +183,7 @@ impl Recall {
         if self.nonce.is_some_and(|it| welcomed.contains(&it)) {
             self.assure();
         }
-        for Peer { hello, wait } in self.peers.values_mut() {
-            if hello.as_ref().is_some_and(|it| it.0.nonce.is_some()) && wait.1 <= now {
-                let is_forgiven = now > wait.1 + wait.0.max(LEAST_WAIT * 16);
-                let next = if is_forgiven { LEAST_WAIT } else { (wait.0 * 2).clamp(LEAST_WAIT, MOST_WAIT) };
-                *wait = (next, now + next);
-            }
-        }
+        self.epochs_paid = self.epochs_paid.clamp(now, now + EPOCH_BURST) + EPOCH_EVERY;
     }
 
     /// Whether the clerk in `seat` may vote in the ledger's present office. The tape has not moved for `idle`.

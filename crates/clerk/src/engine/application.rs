@@ -55,7 +55,7 @@ impl Read for Encoded {
     fn read_cfg(from: &mut impl Buf, floor: &Self::Cfg) -> Result<Self, Error> {
         let bytes = Bytes::read_cfg(from, &RangeCfg::from(..=MOST_PROPOSAL_BYTES))?;
         let proposal = decode::<Proposal>(&bytes)
-            .filter(|it| it.ballot.height <= floor.load(Ordering::Relaxed) || it.is_whole())
+            .filter(|it| it.is_stub() && it.ballot.height <= floor.load(Ordering::Relaxed) || it.is_whole())
             .ok_or(Error::Invalid("proposal", "malformed"))?;
         Ok(Self { proposal: Arc::new(proposal), bytes })
     }
@@ -173,5 +173,40 @@ impl<S: Suite> Application<runtime::Context> for Asker<S> {
             // To abstain, the engine must be left waiting.
             Err(_) => std::future::pending().await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_codec::{Decode, Encode};
+    use evencast_proto::{Production, SecretKey};
+    use evencast_tape::{Bundle, Desk, Ledger, Parent, Report, Sighting, Stance};
+    use evencast_types::{Member, NodeId, Roster, Rules};
+
+    use super::*;
+
+    #[test]
+    fn a_ballot_comes_with_its_own_blocks_or_if_it_is_stored_with_none() {
+        let key = SecretKey::from_bytes([1; 32]);
+        let (name, address) = (String::new(), "127.0.0.1:1".parse().unwrap());
+        let member = Member { id: NodeId(0), name, keys: vec![key.public()], address, gateway: None };
+        let roster = Roster::new(String::new(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let ledger = Ledger::genesis(&roster);
+        let bench = ledger.bench(&roster).unwrap();
+        let parent = Parent { bench: &bench, ballot: &Proposal::opening(&ledger, &bench), cut: ledger.cut() };
+        let [real, mut swapped] = [1, 2].map(|slot| {
+            let sighting = Sighting { slot, ..Sighting::default() };
+            let report = Report::sign::<Production>(sighting, Stance::default(), &bench, &key);
+            let desk = Desk::new(&ledger, Default::default());
+            Proposal::build(parent, &[Bundle::of(&[(0, &report)])], &[], &desk).unwrap()
+        });
+        swapped.ballot = real.ballot.clone();
+        let is_read = |proposal: &Proposal| {
+            let bytes = Encoded::of(proposal.clone()).inner().encode();
+            [0, 1].map(|floor| Encoded::decode_cfg(bytes.clone(), &Arc::new(AtomicU64::new(floor))).is_ok())
+        };
+        assert_eq!(is_read(&real), [true, true]);
+        assert_eq!(is_read(&Proposal::stub(real.ballot.clone())), [false, true]);
+        assert_eq!(is_read(&swapped), [false, false]);
     }
 }

@@ -9,9 +9,11 @@ use super::{Disk, Store};
 
 const MAGIC: &[u8; 8] = b"EVCLERK1";
 const HEAD_BYTES: usize = 24;
-/// The log is written afresh when it is so many times the size of the files, and over the least size.
-const GROWTH: u64 = 8;
-const LEAST_LIMIT: u64 = 1 << 20;
+/// The log is written afresh once it has grown by so many times the size of the files. That growth is held between these
+/// bounds, but is never less than the size of the files.
+const GROWTH: u64 = 7;
+const LEAST_GROWTH: u64 = 1 << 20;
+const MOST_GROWTH: u64 = 32 << 20;
 
 type Checksum = [u8; 8];
 
@@ -89,7 +91,8 @@ impl<D: Disk> Log<D> {
             self.length = bytes.len() as u64;
             bytes[..HEAD_BYTES].copy_from_slice(&head(self.length));
             self.disk.replace(&bytes)?;
-            self.limit = (self.length * GROWTH).max(LEAST_LIMIT);
+            self.limit =
+                self.length + (self.length * GROWTH).clamp(LEAST_GROWTH, MOST_GROWTH).max(self.length);
             return Ok(());
         }
         let mut bytes = Vec::new();

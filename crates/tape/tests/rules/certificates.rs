@@ -1,5 +1,7 @@
 //! What a member checks.
 
+use evencast_types::{Committee, Ending, KeyEnd, KeySpan};
+
 use super::*;
 
 fn one_block(tape: &Tape) -> Proposal {
@@ -75,4 +77,24 @@ fn a_brief_expands_to_its_blocks_only_with_the_tapes_own_batches() {
     assert_eq!(expand(&held), Some(certified));
     assert_eq!(expand(&Held::of([&a, &late, &carried])), None);
     assert_eq!(expand(&Held::of([&a, &late, &carried, &after(&carried, 12, "sell")])), None);
+}
+
+#[test]
+fn the_last_founder_in_the_venue_cannot_sign_a_proof_for_the_founders_alone() {
+    let tape = Tape::new(4);
+    // Rosters 1, 2 and 3 have each removed one founder.
+    let span = |id: u32| KeySpan {
+        end: (id > 0).then_some(KeyEnd { roster: 4 - id, cause: Ending::Removed }),
+        ..KeySpan::open(NodeId(id as u16), key(id as usize).public(), 0)
+    };
+    let founders = &tape.roster.committees()[0].clerks;
+    let committees = (0..4).map(|from| Committee { from, clerks: founders[..4 - from as usize].to_vec() });
+    let now =
+        roster("venue", 1).with_history(3, (0..4).map(span).collect()).with_committees(committees.collect());
+    let now = now.with_digests(vec![tape.roster.digest(); 4]);
+    assert!(tape.certify(&one_block(&tape), 0..3).is_genuine::<Production>(&now));
+    let alone = tape.certify(&one_block(&tape), 0..1);
+    assert!(!alone.is_genuine::<Production>(&now));
+    // A node whose tape the founders have never handed over must take it, or the tape would stop for good.
+    assert!(tape.ledger.clone().append::<Production>(&alone, &now).is_ok());
 }

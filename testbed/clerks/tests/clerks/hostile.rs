@@ -56,11 +56,12 @@ fn backdaters_win_if_notices_need_no_lead() {
 #[test]
 fn a_clerk_that_restarts_again_and_again_gets_few_new_epochs() {
     let mut venue = running(42, 4, 4);
-    for _ in 0..40 {
+    for _ in 0..80 {
         venue.kill(3);
         venue.start(3);
         venue.run(1500);
     }
-    assert!(venue.status(0).unwrap().epoch <= 8);
+    // A burst of seven, and then one in 15 s.
+    assert!(venue.status(0).unwrap().epoch <= 7 + 120 / 15);
     assert_live(&mut venue, 2000);
 }
