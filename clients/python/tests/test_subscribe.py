@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import socket
 import struct
@@ -13,7 +14,9 @@ from pathlib import Path
 
 import pytest
 from stand_in import StandIn, frame, order, stand_in
-from venue import BINARY, PATIENCE_S
+from venue import BINARY, PATIENCE_S, Venue
+
+from evencast import Publisher
 
 LIVE, RESTART = frame(0x32, b""), frame(0x34, struct.pack("<HQ", 7, 50))
 ABANDONED = frame(0x35, struct.pack("<HQQ", 7, 1, 2))
@@ -102,6 +105,30 @@ def test_a_stop_repeats_nothing_for_a_reader_that_reads_on(node: StandIn) -> Non
     assert position() == lines
 
 
+def test_two_signals_leave_the_cursor_where_a_quick_reader_ends(node: StandIn) -> None:
+    """If the machine holds the reader up, the status says so."""
+    statuses = set()
+    for _ in range(20):
+        CURSOR.unlink(missing_ok=True)
+        with running(command(node), bufsize=-1) as process:
+            assert process.stdout.readline()
+            stop_at_once(process)
+            lines = 1 + len(process.stdout.readlines())
+            statuses.add(status := process.wait(PATIENCE_S))
+        assert (status, position()) == (0, lines) or (status == 3 and position() <= lines)
+    assert 0 in statuses
+
+
+def test_lines_that_are_left_in_a_named_pipe_come_again(node: StandIn) -> None:
+    os.mkfifo(pipe := Path("pipe"))
+    reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+    with pipe.open("w") as out, running(command(node), stdout=out) as process:
+        assert select.select([reader], [], [], PATIENCE_S)[0] and os.read(reader, 5)
+        os.close(reader)
+        assert process.wait(PATIENCE_S) == 3
+    assert position() == 0
+
+
 @pytest.mark.parametrize("options", [{}, {"stderr": subprocess.STDOUT}, {"pipesize": 1 << 20}])
 def test_a_stop_skips_no_unread_line_and_leaves_it_whole(node: StandIn, options: dict) -> None:
     with running(command(node), **options) as process:
@@ -128,7 +155,7 @@ def test_a_stop_finishes_a_line_that_is_longer_than_the_pipe(node: StandIn, has_
     words = [it for it in command(node) if has_cursor or "--cursor" not in str(it)]
     with running(words, pipesize=4096) as process:
         assert process.stdout.read(1)
-        stop_at_once(process)
+        stop_at_once(process) if has_cursor else process.terminate()
         assert process.wait(PATIENCE_S) == 3 * has_cursor
         assert process.stdout.read().endswith(rb"\u{1}" * 4096 + b"\n")
 
@@ -217,12 +244,18 @@ def test_a_file_gets_each_order_once_after_a_power_cut(node: StandIn, cut_bytes:
     assert damage == "zeros" or cut_bytes < 2 or OUTPUT.read_bytes()[len(left) :].startswith(b'{"type":"disc')
 
 
-def test_a_full_disk_cuts_no_line(node: StandIn) -> None:
+def on_a_small_disk(script: str, words: list) -> subprocess.CompletedProcess:
     Path("disk").mkdir()
-    script = 'mount -t tmpfs -o size=32k none disk && ! "$@" && cat disk/orders'
-    words = ["unshare", "-rm", "sh", "-c", script, "sh", *command(node, "--output=disk/orders")]
-    done = subprocess.run(words, capture_output=True, timeout=PATIENCE_S)
-    assert b"No space left" in done.stderr and done.stdout.endswith(b'x"}\n')
+    shell = ["unshare", "-rm", "sh", "-c", f"mount -t tmpfs -o size=32k none disk && {script}", "sh"]
+    return subprocess.run(shell + words, capture_output=True, timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("order_bytes", [100, 900, 4096])
+@pytest.mark.parametrize(("into", "end"), [("--output ", b'"}\n'), (">>", b"\n")])
+def test_a_full_disk_cuts_no_line(node: StandIn, order_bytes: int, into: str, end: bytes) -> None:
+    node.feed = [(it + 1, frame(0x31, order(it, it)[5:-100] + b"x" * order_bytes)) for it in range(1000)]
+    done = on_a_small_disk(f'! "$@" {into}disk/orders && cat disk/orders', command(node))
+    assert b"No space left" in done.stderr and done.stdout.endswith(b"x" * order_bytes + end)
 
 
 @pytest.mark.parametrize("addition", ["a note\n", "a note", '{"type":"order","publisher":7,"sa note\n'])
@@ -257,3 +290,98 @@ def test_the_file_remembers_its_orders_and_abandonments_through_any_crash(node: 
     replay(node, order(1, 1))
     replay(node, order(50, 1), order(51, 2))
     assert told() == [0, 1, "abandoned", "repeat", 51]
+
+
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_file_that_is_moved_off_a_full_disk_doubles_no_order(node: StandIn, is_made_anew: bool) -> None:
+    """The cursor is on that disk too, so it cannot be saved at the end."""
+    words = [str(it).replace("--cursor=", "--cursor=disk/") for it in command(node, "--output=disk/orders")]
+    assert on_a_small_disk('! "$@" && mv disk/orders moved && mv disk/* .', words).returncode == 0
+    if is_made_anew:
+        OUTPUT.touch()
+    assert b"did not stop cleanly" in run(node, INTO_FILE, "--count=1", status=1).stderr
+    run(node, "--output=moved", "--count=1")
+    run(node, INTO_FILE, "--count=1")
+    OUTPUT.write_text(Path("moved").read_text() + OUTPUT.read_text())
+    assert told() == list(range(position()))
+
+
+def test_a_rotated_file_says_where_it_began_if_the_cursor_is_lost(node: StandIn) -> None:
+    run(node, INTO_FILE, "--count=5")
+    OUTPUT.unlink()
+    replay(node)
+    CURSOR.unlink()
+    node.feed = [(it + 1, order(it, it)) for it in range(10)]
+    run(node, INTO_FILE, "--count=1")
+    assert told() == [5]
+
+
+@pytest.mark.parametrize("form", ["utf-16", "archive", "another run's"])
+def test_another_file_than_the_cursors_is_refused_and_left_whole(node: StandIn, form: str) -> None:
+    run(node, INTO_FILE, "--count=5")
+    text = OUTPUT.read_text()
+    other = {
+        "utf-16": text.encode("utf-16"),
+        "archive": bytes(512) + text.encode() + bytes(512),
+        "another run's": text.replace('"publisher":7', '"publisher":8').encode(),
+    }[form]
+    OUTPUT.write_bytes(other)
+    run(node, INTO_FILE, "--count=1", status=1)
+    assert OUTPUT.read_bytes() == other
+
+
+@pytest.mark.parametrize("option", ["--output", "--after", ">>"])
+def test_the_cursor_is_refused_as_the_record_under_any_name(node: StandIn, option: str) -> None:
+    run(node, "--count=1")
+    saved = CURSOR.read_text()
+    with CURSOR.open("a") as file:
+        more = [] if option == ">>" else [f"{option}={CURSOR.resolve()}"]
+        assert b"a file of its own" in run(node, "--count=1", *more, stdout=file, status=1).stderr
+    assert CURSOR.read_text() == saved
+
+
+def test_nor_is_a_new_file_both_cursor_and_output(node: StandIn) -> None:
+    assert b"a file of its own" in run(node, "--count=1", f"--output={CURSOR.resolve()}", status=1).stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+@pytest.mark.parametrize("cut_bytes", [1, 3, 20, 60, 120])
+def test_a_reader_that_died_in_the_middle_of_a_line_can_go_on_appending(
+    node: StandIn, options: list[str], cut_bytes: int
+) -> None:
+    """It has handled the line that it was writing only if it is not given that again."""
+
+    def lines(count: int) -> list[bytes]:
+        printed = run(node, f"--after={HANDLED}", f"--count={count}", *options).stdout
+        return [it for it in printed.splitlines(keepends=True) if b"xxx" in it]
+
+    def number(line: bytes) -> int:
+        return json.loads(line)["sequence"] if options else int(line.split()[1])
+
+    first, second = lines(2)
+    HANDLED.write_bytes(first + second[:cut_bytes])
+    third = lines(1)[0]
+    with HANDLED.open("ab") as file:
+        file.write(third)
+    assert number(third) in (1, 2) and number(lines(1)[0]) == number(third) + 1
+
+
+@pytest.mark.parametrize("form", ["commas", "quoted", "utf-16", "returns"])
+def test_handled_lines_in_another_form_are_not_passed_over(node: StandIn, form: str) -> None:
+    first, last = run(node, f"--after={HANDLED}", "--count=2").stdout.decode().splitlines()
+    forms = {"commas": last.replace(" ", ","), "quoted": f'"{last}"', "returns": f"{first}\r{last}\r"}
+    HANDLED.write_bytes(last.encode(form) if form == "utf-16" else forms[form].encode())
+    done = subprocess.run(
+        command(node, f"--after={HANDLED}", "--count=1"), capture_output=True, timeout=PATIENCE_S
+    )
+    assert done.stdout.startswith(b"7 2 ") or (done.returncode == 1 and b"line 1" in done.stderr)
+
+
+def test_a_record_with_no_order_in_it_does_not_turn_now_into_the_beginning(
+    venue: Venue, tmp_path: Path
+) -> None:
+    with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+        publisher.publish(b"stale")
+    (tmp_path / HANDLED).write_text("\n")
+    words = [BINARY, "subscribe", f"--cursor={CURSOR}", f"--after={HANDLED}", "--until-live"]
+    assert subprocess.check_output([*words, "--api", venue.unix(0)], cwd=tmp_path, timeout=PATIENCE_S) == b""
