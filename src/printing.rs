@@ -1,4 +1,4 @@
-//! `print!` and `println!` for the whole command. Those of the standard library panic if standard output is closed.
+//! The printing macros for the whole command. Those of the standard library panic if their output is closed.
 
 use std::fmt::Arguments;
 use std::io::{ErrorKind, Write, stderr, stdout};
@@ -10,6 +10,15 @@ macro_rules! print {
 macro_rules! println {
     () => { print!("\n") };
     ($($text:tt)*) => { print!("{}\n", format_args!($($text)*)) };
+}
+
+macro_rules! eprintln {
+    ($($text:tt)*) => { $crate::printing::note(format_args!($($text)*)) };
+}
+
+/// There is nowhere to tell of a failure.
+pub fn note(text: Arguments) {
+    let _ = writeln!(stderr(), "{text}");
 }
 
 /// A reader that has had enough, as `head` does, is no failure, and the command goes on to write its files.

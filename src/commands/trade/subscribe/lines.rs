@@ -1,101 +1,78 @@
 //! Moves a cursor past lines that the command printed earlier.
 
-use std::fs::{File, TryLockError};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
-use evencast_client::{Cursor, Event, NodeId, json};
+use anyhow::Context;
+use evencast_client::{Cursor, Event, NodeId, Positions, json};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use super::text::print_json;
-
-const LINE_START: &[u8] = br#"{"type":""#;
 const ID_DIGITS: usize = 32;
 
-/// Opens the file of `--output` for appending, and moves `cursor` past all that it holds.
-///
-/// That file is the record of what has been shown. The cursor file is only a summary of its first `saved_bytes`.
-pub fn open_output(path: &Path, cursor: &mut Cursor, saved_bytes: Option<u64>) -> anyhow::Result<File> {
-    let output = File::options().append(true).create(true).open(path)?;
-    ensure!(output.metadata()?.is_file(), "it is not a regular file");
-    match output.try_lock() {
-        Err(TryLockError::WouldBlock) => bail!("another program has locked it"),
-        locked => locked?,
-    }
-    // A file that a power cut took away would pass for one that was rotated.
-    File::open(path.canonicalize()?.parent().expect("a file has a folder"))?.sync_all()?;
-
-    let mut file = File::options().read(true).write(true).open(path)?;
-    let end = file.metadata()?.len();
-    let mut start = saved_bytes.filter(|_| end > 0).unwrap_or(0);
-    ensure!(start <= end, "it has {end} bytes, but the cursor was saved at {start}; name a new file");
-    file.seek(SeekFrom::Start(start))?;
-    let (mut lines, mut line) = (BufReader::new(&file), Vec::new());
-    while lines.read_until(b'\n', &mut line)? > 0 {
-        if line.contains(&0) && saved_bytes.is_some() {
-            // A power cut can leave zeros where lines had yet to reach the disk. Their events come again.
-            file.set_len(start)?;
-            break;
-        }
-        let is_ended = line.ends_with(b"\n");
-        match pass_json(cursor, &line) {
-            Ok(()) if is_ended => start += line.len() as u64,
-            Ok(()) => {
-                file.write_all_at(b"\n", end)?;
-                break;
-            }
-            Err(_) if !is_ended && line.trim_ascii_start().iter().zip(LINE_START).all(|(a, b)| a == b) => {
-                blank_out(&file, start, line.len())?;
-                break;
-            }
-            Err(_) => bail!(
-                "the line at byte {start} is not one that this command wrote; remove it, or name a new file"
-            ),
-        }
-        line.clear();
-    }
-    Ok(output)
-}
-
-/// Turns a cut line into one that tells of no order. To shorten the file would make `tail -f` repeat all of it.
-fn blank_out(file: &File, start: u64, bytes: usize) -> io::Result<()> {
-    let mut line = vec![b' '; bytes];
-    print_json(
-        &Event::Disconnected { detail: "the last run ended in the middle of a line".into() },
-        &mut line,
-    )?;
-    file.write_all_at(&line, start)
-}
-
-/// Moves `cursor` to the lines of `--after`, which its reader has kept. True if there is any.
-pub fn pass_handled(path: &Path, cursor: &mut Cursor) -> anyhow::Result<bool> {
+/// Moves `cursor` to the lines of `--after`, which its reader has kept.
+pub fn pass_handled(path: &Path, cursor: &mut Cursor) -> anyhow::Result<()> {
     let mut lines = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         file => BufReader::new(file?),
     };
-    let (mut line, mut number) = (Vec::new(), 0);
+    let (mut line, mut number, mut end) = (Vec::new(), 0, 0);
     while lines.read_until(b'\n', &mut line)? > 0 {
-        number += 1;
+        (number, end) = (number + 1, end + line.len() as u64);
         let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
-        let passed = match text.first() {
-            None => Ok(()),
-            Some(b'{') => pass_json(cursor, text),
-            Some(_) => {
-                pass_plain(cursor, text).context("it does not begin with a publisher, a sequence and an id")
-            }
-        };
         // The reader may have died while it wrote the last.
-        if line.ends_with(b"\n") {
-            passed.with_context(|| format!("line {number}"))?;
+        let is_ended = line.ends_with(b"\n");
+        let is_cut = !is_ended && is_start_of_a_line(text);
+        match text.first() {
+            Some(_) if is_cut => eprintln!("line {number} of {} was cut, so it comes again", path.display()),
+            None => {}
+            Some(b'{') => pass_json(cursor, text).with_context(|| format!("line {number}"))?,
+            Some(_) => pass_plain(cursor, text).with_context(|| {
+                format!("line {number} is not one line that begins with a publisher, a sequence and an id")
+            })?,
+        }
+        if !is_ended {
+            // Or the reader's next line would join it. A file that cannot be written gets no next line.
+            let blanks = if is_cut { line.len() } else { 0 };
+            if lines.get_ref().metadata()?.is_file()
+                && let Ok(file) = File::options().write(true).open(path)
+            {
+                file.write_all_at((" ".repeat(blanks) + "\n").as_bytes(), end - blanks as u64)?;
+            }
+            break;
         }
         line.clear();
     }
-    Ok(number > 0)
+    Ok(())
 }
 
-fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
-    let Some(mut event) = json::decode_event(line)? else { return Ok(()) };
+/// Whether it stops before it has given a position.
+fn is_start_of_a_line(text: &[u8]) -> bool {
+    if text.starts_with(b"{") {
+        return serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| error.is_eof());
+    }
+    let mut words = text.splitn(3, |&byte| byte == b' ');
+    words.by_ref().take(2).flatten().all(u8::is_ascii_digit)
+        && words.all(|id| id.len() < ID_DIGITS && id.iter().all(u8::is_ascii_hexdigit))
+}
+
+pub fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Subscribed {
+        #[serde(default)]
+        cursor: Positions,
+    }
+    let Some(mut event) = json::decode_event(line)? else {
+        let (began, mut known) = (serde_json::from_slice::<Subscribed>(line)?.cursor, None);
+        for (publisher, next) in began {
+            if !known.get_or_insert_with(|| cursor.positions()).contains_key(&publisher) {
+                cursor.move_to(publisher, next);
+            }
+        }
+        return Ok(());
+    };
     if let Event::Order(order) = &event {
         cursor.move_to(order.publisher, order.sequence);
     }
@@ -106,6 +83,10 @@ fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
 }
 
 fn pass_plain(cursor: &mut Cursor, line: &[u8]) -> Option<()> {
+    // The command escapes a carriage return, so more lines follow one.
+    if line.contains(&b'\r') {
+        return None;
+    }
     let mut words = line.utf8_chunks().next()?.valid().split_ascii_whitespace();
     let (publisher, sequence) = (NodeId(words.next()?.parse().ok()?), words.next()?.parse::<u64>().ok()?);
     // The id shows that the number is whole.

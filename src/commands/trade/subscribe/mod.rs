@@ -3,11 +3,12 @@
 mod lines;
 mod output;
 mod place;
+mod record;
 mod text;
 
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -83,15 +84,15 @@ enum Origin {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (start, out, start_bytes) = self.open()?;
+        let (start, out) = self.open()?;
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(out));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
         let (log, printed) = mpsc::channel();
         let path = self.cursor.clone().filter(|path| self.after.is_none() || !path.exists());
-        let mut place = path.map(|path| Place::new(path, subscriber.cursor().clone(), printed, start_bytes));
-        place.iter_mut().try_for_each(|place| place.save_whole(&out))?;
+        let mut place = path.map(|path| Place::new(path, subscriber.cursor().clone(), printed));
+        place.iter_mut().try_for_each(|place| place.begin(&out, self.output.is_some()))?;
         let place = place.filter(|_| self.after.is_none());
 
         let ((stop, stopped), (end, ended)) = (watch::channel(()), oneshot::channel());
@@ -114,27 +115,27 @@ impl Args {
         keeping.block_on(keep(&out, place, signals, stop, ended))
     }
 
-    /// Where to start, where the lines go, and how long the file of `--output` is.
-    fn open(&self) -> anyhow::Result<(Start, Output, Option<u64>)> {
-        let is_the_cursor = |path: &PathBuf| Some(path) == self.cursor.as_ref();
-        ensure!(
-            !self.output.iter().chain(&self.after).any(is_the_cursor),
-            "--cursor needs a file of its own"
-        );
+    /// Where to start, and where the lines go.
+    fn open(&self) -> anyhow::Result<(Start, Output)> {
+        if let Some(cursor) = self.cursor.as_deref().and_then(real_path) {
+            let others = [self.output.as_deref(), self.after.as_deref(), Some(Path::new("/proc/self/fd/1"))];
+            let mut others = others.into_iter().flatten().filter_map(real_path);
+            ensure!(others.all(|other| other != cursor), "--cursor needs a file of its own");
+        }
         let saved = self.cursor.as_deref().map(place::load).transpose()?.flatten();
         let mut resumes = saved.is_some();
-        let (mut cursor, saved_bytes) = saved.unwrap_or_default();
+        let (mut cursor, passed) = saved.unwrap_or_default();
         let about = |path: &PathBuf| format!("cannot resume from {}", path.display());
-        let (out, start_bytes) = if let Some(path) = &self.output {
-            let file = lines::open_output(path, &mut cursor, saved_bytes).with_context(|| about(path))?;
-            let start_bytes = file.metadata()?.len();
-            resumes |= start_bytes > 0;
-            (Output::new(file)?, Some(start_bytes))
+        let out = if let Some(path) = &self.output {
+            let file = record::open(path, &mut cursor, passed).with_context(|| about(path))?;
+            resumes |= file.metadata()?.len() > 0;
+            Output::new(file)?
         } else {
             let out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
             match &self.after {
                 Some(path) => {
-                    resumes |= lines::pass_handled(path, &mut cursor).with_context(|| about(path))?
+                    lines::pass_handled(path, &mut cursor).with_context(|| about(path))?;
+                    resumes |= !cursor.positions().is_empty();
                 }
                 None => ensure!(
                     self.cursor.is_none() || !out.hides_unread_lines(),
@@ -145,11 +146,11 @@ impl Args {
             if resumes {
                 out.begin_on_a_new_line()?;
             }
-            (out, None)
+            out
         };
         let start =
             if resumes || matches!(self.from, Origin::Beginning) { Start::At(cursor) } else { Start::Now };
-        Ok((start, out, start_bytes))
+        Ok((start, out))
     }
 
     async fn print_events(
@@ -209,6 +210,12 @@ impl Args {
     }
 }
 
+/// With no link in it, whether or not the file exists yet.
+fn real_path(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.canonicalize().ok().or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
+}
+
 /// Saves the cursor until the printing has ended and the reader has all of it, or has gone. After a signal it waits
 /// only while the reader goes on reading, and a second signal ends that too.
 async fn keep(
@@ -264,7 +271,7 @@ async fn keep(
     if let Some(mut place) = place {
         let taken_bytes = out.taken_bytes();
         place.advance(taken_bytes);
-        place.save_whole(out)?;
+        place.save_whole(out, outcome.is_none())?;
         // The next run reads the file of `--output`, and nobody can read a plain pipe whose reader has gone.
         let is_exact = place.owns_its_output() || out.has_lost_its_reader() && out.is_unnamed_pipe();
         if (outcome.is_none() || taken_bytes < out.written_bytes()) && !is_exact {

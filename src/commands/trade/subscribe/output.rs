@@ -59,6 +59,10 @@ impl Output {
         if is_ended { Ok(()) } else { writeln!(&self.file) }
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         if self.is_file { self.file.sync_data() } else { Ok(()) }
     }

@@ -45,7 +45,7 @@ pub fn describe(event: &Event) -> String {
         }
         Event::Live => "live".into(),
         Event::Gap { publisher, from, to } => {
-            format!("gap: node {publisher}'s orders from {from} up to {to} are past retention")
+            format!("gap: you may lack node {publisher}'s orders from {from} up to {to}")
         }
         Event::Restart { publisher, next } => format!("restart: node {publisher} goes on at sequence {next}"),
         Event::Abandoned { publisher, from, to } => {
