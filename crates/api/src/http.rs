@@ -1,11 +1,12 @@
 //! Reads an HTTP request's head, and decides whether and how to serve it. No socket.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::IpAddr;
 
 use evencast_types::NodeId;
 use tungstenite::handshake::server::create_response;
-use tungstenite::http::{Request, Version};
+use tungstenite::http::{Request, Uri, Version};
 
 use crate::credential::Gate;
 use crate::mail::{Query, Question};
@@ -99,7 +100,9 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     if !matches!(request.method, Some("GET" | "HEAD" | "OPTIONS")) {
         return Route::Mistaken("405 Method Not Allowed", "Only GET, HEAD and OPTIONS are served.");
     }
-    match request.path.and_then(|target| target.split('?').next()) {
+    // A proxy may send the whole URL.
+    let target = request.path.and_then(|target| target.split('?').next()?.parse::<Uri>().ok());
+    match target.as_ref().map(Uri::path) {
         Some("/status") => Route::Ask(Question::Node(Query::Status)),
         Some("/peers") => Route::Ask(Question::Node(Query::Peers)),
         Some("/fairness") => Route::Ask(Question::Node(Query::Fairness)),
@@ -131,7 +134,14 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
 fn accept_key(request: &httparse::Request) -> Option<String> {
     let version = if request.version == Some(1) { Version::HTTP_11 } else { Version::HTTP_10 };
     let start = Request::builder().method(request.method?).version(version);
-    let request = request.headers.iter().fold(start, |request, it| request.header(it.name, it.value));
+    // Lines of one name are one list, as RFC 9110 has it. tungstenite would read only the first, and knows no tab.
+    let mut fields = BTreeMap::<_, Vec<_>>::new();
+    for field in &*request.headers {
+        let value = String::from_utf8_lossy(field.value).replace('\t', " ");
+        fields.entry(field.name.to_ascii_lowercase()).or_default().push(value);
+    }
+    let request =
+        fields.iter().fold(start, |request, (name, values)| request.header(name, values.join(", ")));
     let response = create_response(&request.body(()).ok()?).ok()?;
     Some(response.headers().get("sec-websocket-accept")?.to_str().ok()?.into())
 }

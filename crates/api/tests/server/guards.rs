@@ -255,7 +255,15 @@ async fn a_balancer_may_check_health_by_head_or_options() {
 async fn a_handshake_that_the_websocket_standard_refuses_is_refused() {
     let rig = Rig::tcp(None);
     let good = format!("GET /v1/stream HTTP/1.1\r\n{HOST}{UPGRADE}\r\n");
-    assert_eq!(&exchange(rig.address(), good.as_bytes()).await[9..12], b"101");
+    for (usual, rare) in [
+        ("", ""),
+        ("Connection: Upgrade", "Connection: keep-alive\r\nconnection: Upgrade"),
+        ("Connection: Upgrade", "Connection: keep-alive,\tUpgrade"),
+        ("GET /", "GET http://localhost/"),
+    ] {
+        let answer = exchange(rig.address(), good.replace(usual, rare).as_bytes()).await;
+        assert_eq!(&answer[9..12], b"101", "{rare}");
+    }
     for (right, wrong) in [
         ("GET", "HEAD"),
         ("HTTP/1.1", "HTTP/1.0"),
@@ -263,6 +271,7 @@ async fn a_handshake_that_the_websocket_standard_refuses_is_refused() {
         ("Connection: Upgrade", "Connection: close"),
         ("Upgrade: websocket", "Upgrade: h2c"),
         ("Version: 13", "Version: 8"),
+        ("Version: 13", "Version: 13\r\nSec-WebSocket-Key: BBBBBBBBBBBBBBBBBBBBBA=="),
         ("AAAAAAAAAAAAAAAAAAAAAA==", "short"),
     ] {
         let answer = exchange(rig.address(), good.replace(right, wrong).as_bytes()).await;
