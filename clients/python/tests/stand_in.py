@@ -23,6 +23,9 @@ class StandIn:
         # Each with the position past it.
         self.feed: list[tuple[int, bytes]] = []
         self.orders: list[tuple[int, bytes]] = []
+        # The type of each request, and what a hello gets.
+        self.kinds: list[int] = []
+        self.greeting = frame(0x10, b"\1\0\1\0test") + HEALTH + frame(0x12, bytes(8))
         self.greets = threading.Event()
         self.greets.set()
         self.streams: list[socket.socket] = []
@@ -43,9 +46,10 @@ class StandIn:
             requests.read(4)
             while body := requests.read(int.from_bytes(requests.read(4), "little")):
                 kind, body = body[0], body[1:]
+                self.kinds.append(kind)
                 if kind == 0x01:
                     self.greets.wait()
-                    stream.sendall(frame(0x10, b"\1\0\1\0test") + HEALTH + frame(0x12, bytes(8)))
+                    stream.sendall(self.greeting)
                 elif kind == 0x02:
                     self.orders.append((int.from_bytes(body[:16]), body[16:]))
                     stream.sendall(b"".join(frame(it, body[:16] + bytes(8)) for it in (0x20, 0x21)))

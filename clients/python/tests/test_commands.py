@@ -1,13 +1,16 @@
 """What `evencast publish` does when its node or its reader fails it."""
 
+import select
 import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from stand_in import StandIn, stand_in
+from stand_in import StandIn, frame, stand_in
 from venue import BINARY, PATIENCE_S
+
+from evencast import EvencastError, NotSent, Publisher
 
 
 @pytest.fixture
@@ -53,3 +56,33 @@ def test_a_stopped_publish_that_cannot_name_its_orders_exits_with_3(node: StandI
             assert process.wait(PATIENCE_S) == 3
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("words", [["publish", "buy"], ["subscribe", "--from=beginning", "--until-live"]])
+def test_the_commands_ask_for_a_steady_clock_first(node: StandIn, words: list[str]) -> None:
+    node.feed = [(1, frame(0x32, b""))]
+    subprocess.run([BINARY, *words, "--api", node.endpoint], check=True, timeout=PATIENCE_S)
+    assert node.kinds[:2] == [0x01, 0x08]
+
+
+def test_publishers_say_that_their_credential_has_been_withdrawn(node: StandIn) -> None:
+    command, pipe = [BINARY, "publish", "--api", node.endpoint], subprocess.PIPE
+    with (
+        Publisher(node.endpoint, silence_limit_s=PATIENCE_S) as publisher,
+        subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0) as process,
+    ):
+        try:
+            process.stdin.write(b"buy\n")
+            assert b"confirmed" in process.stdout.readline()
+            node.greeting = frame(0x14, bytes([2]))
+            node.cut()
+            assert select.select([process.stderr], [], [], PATIENCE_S)[0]
+            assert b"credential" in process.stderr.readline()
+        finally:
+            process.kill()
+        deadline, error = time.monotonic() + PATIENCE_S, None
+        while not (isinstance(error, NotSent) and "unauthorized" in str(error)):
+            assert time.monotonic() < deadline
+            with pytest.raises(EvencastError) as caught:
+                publisher.publish(b"sell", timeout_s=0.1)
+            error = caught.value

@@ -133,7 +133,7 @@ pub enum Event {
     Order(Order),
     /// The replay is over: later orders are handed over as they arrive.
     Live,
-    /// The publisher's orders numbered `from..to`, if it had any, are past retention.
+    /// The publisher's orders numbered `from..to`, if it had any, are past retention, or the positions do not tell.
     Gap {
         publisher: NodeId,
         from: u64,

@@ -12,9 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use evencast_client::json::parse_id;
-use evencast_client::{
-    MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Refusal, Submission,
-};
+use evencast_client::{MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Submission};
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
@@ -109,6 +107,7 @@ impl Args {
         let deadline = Instant::now() + self.timeout();
         let publisher = self.connect(deadline).await?;
         tokio::spawn(tell_why_orders_wait(publisher.held_by()));
+        tokio::spawn(tell_why_orders_wait(publisher.turned_away()));
         let (submitted, pending) = mpsc::channel(MAX_UNREPORTED_ORDERS);
         let (mut stop_sending, stop_waiting) = (StopRequests::new()?, StopRequests::new()?);
         // Whatever goes wrong with the input, the orders that were sent still get their outcomes.
@@ -288,9 +287,10 @@ async fn unless_stalled<T>(
     timeout(STALLED_READER, reading).await.ok()
 }
 
-async fn tell_why_orders_wait(mut held_by: watch::Receiver<Option<Refusal>>) {
+async fn tell_why_orders_wait(mut held_by: watch::Receiver<Option<impl std::fmt::Display + Clone>>) {
     while held_by.changed().await.is_ok() {
-        if let Some(reason) = *held_by.borrow_and_update() {
+        let reason = held_by.borrow_and_update().clone();
+        if let Some(reason) = reason {
             let _ = writeln!(io::stderr(), "waiting, because {reason}");
         }
     }

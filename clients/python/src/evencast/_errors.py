@@ -20,7 +20,7 @@ class Refused(EvencastError):
 
 
 class NotSent(EvencastError):
-    """The node could not be reached in time. The order was not published, and never will be."""
+    """The node was not reached in time, or turned the client away. The order will never be published."""
 
 
 class OutcomeUnknown(EvencastError):

@@ -67,7 +67,7 @@ class Live:
 
 @dataclass(frozen=True)
 class Gap:
-    """The publisher's orders numbered from `start` up to `end`, if it had any, are past retention."""
+    """You may lack the publisher's orders numbered from `start` up to `end`, as when past retention."""
 
     publisher: int
     start: int

@@ -52,6 +52,8 @@ class Ledger:
         self.open: dict[int, Pending] = {}
         # An answer that the connection still owes would be taken for that of another order.
         self.must_reconnect = False
+        # Why the node that last answered cannot be used.
+        self.turned_away: str | None = None
         self._node = node
         self._connection = 0
         self._turns = 0
@@ -173,7 +175,7 @@ class Ledger:
     def sweep(self, now: float) -> None:
         self._run.is_resting = False
         for order in [order for order in self.open.values() if not now < order._deadline]:
-            self._finish(now, order, order._failure())
+            self._finish(now, order, order._failure(self.turned_away))
         if len(self._waiting) > 2 * len(self.open):
             self._waiting = sorted(it for it in self._waiting if it[1]._state is State.WAITING)
 

@@ -107,11 +107,11 @@ class Pending:
         assert self._sequence is not None
         return self._sequence
 
-    def _failure(self, cause: str = "the node could not be reached") -> EvencastError:
+    def _failure(self, cause: str | None = None) -> EvencastError:
         """Why it ends, if it is given up now."""
         if self._state is not State.WAITING or self._is_in_doubt:
             return OutcomeUnknown(self.id, self._refusal)
-        return Refused(self._refusal) if self._refusal else NotSent(cause)
+        return Refused(self._refusal) if self._refusal else NotSent(cause or "the node could not be reached")
 
     def _accept(self, sequence: int) -> None:
         is_first, self._sequence = self._sequence is None, sequence

@@ -187,11 +187,10 @@ class Publisher:
     def _adopt(self, outcome: Connection | Exception | None) -> None:
         if outcome is None:
             return
-        if (
-            isinstance(outcome, Connection)
-            and outcome.welcome.venue == self._venue
-            and self._ledger.follow(outcome.welcome.node)
-        ):
+        if isinstance(outcome, Connection) and outcome.welcome.venue != self._venue:
+            outcome = Rejected("a node of another venue now answers at this address")
+        self._ledger.turned_away = str(outcome) if isinstance(outcome, Rejected) else None
+        if isinstance(outcome, Connection) and self._ledger.follow(outcome.welcome.node):
             outcome.wake_on(self._bell)
             outcome.output += steady()
             self._link, self._ledger.must_reconnect = outcome, False

@@ -69,6 +69,7 @@ pub struct Publisher {
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
     has_backlog: watch::Receiver<bool>,
+    turned_away: watch::Receiver<Option<String>>,
 }
 
 impl Publisher {
@@ -95,6 +96,7 @@ impl Publisher {
         let (health_out, health) = watch::channel(Some(first_health));
         let (held_by_out, held_by) = watch::channel(None);
         let (has_backlog_out, has_backlog) = watch::channel(false);
+        let (turned_away_out, turned_away) = watch::channel(None);
         let submitter = Submitter {
             target,
             venue: welcome.venue,
@@ -102,10 +104,18 @@ impl Publisher {
             health: health_out,
             held_by: held_by_out,
             has_backlog: has_backlog_out,
+            turned_away: turned_away_out,
             ledger,
         };
         tokio::spawn(submitter.run(connection));
-        Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health, held_by, has_backlog })
+        Ok(Self {
+            entries,
+            room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)),
+            health,
+            held_by,
+            has_backlog,
+            turned_away,
+        })
     }
 
     /// Publishes `order` under a new id, and waits until it is confirmed.
@@ -141,6 +151,12 @@ impl Publisher {
         self.held_by.clone()
     }
 
+    /// Why the node that last answered cannot be used, as when the credential has been replaced. The publisher
+    /// goes on trying, and meanwhile its orders are not sent.
+    pub fn turned_away(&self) -> watch::Receiver<Option<String>> {
+        self.turned_away.clone()
+    }
+
     /// Waits until the node takes orders.
     pub async fn ready(&self) {
         let takes_orders = |health: &Option<Health>| health.is_some_and(|health| health.refusal.is_none());
@@ -155,6 +171,7 @@ struct Submitter {
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
     has_backlog: watch::Sender<bool>,
+    turned_away: watch::Sender<Option<String>>,
     ledger: Ledger,
 }
 
@@ -190,7 +207,10 @@ impl Submitter {
                 }
                 reopened = &mut reopening, if connection.is_none() => {
                     let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
-                    let reopened = reopened.ok().filter(|(_, it)| is_fit(it) && self.ledger.follow(it.node));
+                    let reopened = reopened.and_then(|it| is_fit(&it.1).then_some(it).ok_or(Error::Replaced));
+                    let why = reopened.as_ref().err().map(Error::to_string);
+                    self.turned_away.send_if_modified(|told| std::mem::replace(told, why.clone()) != why);
+                    let reopened = reopened.ok().filter(|(_, it)| self.ledger.follow(it.node));
                     connection = reopened.map(|(connection, _)| with_steady_clock(connection));
                     let pause = if connection.is_some() { Duration::ZERO } else { UNFIT_PAUSE };
                     reopening.set(reopen(self.target.clone(), pause));
