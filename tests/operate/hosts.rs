@@ -146,9 +146,37 @@ fn a_peer_on_another_version_of_the_wire_is_named_until_it_upgrades() {
 
 #[test]
 fn a_reader_that_has_gone_is_no_failure() {
-    let venue = Venue::new(&[]);
+    let venue = Venue::new(&["ann", "bob"]);
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
-    let output = venue.command("sim attacks --list").stdout(writer).output().unwrap();
+    let output = venue.command("sim attacks --list").stdout(writer.try_clone().unwrap()).output().unwrap();
     assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    assert!(venue.command("venue remove bob").stderr(writer).output().unwrap().status.success());
+}
+
+#[test]
+fn a_post_takes_up_a_new_credential_and_its_unit_refuses_a_reload_that_would_not() {
+    let mut venue = Venue::new(&["ann"]);
+    venue.ok("post init 127.0.0.1:7100 --owner ann");
+    venue.shell("umask 077 && echo the-first-credential >secret");
+    venue.shell(r#"sed -i '1a credential_file = "secret"' post.toml"#);
+    venue.start_with("post", venue.command("post"));
+    let admits = |credential: &str| {
+        let ask = format!(
+            r"exec 3<>/dev/tcp/127.0.0.1/7412; printf 'HEAD /status HTTP/1.0\r\nAuthorization: Bearer {credential}\r\n\r\n' >&3; cat <&3"
+        );
+        venue.inside("bash").args(["-c", &ask]).output().unwrap().stdout.starts_with(b"HTTP/1.1 200")
+    };
+    wait_until(|| admits("the-first-credential"));
+
+    let unit = include_str!("../../packaging/evencast-post.service");
+    let check = unit.lines().find_map(|line| line.strip_prefix("ExecReload=/usr/bin/evencast ")).unwrap();
+    let check = check.replace("/etc/evencast/", "");
+    venue.shell("echo short >secret");
+    assert!(venue.fails(&check).contains("a credential is one line"));
+    venue.shell("echo the-second-credential >secret");
+    venue.ok(&check);
+    venue.signal("post", "HUP");
+    wait_until(|| admits("the-second-credential"));
+    assert!(!admits("the-first-credential"));
 }

@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use evencast_config::{PostConfig, generate_key, read_key, write_key};
+use evencast_config::{PostConfig, generate_key, read_key, read_newest_venue, write_key};
 
 use crate::commands::operate::doctor;
 use crate::commands::operate::text::print;
@@ -39,6 +39,8 @@ pub struct Args {
 enum Action {
     /// Write a post's config and key, and print the command that its owners must run
     Init(Init),
+    /// Check the config, and the files that it names
+    Validate,
     /// Check that this host can be a fair post, and say how to fix what is wrong
     Doctor,
 }
@@ -66,6 +68,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self.action {
             Some(Action::Init(init)) => init.run(&self.config)?,
+            Some(Action::Validate) => validate(&self.config)?,
             Some(Action::Doctor) => return doctor::of_post(&self.config),
             None => {
                 evencast_node::init_logging()?;
@@ -77,6 +80,15 @@ impl Args {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn validate(file: &Path) -> anyhow::Result<()> {
+    let config = PostConfig::read(file)?;
+    let key = read_key(&config.key_file)?.public();
+    config.credential()?;
+    let venue = read_newest_venue(&config.venue_file, &config.data_dir)?;
+    print(&format!("valid: post {key} at {}, in venue {:?}", config.address, venue.roster.name()))?;
+    Ok(())
 }
 
 impl Init {

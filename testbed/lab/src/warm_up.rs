@@ -1,5 +1,6 @@
 //! Waiting until a venue can be measured. Every machine makes the same calls.
 
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -79,7 +80,8 @@ pub(crate) fn await_ready(
                 "{} nodes were not ready within {start_limit:?}. {complaint} It last wrote:\n{log}",
                 roll.unready
             );
-            eprintln!("Starting with {} nodes not ready. {complaint}", roll.unready);
+            let _ =
+                writeln!(std::io::stderr(), "Starting with {} nodes not ready. {complaint}", roll.unready);
             return Ok(started);
         }
         if roll.unready + roll.silent == 0 {
