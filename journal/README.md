@@ -19,5 +19,5 @@ The commits between 44c44f3 and **6bcc127** were joined into that one, so some i
 | Releases | [release-0.3.0](release-0.3.0.md), [figure-set](figure-set.md), [strict-tests](strict-tests.md), [unsure-tests](unsure-tests.md), [cost-of-the-fixes](cost-of-the-fixes.md), [final-check](final-check.md) |
 | Speed | [hand-over](hand-over.md), [signature-check](signature-check.md), [speed](speed.md), [filled-core-thread](filled-core-thread.md), [gossipsub](gossipsub.md) |
 | The daemon | [daemon](daemon.md), [the-host-is-not-as-assumed](the-host-is-not-as-assumed.md), [ordinary-hosts](ordinary-hosts.md), [seeing-fairness](seeing-fairness.md), [verdicts](verdicts.md), [placing-a-fault](placing-a-fault.md) |
-| Clients | [retries-and-refusals](retries-and-refusals.md), [saved-cursors](saved-cursors.md), [positions](positions.md), [steady-clocks](steady-clocks.md), [resuming-the-command](resuming-the-command.md), [the-race](the-race.md), [order-book](order-book.md), [terms-of-an-order](terms-of-an-order.md), [signals-in-python](signals-in-python.md) |
+| Clients | [retries-and-refusals](retries-and-refusals.md), [saved-cursors](saved-cursors.md), [positions](positions.md), [steady-clocks](steady-clocks.md), [resuming-the-command](resuming-the-command.md), [clients-second-reading](clients-second-reading.md), [the-race](the-race.md), [order-book](order-book.md), [terms-of-an-order](terms-of-an-order.md), [signals-in-python](signals-in-python.md) |
 | The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [simulator-cost](simulator-cost.md), [lab](lab.md), [machines](machines.md) |

@@ -42,3 +42,5 @@ My first version added the missing end to a last line that was otherwise whole, 
 
 Three traders had 179,069 orders confirmed at five real daemons, while nodes were killed 14 times and lost their disks at half of those. The command was killed within a second of each start, and resumed at a node drawn at random:
 89 times with `--output`, and 115 with `--after`. Neither record missed a confirmed order or had one twice unmarked. That was one run, by the author of the change, and its subscribers were told `abandoned` only three times.
+
+[A second reading](clients-second-reading.md) then found that a length is not enough to know the file by, and that a reader's cut line joins its next.

@@ -69,4 +69,4 @@ In the simulator, four seeds with a revival and bare positions now miss no order
 
 ## Since then
 
-The `gap` for positions of another venue rested on times, and moved true positions back. [It is gone](../positions.md). What bare positions cannot know is now stated in the manual as a limit of that form, since no node can mend it.
+The `gap` for positions of another venue rested on times, and moved true positions back. [It is gone](../positions.md). Hashes do not help bare positions, which send none. That part [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits), with its test and its known issue.

@@ -33,4 +33,4 @@ the node errs towards telling. I tried keeping every position out of lost epochs
 
 ## Since then
 
-It is now a stated limit of bare positions, for the reason above: a `gap` says that you *may* lack orders. `a_node_that_never_saw_it_tells_them_that_they_may_lack_orders` bounds it. [Hashes](../positions.md) do not help, since these clients send none.
+[Hashes](../positions.md) do not help, since these clients send none. It [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits), and `nor_does_a_node_that_never_saw_it` is expected to fail.

@@ -31,4 +31,4 @@ stale flag, so it was dropped. Taking a stale line back out of the pipe would re
 
 ## Since then
 
-It is now a stated limit: the command judges an order as it writes the line. The script is gone, and `a_reader_is_behind_until_it_has_taken_every_stale_line` in src/commands/trade/subscribe/output.rs bounds it.
+The script is gone, and the bug [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits). In clients/python/tests/test_subscribe.py, `test_only_the_first_order_that_waits_in_the_pipe_stays_on_time` bounds it, and the test after that is expected to fail.

@@ -127,6 +127,20 @@ def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], Non
     return step
 
 
+def test_an_idle_publisher_of_release_0_3_is_closed_as_soon_as_the_nodes_clock_is_set_back(
+    step: Callable[[int], None],
+) -> None:
+    """It sends terms as it connects, and does not know `steady`."""
+    with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
+        connection.send(frame(0x05, struct.pack("<qBB", -1, 0, 0)) + _wire.ask_time(0))
+        messages, deadline = iter(connection.receive, None), time.monotonic() + PATIENCE_S
+        assert any(isinstance(it, _wire.Time) for it in messages)
+        step(-1)
+        with pytest.raises(ConnectionError):
+            for _ in messages:
+                assert time.monotonic() < deadline
+
+
 def test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back(step: Callable[[int], None]) -> None:
     with (
         Venue(1) as venue,

@@ -1,5 +1,6 @@
 """What `evencast subscribe` does when it, its reader or its disk fails."""
 
+import fcntl
 import json
 import os
 import select
@@ -7,6 +8,8 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
+import termios
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -385,3 +388,30 @@ def test_a_record_with_no_order_in_it_does_not_turn_now_into_the_beginning(
     (tmp_path / HANDLED).write_text("\n")
     words = [BINARY, "subscribe", f"--cursor={CURSOR}", f"--after={HANDLED}", "--until-live"]
     assert subprocess.check_output([*words, "--api", venue.unix(0)], cwd=tmp_path, timeout=PATIENCE_S) == b""
+
+
+def unread_bytes(pipe) -> int:
+    return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def arrivals_behind_a_stale_line(node: StandIn, count: int) -> list[str]:
+    """The node calls each order on time, and sends no heartbeat by which the library could judge."""
+    timely = [frame(0x31, order(it, it)[5:-101] + b"\0x") for it in range(count)]
+    node.greeting, node.feed = node.greeting.removesuffix(frame(0x12, bytes(8))), [(1, timely[0])]
+    with running(command(node, f"--count={count}")) as process:
+        assert select.select([process.stdout], [], [], PATIENCE_S)[0]
+        time.sleep(0.05)
+        node.streams[-1].sendall(b"".join(timely[1:]))
+        line_bytes = len(f"7 0 {0:032x} late +0us x\n")
+        until(lambda: unread_bytes(process.stdout) >= count * line_bytes)
+        return [it.split()[3].decode() for it in process.stdout]
+
+
+def test_only_the_first_order_that_waits_in_the_pipe_stays_on_time(node: StandIn) -> None:
+    assert arrivals_behind_a_stale_line(node, 10) == ["on_time"] + ["late"] * 9
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="open bug 8.4")
+def test_nor_does_that_one(node: StandIn) -> None:
+    if "on_time" in arrivals_behind_a_stale_line(node, 2):
+        pytest.fail("open bug 8.4")

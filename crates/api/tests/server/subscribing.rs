@@ -427,10 +427,10 @@ async fn a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_
     assert!(!is_told_a_false_gap(true, true).await && !is_told_a_false_gap(true, false).await);
 }
 
-/// The same positions could be those of a subscriber that does lack orders.
 #[tokio::test]
-async fn a_node_that_never_saw_it_tells_them_that_they_may_lack_orders() {
-    assert!(is_told_a_false_gap(false, false).await);
+#[should_panic(expected = "open bug 8.24")]
+async fn nor_does_a_node_that_never_saw_it() {
+    assert!(!is_told_a_false_gap(false, false).await, "open bug 8.24");
 }
 
 #[tokio::test]
