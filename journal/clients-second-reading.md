@@ -50,11 +50,12 @@ For the cut line of `--after`, I first meant to find the next line inside the jo
 
 ## What held
 
-Each is one run on real daemons in a namespace.
+These ran on real daemons in a namespace, once each unless more is said.
 
 - Three traders had 17,970 orders confirmed at four nodes, through 12 kills, of which four lost the disk and four brought back an old one. Seven subscribers resumed at a random node every 0.5 to 2.5 s, 401 times in all.
   They were today's Python, that of 0.3.0, those two in turn on one cursor, a WebSocket client written from the manual, the command of 0.3.0, `--output` with kills and rotations, and `--after` with cut lines.
   Each was told `abandoned` two to five times. None missed a confirmed order, kept one twice or got a `gap`. None that marks repeats had one twice unmarked.
+  That run already had the mends of the command's records. One more, with all the mends and another seed, gave the same for 17,610 orders and 359 resumptions.
 - A repeat and a retry got their first number across 12 restarts, with the clock an hour ahead or behind, on the same, an old and an empty disk. An order that was held up past its timeout was not published, with or without a step of the clock.
 - A reload withdrew the credential from the binary stream, the WebSocket and the pages of a node, and from the pages of a post. At the node it did so beside a broken venue file too.
 - The cursor, the lines of `--after` and the file of `--output`, saved in the ways that people save them, gave the same result or a message.
