@@ -29,7 +29,9 @@ So the log counts, for each full segment and chain, the bytes that came in no ti
 I first meant to count only what is labelled `replayed`. But that label rests on the publisher's instant, so `repaired` counts as fetched too. A node that repairs 1% of its batches would then always be 1% over its limit,
 so anything under one segment is forgiven. Retention is no more exact than that anyway.
 
-## What it costs
+## What it gains and costs
+
+On the same four real nodes, the new disk now keeps all 20 of the quiet publisher's orders. With two busy publishers it keeps all 13,000 of the later one's, in a log of 40 MiB against its limit of 32.
 
 A node cannot know which of the fetched orders were the oldest, so it must keep more than a node that stayed up. The log outgrows its limit by up to what it fetched, for one retention.
 It stops at twice its limit, or at eight ninths of its disk, and then goes by position again. That is the case for a node whose peers keep over twice as much as it does.

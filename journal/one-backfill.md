@@ -35,6 +35,10 @@ I first kept it for replays too. But 15% of colluders are over a third of 3% of 
 
 A replay from the beginning asks nothing about what precedes the log. Every such replay on a full log would otherwise fetch the little more that some peer has, and still begin with a gap.
 
+On the same four real nodes, with one of the peers down, the trader now gets all 20,000 orders in 1.7 s. Two records of clients on five real nodes with logs of 1 MiB, under damage, lost disks and changes of key, broke no promise in 6.8 million deliveries.
+
+The table and the rules are fewer, but the code is not shorter. Asking for a subscriber is new, and took more lines than the three histories and the floor gave back.
+
 ## What was not folded in
 
 - **The vote on a gap at a chain's head**, and **the walk over an ended key's past**. Both wait with the head held back, and hand over in sequence, where a backfill fills in behind the head. To move them, the head would have to jump first, and every live subscriber wait behind it.
