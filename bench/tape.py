@@ -44,7 +44,7 @@ def read(api: str, from_ns: int, until_ns: int) -> tuple[list[float], int]:
     return times, late
 
 
-def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
+def usage(binary: str, lab: Path, node: dict[str, Any]) -> Counter[str]:
     """The seconds that each kind of thread has run, and the tape's bytes."""
     status = subprocess.run(
         [binary, "status", "--json", "--api", node["api"]],
@@ -61,7 +61,11 @@ def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
     )
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            if node["config"].encode() in (process / "cmdline").read_bytes():
+            if (
+                (process / "cmdline")
+                .read_bytes()
+                .endswith(f"{lab}\0{node['id']}\0".encode())
+            ):
                 for task in (process / "task").iterdir():
                     name = (task / "comm").read_text().strip().removesuffix("-sync")
                     used[name] += int((task / "schedstat").read_text().split()[0])
@@ -132,7 +136,7 @@ def measure(
         pipes.append(stack.enter_context(writer).stdin.fileno() if writer.stdin else -1)
     victims = [str(node["id"]) for node in nodes[1:]] if options.kill else []
     faults = [[verb, victim] for victim in victims for verb in ("kill", "restart")]
-    before = [usage(options.binary, node) for node in watched]
+    before = [usage(options.binary, lab, node) for node in watched]
     began, sent, struck = time.monotonic(), 0, 0
     while time.time_ns() < until_ns:
         elapsed = time.monotonic() - began
@@ -152,7 +156,7 @@ def measure(
             struck += 1
         time.sleep(TICK_S)
     after, seconds = (
-        [usage(options.binary, node) for node in watched],
+        [usage(options.binary, lab, node) for node in watched],
         time.monotonic() - began,
     )
     lines = [

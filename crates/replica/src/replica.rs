@@ -346,7 +346,8 @@ impl<S: Suite> Replica<S> {
             (self.is_caught_up, self.roll_call) = (true, None);
         } else if roll_call.is_overdue(now, self.grown_at) && !is_stuck {
             let offers = roll_call.offers(wanted);
-            self.is_caught_up |= offers.is_empty();
+            // A lone clerk that has lost its disk would otherwise begin the tape again.
+            self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
             self.roll_call = None;
             self.try_offer(now, offers);
         }

@@ -61,6 +61,10 @@ impl RollCall {
             .all(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next <= wanted))
     }
 
+    pub fn has_most_answers(&self) -> bool {
+        self.called.values().filter(|(_, answer)| answer.is_some()).count() * 2 > self.called.len()
+    }
+
     pub fn is_overdue(&self, now: Instant, grown_at: Instant) -> bool {
         now >= self.began.max(grown_at) + PATIENCE
     }

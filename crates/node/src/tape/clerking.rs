@@ -1,17 +1,18 @@
 //! Runs the node's clerk while the roster or the tape names it, and gives it the log's batches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_clerk::{Hooks, Input as ToClerk, Output, Running, Standing};
-use evencast_proto::{Production, Record};
+use evencast_proto::Production;
 use evencast_replica::Replica;
-use evencast_store::{Halt, Tail};
+use evencast_store::Halt;
 use evencast_sys::host::lower_priority;
 use evencast_tape::{Certified, Ledger};
-use evencast_types::{Arrival, Instant, NodeId, Roster, Sequence, WallTime};
+use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
+use super::conveyor::Conveyor;
 use super::{ClerkStatus, Desk, Input, Setup, Voice};
 
 const START_AGAIN: Duration = Duration::from_secs(5);
@@ -34,19 +35,11 @@ struct Office {
     asked_hold_at: Instant,
     /// When it last had not failed.
     sound_at: Instant,
-    /// None until the tape has caught up, since what lies past an old cut may be final already.
-    tail: Option<Tail>,
-    /// Publishers with no batch on the tape, whose opening has been given to the clerk.
-    opened: BTreeSet<NodeId>,
 }
 
 impl Clerking {
     pub fn new(untaped: BTreeMap<NodeId, Sequence>) -> Self {
         Self { untaped, office: None, failure: None }
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.office.is_some()
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -101,10 +94,8 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, asked_hold_at, tail, opened)) =
-                    (Arc::clone(roster), Default::default());
-                self.office =
-                    Some(Office { clerk, roster, is_caught_up, asked_hold_at, sound_at: now, tail, opened });
+                let (roster, (is_caught_up, asked_hold_at)) = (Arc::clone(roster), Default::default());
+                self.office = Some(Office { clerk, roster, is_caught_up, asked_hold_at, sound_at: now });
                 self.failure = None;
             }
             Err(error) => {
@@ -119,6 +110,7 @@ impl Clerking {
     /// It waits for the clerk's threads, so it must be this thread that drops the last handle, and never the core.
     pub fn stop(&mut self, desk: &Desk) {
         desk.clerk.store(None);
+        *desk.conveyor.lock().expect("no thread panics with the lock") = None;
         self.failure = None;
         let mut shared = self.office.take().map(|it| it.clerk);
         while let Some(Err(clerk)) = shared.map(Arc::try_unwrap) {
@@ -153,35 +145,17 @@ impl Clerking {
         }
     }
 
-    /// Gives the clerk what is new in the log. True if there is more at once.
-    pub fn feed(&mut self, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
-        let Some(office) = self.office.as_mut().filter(|it| it.is_caught_up) else { return false };
-        let untaped = |publisher| self.untaped.get(&publisher).copied().unwrap_or_default();
-        let cursor = |publisher| ledger.cut().head(publisher).map_or(untaped(publisher), |head| head.end);
-        let (tail, mut records) = (office.tail.get_or_insert_with(|| log.replay(cursor)), Vec::new());
-        let outcome = tail.read(&mut records);
-        let has_more = outcome.is_ok() && !tail.is_caught_up();
+    /// Gives the clerk the batches that the core thread has left. True if there are more at once.
+    pub fn feed(&self, desk: &Desk, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
+        // What lies past an old cut may be final already.
+        let Some(office) = self.office.as_ref().filter(|it| it.is_caught_up) else { return false };
+        let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
+        let fresh = || Conveyor::new(log, &office.roster, ledger.cut(), &self.untaped);
+        let outcome = conveyor.get_or_insert_with(fresh).pass_on(&office.clerk);
         if outcome == Err(Halt::Lapsed) {
-            office.tail = None;
+            *conveyor = None;
         }
-        for record in records {
-            let Record::Batch { batch, arrived, arrival } = record else { continue };
-            let (publisher, is_opening) = (batch.header().publisher, batch.header().is_opening());
-            let has_head = ledger.cut().head(publisher).is_some();
-            // What was sent before there was a tape must not get on it by way of a clerk's empty disk.
-            let is_history = || {
-                let latest = log.opening_before(publisher, Sequence::MAX);
-                let has_ended = latest.is_some_and(|it| it.header.first > batch.header().first);
-                arrival == Arrival::Replayed && (has_ended || office.roster.member(publisher).is_none())
-            };
-            if !has_head && is_opening && !is_history() {
-                office.opened.insert(publisher);
-            }
-            if has_head || office.opened.contains(&publisher) {
-                office.clerk.tell(ToClerk::Batch { batch, arrived });
-            }
-        }
-        has_more
+        outcome == Ok(true)
     }
 
     pub fn handle_want(

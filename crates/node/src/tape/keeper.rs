@@ -17,9 +17,10 @@ use super::clerking::Clerking;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
 use crate::clocks::Clocks;
 
-const TURN: Duration = Duration::from_millis(50);
-/// While a clerk waits for the log's batches, or the replica for the stream.
+const TURN: Duration = Duration::from_millis(20);
+/// While the replica waits for the stream, or for its peers' first answers.
 const QUICK_TURN: Duration = Duration::from_millis(5);
+const TEND_EVERY: Duration = Duration::from_millis(50);
 const INPUTS_PER_TURN: usize = 256;
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 const OPEN_AGAIN: Duration = Duration::from_secs(5);
@@ -221,15 +222,15 @@ impl Keeper {
             self.synced_at = now;
             let _ = self.sync.try_send(());
         }
-        if now >= self.tended_at + TURN || is_handover {
+        if now >= self.tended_at + TEND_EVERY || is_handover {
             self.tended_at = now;
             self.keep_time(now);
             self.keep_terms(now);
             self.keep_clerk(now);
             self.publish_status();
         }
-        let has_batches = self.clerking.feed(&self.setup.log, self.replica.ledger());
-        match (has_more || has_batches, self.clerking.is_running() || self.replica.is_waiting()) {
+        let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
+        match (has_more || has_batches, self.replica.is_waiting()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,

@@ -1,6 +1,7 @@
 //! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
 
 mod clerking;
+mod conveyor;
 mod keeper;
 mod status;
 mod untaped;
@@ -83,6 +84,8 @@ struct Desk {
     /// Terms that the core has not yet taken.
     terms: ArcSwapOption<Terms>,
     clerk: ArcSwapOption<Running>,
+    /// Present once the clerk has caught up.
+    conveyor: Mutex<Option<conveyor::Conveyor>>,
     status: ArcSwap<TapeStatus>,
 }
 
@@ -120,9 +123,18 @@ pub struct Tape {
 impl Tape {
     pub fn start(setup: Setup, core: &mut Core<Production, Log>, shared: Arc<Shared>) -> io::Result<Self> {
         let (inputs, inbox) = mpsc::channel();
-        let (notes_in, notes_out, has_notes_out, terms, clerk, status) = Default::default();
-        let desk =
-            Arc::new(Desk { shared, inputs, notes_in, notes_out, has_notes_out, terms, clerk, status });
+        let (notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status) = Default::default();
+        let desk = Arc::new(Desk {
+            shared,
+            inputs,
+            notes_in,
+            notes_out,
+            has_notes_out,
+            terms,
+            clerk,
+            conveyor,
+            status,
+        });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
         let keep = move || keeper::run(setup, for_thread, &inbox);
@@ -162,6 +174,13 @@ impl Tape {
                 }
                 _ => {}
             }
+        }
+        if let Some(clerk) = &*desk.clerk.load()
+            && let Ok(mut conveyor) = desk.conveyor.try_lock()
+            && let Some(conveyor) = conveyor.as_mut().filter(|it| it.is_at_hand())
+        {
+            // The tape's thread meets a failure again, and deals with it.
+            let _ = conveyor.pass_on(clerk);
         }
         self.tell_outlook(core, now);
         self.send_notes(core)

@@ -59,7 +59,7 @@ impl Hold {
             self.own_notices.push_back((now, notice.clone()));
         }
         let frames = Frame::Notice { notice }.to_bytes();
-        let is_twice = self.clerks.len() <= TWICE_UP_TO && context.lag.is_zero();
+        let is_twice = self.clerks.len() <= TWICE_UP_TO;
         for _ in 0..1 + usize::from(is_twice) {
             context.send_frames(self.clerks.iter().copied(), &frames);
         }

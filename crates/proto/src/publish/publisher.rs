@@ -377,7 +377,10 @@ impl Publisher {
             Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         let receipt = batch.receipt();
-        self.hold.announce::<S>(*now, context, &receipt, &self.secret);
+        // A node that is behind does without notices, as its peers most likely are too. Its orders are then late.
+        if context.lag.is_zero() {
+            self.hold.announce::<S>(*now, context, &receipt, &self.secret);
+        }
         self.tip = receipt.place();
         (self.first, self.closed_at) = (Some(self.tip.end), now.mono);
         let mark = streams.append(Record::Signed(batch.clone()));

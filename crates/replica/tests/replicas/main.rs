@@ -190,3 +190,18 @@ fn a_proof_holds_only_as_the_clerks_signed_it() {
         assert_eq!(check(&Proof::of(forged, 4).unwrap().encode()), Err(ProofError::Uncertified));
     }
 }
+
+#[test]
+fn a_lone_clerk_with_an_empty_disk_has_not_caught_up_until_most_members_have_answered() {
+    let mut venue = Venue::new(4, 1);
+    venue.run(SECOND);
+    venue.is_ticking = false;
+    venue.run(SECOND);
+    venue.nodes.iter_mut().for_each(|node| node.replica = None);
+    std::fs::remove_dir_all(venue.path(0)).unwrap();
+    venue.start(0);
+    venue.run(10 * SECOND);
+    assert!(!venue.nodes[0].replica.as_ref().unwrap().is_caught_up());
+    (1..3).for_each(|node| venue.start(node));
+    venue.assert_all_agree();
+}
