@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use rustc_hash::FxHashMap;
 
 use crate::forward::{Reason, Trip, Visit, edge_ns};
-use crate::luck::{Luck, Use};
+use crate::luck::{Luck, Use, mix};
 use crate::network::{Network, Target};
 use crate::packet::{self, IcmpError, Quote};
 use crate::topology::{Behaviour, HostId};
@@ -123,7 +123,9 @@ impl Network {
         let path = self.path(start, receiver.router, self.branch(flow));
         packet::set_ttl(&mut reply, ttl - (path.len() - 1) as u8);
         let way_ns = tunnel_ns + path.last()?.at_ns + edge_ns(receiver);
-        let trip = self.weathered(making_ns + way_ns, receiver.loss, luck)?;
+        let stalled_ns =
+            self.profile.hiccups.stalled_ns(mix(self.seed, to.0.into()), now_ns + making_ns + way_ns);
+        let trip = self.weathered(making_ns + way_ns + stalled_ns, receiver.loss, luck)?;
         Some(Reply { host: receiver.owner, packet: reply, trip })
     }
 
@@ -164,6 +166,8 @@ impl Network {
         let luck = visit.luck.with(Use::Reply as u64).with(self.jitter_seed);
         let mut making_ns =
             luck.between_ns(Use::IcmpTime, self.profile.icmp_ns) + u64::from(behaviour.slow_ns);
+        making_ns +=
+            self.profile.hiccups.held_ns(mix(self.seed, visit.router.index() as u64), luck.0, now_ns);
         if visit.reason == Reason::Error(IcmpError::HostUnreachable) {
             making_ns += ARP_TIMEOUT_NS;
         }

@@ -21,6 +21,7 @@ pub(crate) enum Use {
     Reply,
     Neighbour,
     Leak,
+    Held,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

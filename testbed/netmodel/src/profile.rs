@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use crate::hiccups::Hiccups;
 use crate::map::HOME_SHARE;
 
 /// What befalls a packet on its way, end to end.
@@ -44,6 +45,7 @@ pub struct Profile {
     pub access_ns: (u32, u32),
     /// Drawn afresh for each reply.
     pub icmp_ns: (u32, u32),
+    pub hiccups: Hiccups,
     pub home_share: f64,
     pub subnets_per_node: f64,
     /// Whether all subnets hold as many members, and not a few of them most.
@@ -97,6 +99,7 @@ impl Profile {
         host_mbit_s: 25_000,
         access_ns: (125_000, 175_000),
         icmp_ns: (20_000, 200_000),
+        hiccups: Hiccups::NONE,
         home_share: HOME_SHARE,
         subnets_per_node: 0.45,
         even_subnets: false,
@@ -159,6 +162,9 @@ impl Profile {
         ..Self::CLEAN
     };
 
+    /// Routers hold back some of their own replies, and hosts stall.
+    pub const NOISY: Self = Self { name: "noisy", hiccups: Hiccups::BUSY, ..Self::CLEAN };
+
     /// Its asymmetry is not drawn: it arises from the providers' routes.
     pub const ROUTED: Self = Self {
         name: "routed",
@@ -180,6 +186,8 @@ impl Profile {
         let micros = |(least, most): (u32, u32)| format!("{}-{} us", least / 1000, most / 1000);
         let slow = format!("last hops {}-{} ms slow", self.slow_ns.0 / 1_000_000, self.slow_ns.1 / 1_000_000);
         let limited = format!("last hops that answer {} probes a second", self.limit_per_s);
+        let held =
+            format!("replies that a router holds for up to {} ms", self.hiccups.longest_ns / 1_000_000);
         let values = [
             ("profile", self.name.to_owned()),
             ("host link", format!("{} Gbit/s", f64::from(self.host_mbit_s) / 1000.0)),
@@ -197,6 +205,8 @@ impl Profile {
         let of_sites = |share: fn(Sites) -> f64| self.sites.map_or(0.0, share);
         let shares = [
             ("packets lost", self.weather.loss),
+            (&held, self.hiccups.held),
+            ("time for which a host is stalled, and replies wait", self.hiccups.stalled),
             ("last hops over 1 ms from the hop before", self.remote),
             ("paths over 10% asymmetric", self.asymmetric),
             ("paths with unequal ECMP branches", self.ecmp),

@@ -160,6 +160,8 @@ pub enum ProfileName {
     Routed,
     /// As clean, with 20 members in each subnet and half of the venue in one city
     Crowded,
+    /// As clean, with routers that hold one reply in five for up to 32 ms, and hosts that stall
+    Noisy,
 }
 
 impl ProfileName {
@@ -169,6 +171,7 @@ impl ProfileName {
             Self::Internet => Profile::INTERNET,
             Self::Routed => Profile::ROUTED,
             Self::Crowded => Profile::CROWDED,
+            Self::Noisy => Profile::NOISY,
         }
     }
 }

@@ -28,7 +28,7 @@ fn misses_by_lucks(
     let world = Recipe { has_equal_ecmp: mode != Mode::Unequal, ..drawn(seed, members) }.draw();
     let roster = roster(&world, mode);
     let runs = asked.map_or(lucks, Vec::from_iter).into_iter().flat_map(|luck| {
-        let fortune = Fortune { luck, loss_per_mille: number("LOSS").unwrap_or(0) };
+        let fortune = Fortune::asked(luck);
         let misses =
             misses_by(&Take { fortune, after: ORDERS, without, ..Take::default() }, &world, &roster, mode).0;
         misses.into_iter().filter(|it| !it.starts_with("load")).map(move |it| format!("luck {luck}: {it}"))
@@ -79,7 +79,11 @@ fn chance_among_slower_branches_convicts_nobody() {
     let world = Recipe { has_equal_ecmp: false, ..drawn(1030, 8) }.draw();
     let roster = roster(&world, Mode::Unequal);
     for (luck, loss_per_mille) in [(352, 10), (381, 10), (1534, 0), (1558, 0), (253, 0)] {
-        let take = Take { fortune: Fortune { luck, loss_per_mille }, after: ORDERS, ..Take::default() };
+        let take = Take {
+            fortune: Fortune { luck, loss_per_mille, ..Fortune::default() },
+            after: ORDERS,
+            ..Take::default()
+        };
         let mut misses = misses_by(&take, &world, &roster, Mode::Unequal).0;
         misses.retain(|it| !it.starts_with("load"));
         assert_eq!(misses, [""; 0], "luck {luck}");

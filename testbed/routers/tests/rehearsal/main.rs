@@ -4,7 +4,8 @@
 //! `SEEDS=1-200` tries those seeds and prints every miss. `ONLY='20 Listed'` picks a size and the facts,
 //! `WATCH=3` prints that member's probes, and `OBJECTIONS=1` prints what admission objects to.
 //! `CUT=3-9` cuts every long link from the third second to the ninth. `LUCK=7` gives the nodes other dice and the
-//! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand.
+//! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand. `HELD=20` has routers hold back
+//! twenty in a hundred and hosts stall, and `AFTER=10` judges a venue ten seconds after it is fair.
 
 mod dice;
 mod network;
@@ -324,8 +325,14 @@ fn ends_of(range: &str) -> (u64, u64) {
 
 fn misses_in(world: &World, mode: Mode, cut: &Range<u64>) -> (Vec<String>, Option<Duration>) {
     let number = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
-    let fortune = Fortune { luck: number("LUCK"), loss_per_mille: number("LOSS") };
-    misses_by(&Take { fortune, cut: cut.clone(), ..Take::default() }, world, &roster(world, mode), mode)
+    let fortune = Fortune::asked(number("LUCK"));
+    let after = Duration::from_secs(number("AFTER").into());
+    misses_by(
+        &Take { fortune, after, cut: cut.clone(), ..Take::default() },
+        world,
+        &roster(world, mode),
+        mode,
+    )
 }
 
 fn misses_by(

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use evencast_colluders::Response;
+use evencast_netmodel::Hiccups;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 pub use evencast_routers::address_at;
 use evencast_routers::{Answer, Block, Journey, MachineId, PORT, Recording, Step, World, steps_toward};
@@ -35,9 +36,18 @@ enum End {
 pub struct Fortune {
     pub luck: u16,
     pub loss_per_mille: u16,
+    pub hiccups: Hiccups,
 }
 
 impl Fortune {
+    /// With this luck, and the loss and the held replies that `LOSS` and `HELD` ask for.
+    pub fn asked(luck: u16) -> Self {
+        let number = |name| std::env::var(name).map_or(0, |it| it.parse::<u16>().unwrap());
+        let busy = Hiccups { held: f64::from(number("HELD")) / 100.0, ..Hiccups::BUSY };
+        let hiccups = if busy.held > 0.0 { busy } else { Hiccups::NONE };
+        Self { luck, loss_per_mille: number("LOSS"), hiccups }
+    }
+
     pub fn dice(self, id: NodeId) -> [u8; 32] {
         evencast_routers::dice(id.index(), self.luck)
     }
@@ -130,6 +140,7 @@ impl<'a> Network<'a> {
             }
             Some(Answer { by, after, .. }) => {
                 self.afford(now + after, by, probe, &reply)?;
+                took += self.held(now + after, by, &reply) * self.world.plan[by].is_router.into();
                 self.number(by, host, &mut reply);
             }
             None => {}
@@ -168,9 +179,21 @@ impl<'a> Network<'a> {
 
     /// The reply to a host's probe, and how much later it comes.
     pub fn answer(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
-        if self.linux.is_some() {
-            return self.replay(now, host, probe);
-        }
+        let (reply, away) = match self.linux {
+            Some(_) => self.replay(now, host, probe),
+            None => self.work_out(now, host, probe),
+        }?;
+        let whose = lot((host, self.fortune.luck)) as u64;
+        let stalled_ns = self.fortune.hiccups.stalled_ns(whose, (now + away).as_nanos());
+        Some((reply, away + Duration::from_nanos(stalled_ns)))
+    }
+
+    fn held(&self, now: Instant, router: MachineId, reply: &[u8]) -> Duration {
+        let [whose, packet] = [lot((router, self.fortune.luck)), lot((now, reply))].map(|it| it as u64);
+        Duration::from_nanos(self.fortune.hiccups.held_ns(whose, packet, now.as_nanos()))
+    }
+
+    fn work_out(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
         let (plan, mut probe) = (&self.world.plan, probe.to_vec());
         let (end, out) = self.carry(host, &mut probe)?;
         let (from, mut reply, making) = match end {
@@ -196,7 +219,8 @@ impl<'a> Network<'a> {
                 if self.expiries_begin_high && reply[20] == 11 {
                     packet::set_ttl(&mut reply, 255);
                 }
-                (router, reply, plan[router].icmp_delay)
+                let held = self.held(now + out, router, &reply);
+                (router, reply, plan[router].icmp_delay + held)
             }
         };
         let (end, back) = self.carry(from, &mut reply)?;

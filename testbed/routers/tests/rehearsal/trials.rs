@@ -52,7 +52,7 @@ fn assert_fair(name: &str) {
     let number = |name| std::env::var(name).ok().map(|it| it.parse::<u16>().unwrap());
     let lucks = number("LUCK").map_or(0..number("DICE").unwrap_or(LUCKS), |luck| luck..luck + 1);
     let runs = lucks.flat_map(|luck| {
-        let fortune = Fortune { luck, loss_per_mille: number("LOSS").unwrap_or(0) };
+        let fortune = Fortune::asked(luck);
         let network = || Network::replaying(&world, fortune, &linux);
         let facts = match trial.facts {
             Facts::None => Vec::new(),
