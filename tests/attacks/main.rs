@@ -9,6 +9,7 @@ mod duel;
 mod each_form;
 mod holes;
 mod listed;
+mod noisy;
 mod open_bugs;
 mod posts;
 mod protocol;

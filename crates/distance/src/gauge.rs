@@ -1,13 +1,17 @@
-//! The round trip to one router, from samples that each take ECMP branches at random.
+//! The round trip to one router, from samples that each take ECMP branches at random, and of which some come late.
 
-use crate::Micros;
 use evencast_types::LATE_AFTER;
 use serde::{Deserialize, Serialize};
+
+use crate::level::{self, KEPT, TO_RECUR};
+use crate::{Micros, NOTICEABLE};
 
 /// With two branches each way, this many samples all land on one level once in 250 times at worst.
 const TO_RULE_OUT_BRANCHES: u8 = 8;
 /// And this many all miss the lowest level once in 300.
 const TO_SEE_ALL_BRANCHES: u8 = 20;
+/// A router that holds one reply in five holds this many in a row once in 3,000 times, and twice as many never.
+const TO_RULE_OUT_CHANCE: u8 = 5;
 const TO_TAKE_A_CENSUS: u32 = 20;
 /// From a [`Gauge::late_run`] of this length, a small venue takes the next samples sooner.
 pub const RUN_TO_HURRY: u8 = 3;
@@ -29,27 +33,29 @@ pub enum Shift {
 pub struct Census {
     repeats: u32,
     deviant: u32,
-    /// How often a way has come back to a slower level, as no stall does.
-    recurrences: u8,
-    /// The most that two samples of one way have differed by, where that was no accident, and the most in
-    /// thousandths of its round trip.
-    widest: Micros,
-    widest_share: i32,
+    /// The three widest gaps between branches that ways have shown, and the same in thousandths of their round trips.
+    /// The last of each counts, since among a thousand ways chance makes a level or two.
+    widest: [i32; 3],
+    widest_share: [i32; 3],
 }
 
 impl Census {
     /// So many samples agree that a way is taken to have one branch until it shows another.
     pub fn is_even(&self) -> bool {
-        self.is_taken() && self.deviant * 12 < self.repeats && self.recurrences < 4
+        self.is_taken() && self.deviant * 12 < self.repeats && self.gap() == Micros::ZERO
+    }
+
+    fn gap(&self) -> Micros {
+        Micros(self.widest[2])
     }
 
     /// The most that branches are taken to add to a way of this length.
     pub fn widest(&self, floor: Micros) -> Micros {
-        self.widest.min(Micros(floor.0 / 800 + 1) * self.widest_share)
+        self.gap().min(Micros(floor.0 / 800 + 1) * self.widest_share[2])
     }
 
-    pub fn conclusion(&self) -> impl Eq {
-        (self.is_even(), self.widest, self.widest_share)
+    pub fn conclusion(&self) -> impl Eq + use<> {
+        (self.is_even(), self.is_taken(), self.gap(), self.widest_share[2])
     }
 
     pub fn is_taken(&self) -> bool {
@@ -59,77 +65,83 @@ impl Census {
     pub fn count(&mut self, before: &Gauge, sample: Micros, shift: Shift, after: &Gauge) {
         if let Shift::From(_) = shift {
             self.deviant = self.deviant.saturating_sub(before.run.into());
-        } else if before.samples < TO_SEE_ALL_BRANCHES && self.repeats < 4096 {
-            self.repeats += 1;
+        } else if before.samples < TO_SEE_ALL_BRANCHES {
+            self.repeats = self.repeats.saturating_add(1);
             self.deviant += u32::from((sample - before.floor).abs() > Micros::NOISE);
-        }
-        if after.is_uneven() && after.samples >= 3 {
-            self.widest = self.widest.max(after.width);
-            self.widest_share = self.widest_share.max(after.width.0 / (after.floor.0 / 1000 + 1));
-            let recurs = before.second.is_some_and(|it| (sample - it).abs() * 2 < Micros::NOISE);
-            self.recurrences =
-                self.recurrences.saturating_add(u8::from(recurs && after.width > Micros::NOISE * 2));
+            if after.has_recurred && (!before.has_recurred || after.width > before.width + Micros::NOISE) {
+                let share = after.width.0 / (after.floor.0 / 1000 + 1);
+                for (widest, new) in [(&mut self.widest, after.width.0), (&mut self.widest_share, share)] {
+                    widest[2] = widest[2].max(new);
+                    widest.sort_unstable_by(|a, b| b.cmp(a));
+                }
+            }
         }
     }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Gauge {
-    /// The least sample since the route last changed.
+    /// The least sample since the route last changed, and how many there have been.
     pub floor: Micros,
-    /// How far above it samples have been, and how many were.
-    width: Micros,
-    slow: u8,
-    /// The greatest sample since the route last changed that a lower one has followed.
-    top: Micros,
-    /// One that has differed from the floor, and whether a third level has been met.
-    second: Option<Micros>,
-    has_three_levels: bool,
     pub samples: u8,
-    /// The latest samples that were all above it: how many, and the least of the last two.
+    pub latest: Micros,
+    /// The newest first.
+    recent: [Micros; KEPT],
+    /// How many have agreed with the floor.
+    agreeing: u8,
+    /// How far above the floor its branches lie, and whether its own samples prove that.
+    width: Micros,
+    has_recurred: bool,
+    /// The latest samples that were all above the floor: how many, and the least.
     run: u8,
     run_low: Micros,
-    pub latest: Micros,
 }
 
 impl Gauge {
     pub fn new(rtt: Micros) -> Self {
         Self {
             floor: rtt,
-            width: Micros::ZERO,
-            slow: 0,
-            top: rtt,
-            second: None,
-            has_three_levels: false,
             samples: 1,
+            latest: rtt,
+            recent: [rtt; KEPT],
+            agreeing: 1,
+            width: Micros::ZERO,
+            has_recurred: false,
             run: 0,
             run_low: rtt,
-            latest: rtt,
         }
     }
 
-    /// Stalls make a few samples slow. Unequal branches make half of them slow, or more.
+    fn recent(&self) -> &[Micros] {
+        &self.recent[..KEPT.min(self.samples.into())]
+    }
+
     pub fn is_uneven(&self) -> bool {
-        self.slow >= 2 && u16::from(self.slow) * 4 >= (self.samples - self.run).into()
+        self.width > Micros::ZERO
     }
 
     /// How much a branch can add.
     pub fn width(&self) -> Micros {
-        if self.is_uneven() { self.width } else { Micros::ZERO }
+        self.width
     }
 
-    /// Whether it is taken to have one branch. Samples that may be the start of a rise say nothing of that.
+    /// Whether the floor is more than one reply, which may have been held.
+    pub fn is_borne_out(&self) -> bool {
+        self.agreeing >= 2 || self.is_uneven() || self.samples >= TO_RULE_OUT_CHANCE
+    }
+
+    /// Whether it is taken to have one branch.
     pub fn is_flat(&self, census: &Census) -> bool {
-        let agreeing = (self.samples - self.run).saturating_sub(self.slow.saturating_mul(6));
-        !self.is_uneven() && (census.is_even() || agreeing >= TO_RULE_OUT_BRANCHES)
+        !self.is_uneven() && (census.is_even() || self.agreeing >= TO_RULE_OUT_BRANCHES)
     }
 
     /// Whether it has met the quickest branch. `fewest` samples guard against a stall.
     pub fn is_sounded(&self, census: &Census, fewest: u8) -> bool {
         // Two branches each way make a range of three levels, and no way has shown a wider one.
-        let spans_all =
-            self.has_three_levels || (census.repeats > 100 && self.width + Micros::NOISE > census.widest);
-        (spans_all && self.is_uneven())
+        let is_between = |it: &Micros| (it.0 - self.floor.0 - self.width.0 / 2).abs() * 2 < Micros::NOISE.0;
+        let has_three_levels = || self.width > Micros::NOISE * 2 && self.recent().iter().any(is_between);
+        let is_widest = census.repeats > 100 && self.width + Micros::NOISE > census.gap();
+        (self.is_uneven() && (is_widest || has_three_levels()))
             || self.samples >= if self.is_flat(census) { fewest } else { TO_SEE_ALL_BRANCHES }
     }
 
@@ -138,7 +150,7 @@ impl Gauge {
         let widest = census.widest(self.floor);
         match self.is_sounded(census, 1) {
             true => Micros::ZERO,
-            false if self.width > Micros::ZERO => self.width.min(widest - self.width).max(Micros::ZERO),
+            false if self.is_uneven() => self.width.min(widest - self.width).max(Micros::ZERO),
             false => widest,
         }
     }
@@ -147,9 +159,9 @@ impl Gauge {
     pub fn slack(&self, census: &Census) -> Micros {
         Micros::NOISE
             + match self.is_sounded(census, 1) && self.is_uneven() {
-                true => (self.width * 2).min(census.widest.max(self.width)),
+                true => (self.width * 2).min(census.gap().max(self.width)),
                 false if self.is_flat(census) => Micros::ZERO,
-                false => self.width.max(census.widest),
+                false => self.width.max(census.gap()),
             }
     }
 
@@ -163,59 +175,117 @@ impl Gauge {
         if (self.run_low - self.floor).one_way() > LATE_AFTER { self.run } else { 0 }
     }
 
-    /// A fall counts at once. A rise counts when it has been seen too often for a stall or a slow branch.
+    /// A fall counts at once. A rise counts once it recurs, if no branch explains it, or once it has lasted.
     pub fn sample(&mut self, rtt: Micros, census: &Census) -> Shift {
         let (old, slack, is_sounded) = (self.floor, self.slack(census), self.is_sounded(census, 2));
-        let previous = std::mem::replace(&mut self.latest, rtt);
-        if self.samples == 200 {
-            (self.samples, self.slow) = (100, self.slow / 2);
-        }
-        self.samples += 1;
-        let differs = |level: Micros| (rtt - level).abs() > Micros::NOISE;
-        if differs(old) {
-            self.has_three_levels |= self.second.is_some_and(differs);
-            self.second.get_or_insert(old.max(rtt));
-        }
+        self.recent.rotate_right(1);
+        (self.recent[0], self.latest, self.samples) = (rtt, rtt, self.samples.saturating_add(1));
         if rtt > old + Micros::NOISE {
             self.run_low = if self.run == 0 { rtt } else { self.run_low.min(rtt) };
             self.run += 1;
-            let is_plain =
-                self.run >= 2 && rtt.min(previous) > old + slack && (is_sounded || census.is_even());
-            if is_plain || self.run >= 2 * TO_SEE_ALL_BRANCHES {
-                self.restart(if is_plain { rtt.min(previous) } else { self.run_low }, self.run.max(2));
-                return Shift::From(old);
-            }
-            return if rtt > old + slack { Shift::Suspected } else { Shift::None };
+            let beyond = self.recent().iter().take_while(|&&it| it > old + slack).count();
+            let beyond = &self.recent[..if is_sounded || census.is_even() { beyond } else { 0 }];
+            // A route that creeps has no level, but little is lost if so slight a rise is false.
+            let is_slight = beyond.iter().all(|&it| it <= old + slack + NOTICEABLE);
+            let has_lasted =
+                beyond.len() >= if is_slight { TO_RECUR } else { usize::from(2 * TO_RULE_OUT_CHANCE) };
+            let plain = beyond.iter().copied().min().filter(|&it| has_lasted || level::recurs(it, beyond));
+            return match plain.or((self.run >= 2 * TO_SEE_ALL_BRANCHES).then_some(self.run_low)) {
+                Some(floor) => {
+                    self.restart(floor, if plain.is_some() { beyond.len() as u8 } else { self.run })
+                }
+                None if rtt > old + slack => Shift::Suspected,
+                None => Shift::None,
+            };
         }
-        if self.run > 0 {
-            self.top = self.top.max(previous);
-            self.slow = (self.slow + std::mem::take(&mut self.run)).min(self.samples);
+        let has_fallen = rtt < old - Micros::NOISE;
+        if has_fallen && is_sounded && self.is_borne_out() && (!self.is_uneven() || rtt < old - slack) {
+            return self.restart(rtt, 1);
         }
-        self.floor = old.min(rtt);
-        if rtt < old - Micros::NOISE {
-            if is_sounded && (!self.is_uneven() || rtt < old - slack) {
-                self.restart(rtt, 1);
-                return Shift::From(old);
-            }
-            self.slow = self.slow.max(self.samples.min(2 * TO_SEE_ALL_BRANCHES) - 1);
-        }
-        if self.slow > 0 {
-            self.width = self.width.max(self.top - self.floor);
-        }
+        (self.floor, self.run) = (old.min(rtt), 0);
+        self.agreeing = if has_fallen { 1 } else { self.agreeing.saturating_add(1) };
+        self.find_branches(census, old);
         Shift::None
+    }
+
+    /// A slower sample has met a branch if it recurs, or if branches are known to add as much. With two each way, the
+    /// slowest level is twice as far up as the commonest.
+    fn find_branches(&mut self, census: &Census, old_floor: Micros) {
+        let (floor, recent) = (self.floor, self.recent());
+        let level = level::highest(recent, floor).map(|it| it - floor);
+        let most = census.widest(floor).max(level.unwrap_or_default() * 2) + Micros::NOISE;
+        let gaps = recent.iter().map(|&it| it - floor).filter(|&it| it > Micros::NOISE && it <= most);
+        let known = if self.is_uneven() { self.width + (old_floor - floor) } else { Micros::ZERO };
+        let is_forgotten = recent.len() == KEPT && gaps.clone().next().is_none();
+        self.width = if is_forgotten { Micros::ZERO } else { gaps.fold(known, Micros::max) };
+        self.has_recurred |= level.is_some();
     }
 
     pub fn learn_from(&mut self, twin: &Self) {
         let samples = twin.samples - twin.run;
         if samples > self.samples {
             *self = Self { floor: self.floor, latest: self.latest, samples, run: 0, ..*twin };
+            self.recent = [self.floor; KEPT];
         }
     }
 
-    /// The new route is taken to have the old one's branches.
-    fn restart(&mut self, floor: Micros, samples: u8) {
-        let (width, slow) =
-            if self.is_uneven() { (self.width, 2.max(samples / 2)) } else { (Micros::ZERO, 0) };
-        *self = Self { width, slow, samples, ..Self::new(floor) };
+    /// The latest `samples` are of a new route, which is taken to have the old one's branches.
+    fn restart(&mut self, floor: Micros, samples: u8) -> Shift {
+        let old = *self;
+        *self = Self { floor, samples, agreeing: samples, run: 0, ..old };
+        Shift::From(old.floor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const ROUTE: i32 = 50_000;
+
+    /// Samples each of 500 ways 40 times. One reply in five is held, and `branch` gives what ECMP adds.
+    fn gauges(branch: fn(&mut ChaCha8Rng) -> i32) -> (Vec<Gauge>, Census) {
+        let (mut rng, mut census) = (ChaCha8Rng::seed_from_u64(1), Census::default());
+        let mut draw = || {
+            let held = if rng.random_bool(0.2) { rng.random_range(0..32_000) } else { 0 };
+            Micros(ROUTE + rng.random_range(0..200) + held + branch(&mut rng))
+        };
+        let mut gauges: Vec<_> = (0..500).map(|_| Gauge::new(draw())).collect();
+        for nth in 0..40 * gauges.len() {
+            let (gauge, rtt) = (&mut gauges[nth % 500], draw());
+            let (before, shift) = (*gauge, gauge.sample(rtt, &census));
+            census.count(&before, rtt, shift, gauge);
+            assert!(gauge.floor <= before.floor, "a rise was believed: {before:?}, and then {rtt:?}");
+        }
+        (gauges, census)
+    }
+
+    #[test]
+    fn held_replies_make_neither_a_rise_nor_a_branch() {
+        let (gauges, census) = gauges(|_| 0);
+        assert_eq!(census.widest(Micros(ROUTE)), Micros::ZERO);
+        assert!(gauges.iter().filter(|it| it.is_uneven()).count() <= 5);
+    }
+
+    #[test]
+    fn branches_are_found_among_held_replies() {
+        let (gauges, census) = gauges(|rng| 2000 * (rng.random_range(0..2) + rng.random_range(0..2)));
+        assert!(census.widest(Micros(ROUTE)) >= Micros(4000));
+        let is_missed = |it: &&Gauge| !it.is_uneven() || it.floor > Micros(ROUTE) + Micros::NOISE;
+        assert!(gauges.iter().filter(is_missed).count() <= 5);
+    }
+
+    #[test]
+    fn a_rise_counts_when_it_recurs_or_has_lasted() {
+        let (gauges, census) = gauges(|_| 0);
+        for (step, samples) in [(0, 3), (1000, 10)] {
+            let mut gauge = *gauges.iter().find(|it| it.run == 0 && !it.is_uneven()).unwrap();
+            let is_shift =
+                |&nth: &i32| matches!(gauge.sample(Micros(80_000 + step * nth), &census), Shift::From(_));
+            assert_eq!((1..).find(is_shift), Some(samples));
+        }
     }
 }

@@ -18,6 +18,7 @@ pub mod note;
 mod pace;
 mod places;
 mod ports;
+mod queue;
 mod reports;
 mod rivals;
 mod scouts;
@@ -81,6 +82,8 @@ enum Task {
     Scout(NodeId),
     Member(NodeId),
     Uplink(Errand),
+    /// With the check that left then, to a station that has answered so soon.
+    UplinkWitness(Instant, Micros),
     /// With when the audit began.
     Audit(NodeId, ways::Target, Instant),
 }
@@ -312,10 +315,15 @@ impl Listed {
                 query.to.set_ip(self.address_beyond(key, query.ttl));
             }
             self.prober.send_first(self.now, query, PATIENCE, Task::Uplink(errand));
+            if let Errand::Check(sent) = errand {
+                self.send_witness(sent);
+            }
         }
         for (key, query) in std::mem::take(&mut self.escorted) {
             self.send(query, Task::Station(key));
         }
+        // With no way out to check, no answer will come to release them.
+        self.release_held();
     }
 
     /// Some routers pick a branch by the address alone, and a few gateways may all lie on one. So a probe that expires
@@ -390,15 +398,12 @@ impl Listed {
                 heard.filter(Heard::arrived).into_iter().for_each(|it| self.uplink.handle_gateway(it))
             }
             Task::Uplink(Errand::Check(sent)) => {
-                let was_wary = self.uplink.is_wary(self.now);
-                let heard = heard.filter(|it| it.arrived() || it.expired());
-                if let Some(queue) = self.uplink.handle_check(self.now, sent, heard) {
-                    self.direction.handle_check(self.now, sent, queue, self.pace.members);
-                }
-                if !was_wary && self.uplink.is_wary(self.now) {
-                    self.distrust_samples();
-                }
-                self.release_held();
+                let (now, heard) = (self.now, heard.filter(|it| it.arrived() || it.expired()));
+                self.weigh_check(sent, |uplink| uplink.handle_check(now, sent, heard));
+            }
+            Task::UplinkWitness(sent, least) => {
+                let (now, excess) = (self.now, heard.filter(Heard::arrived).map(|it| it.rtt - least));
+                self.weigh_check(sent, |uplink| uplink.handle_witness(now, sent, excess));
             }
         }
     }

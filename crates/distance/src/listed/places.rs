@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use evencast_types::{Anchor, Instant, NodeId, PrefixNote};
+use evencast_types::{Anchor, Instant, LATE_AFTER, NodeId, PrefixNote};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -14,7 +14,8 @@ use super::landmarks::Landmarks;
 use super::rivals::Rivals;
 use super::trace::{Trace, Way};
 use crate::gauge::{Census, Gauge};
-use crate::{Micros, Ttl};
+use crate::probe::Query;
+use crate::{Micros, Ttl, level};
 
 /// There and back.
 const LONG_LINK: Micros = Micros(2000);
@@ -44,6 +45,7 @@ pub(super) struct Facts {
 pub(super) struct Least<const N: u8 = 6> {
     halves: [Option<Micros>; 2],
     samples: u8,
+    latest: [Micros; level::TO_RECUR],
     /// The way may have grown since, so the next sample replaces them.
     pub is_outdated: bool,
 }
@@ -58,6 +60,15 @@ impl<const N: u8> Least<N> {
         }
         self.halves[0] = Some(self.halves[0].map_or(rtt, |least| least.min(rtt)));
         self.samples += 1;
+    }
+
+    /// The same, but a level that recurs, and that makes its members plainly late, replaces the least at once.
+    pub fn sample_or_rise(&mut self, rtt: Micros) {
+        self.latest.rotate_left(1);
+        self.latest[0] = rtt;
+        let is_far = self.get().is_some_and(|least| (rtt - least).one_way() > LATE_AFTER);
+        self.is_outdated |= is_far && level::recurs(rtt, &self.latest);
+        self.sample(rtt);
     }
 
     pub fn get(&self) -> Option<Micros> {
@@ -184,6 +195,8 @@ pub(super) struct Station {
     pub has_beaten_queue: bool,
     /// Its shortest round trip ever, with no queue taken off.
     pub nearest: Option<Micros>,
+    /// The same since the route last changed, by an echo that can be repeated.
+    pub quickest_echo: Option<(Micros, Query)>,
     /// The fewest routers that a reply has passed since the route last changed.
     pub hops_back: Option<u8>,
     /// The most that a probe has passed on its way there, by its errors.

@@ -249,7 +249,7 @@ impl Listed {
                 // One sample could have met a stall, unless another router bears it out.
                 let is_borne_out =
                     |it: Evidence| it.cap.is_some_and(|cap| cap < it.router + it.length + Micros::NOISE * 2);
-                let is_sure = gauge.samples >= 2
+                let is_sure = gauge.is_borne_out()
                     || (self.census.is_even()
                         && self.evidence(place, Some(gauge.floor)).is_some_and(is_borne_out));
                 // A station that has stopped answering will not do better, and a first trace may yet find a deeper hop.
@@ -347,7 +347,7 @@ impl Listed {
             return;
         }
         let waiting = self.places.values().filter(|place| place.standing.progress == Progress::Waiting);
-        let is_rough = |key: &Key| self.stations[key].gauge.is_some_and(|gauge| gauge.samples < 2);
+        let is_rough = |key: &Key| self.stations[key].gauge.is_some_and(|gauge| !gauge.is_borne_out());
         for station in waiting.filter_map(|place| place.station.filter(is_rough)).collect::<Vec<_>>() {
             self.hasten_station(station, self.sweeps.stations.period / 2);
         }

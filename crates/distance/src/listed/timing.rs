@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use evencast_types::Instant;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::branches::Flows;
 use super::places::{Key, Least, Place, Station};
+use super::queue::During;
 use super::scouts::NEWS;
 use super::trace::{Way, is_local, probe_of};
-use super::uplink::During;
-use super::{Listed, Task};
+use super::uplink::{Sight, Uplink};
+use super::{Listed, PATIENCE, Task};
 use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, RUN_TO_HURRY, Shift};
 use crate::probe::{Heard, Query, Sweep};
 use crate::{Micros, Ttl};
@@ -23,6 +24,8 @@ const TURNS_TO_A_CHECK: u32 = 8;
 /// A gateway that has missed this many probes in a row is asked only in every fourth turn.
 const DEAF_AFTER: u8 = 6;
 const MOST_SPOILT: u8 = 3;
+/// A witness is drawn from so many, since any one may be slow too, or lie past another uplink.
+const WITNESSES: usize = 3;
 /// About this many stations get their second sample early, to learn whether this node's ways have ECMP branches.
 const FOR_THE_CENSUS: usize = 36;
 
@@ -148,6 +151,9 @@ impl Listed {
         let misses = station.misses;
         station.by_expiry &= way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
+        if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
+            station.quickest_echo = Some((heard.rtt, query));
+        }
         station.echoes = (query.echo && heard.arrived()).then_some(true).or(station.echoes);
         (station.misses, station.lone_misses, station.depth) = (0, 0, station.depth.max(heard.depth));
         for key in &station.places {
@@ -204,9 +210,9 @@ impl Listed {
         }
     }
 
-    /// A node cannot start without two samples of each station.
+    /// A node cannot start until a second sample has borne out each station.
     fn retry_station(&mut self, key: Key) {
-        if self.stations[&key].gauge.is_none_or(|gauge| gauge.samples < 2) {
+        if self.stations[&key].gauge.is_none_or(|gauge| !gauge.is_borne_out()) {
             self.hasten_station(key, self.sweeps.stations.period / 4);
         }
     }
@@ -249,6 +255,39 @@ impl Listed {
             self.use_anchor(place, self.places[&place].anchor + 1);
             self.review_place(place);
         }
+    }
+
+    /// Echoes another router past the exit along with a check, if that needs a witness. One of the nearest stations will
+    /// do, unless it is just as far as the router that is checked, and so may be the same. Failing those it is any gateway.
+    pub(super) fn send_witness(&mut self, sent: Instant) {
+        let Self { stations, places, rng, uplink, .. } = self;
+        let witness = uplink.call_witness(|checked| {
+            let is_outside =
+                |it: &&Station| it.places.iter().chain(&it.capped).all(|it| !places[it].is_inside());
+            let answering = stations.values().filter(|it| it.echoes == Some(true)).filter(is_outside);
+            let mut fit: Vec<_> = answering.filter_map(|it| it.quickest_echo).collect();
+            fit.retain(|it| (it.0 - checked).abs() > Micros::NOISE);
+            fit.sort_by_key(|it| it.0);
+            let gateways =
+                places.iter().filter(|it| it.1.facts.has_gateway && it.1.by_echo && !it.1.is_inside());
+            let gateways = gateways.filter_map(|(&key, it)| Some((it.gateway.get()?, Query::echo(key))));
+            fit[..fit.len().min(WITNESSES)].choose(rng).copied().or_else(|| gateways.choose(rng))
+        });
+        if let Some((least, query)) = witness {
+            self.prober.send_first(self.now, query, PATIENCE, Task::UplinkWitness(sent, least));
+        }
+    }
+
+    /// Gives the uplink the end of a check or of its witness, and acts on the queue that it then shows.
+    pub(super) fn weigh_check(&mut self, sent: Instant, end: impl FnOnce(&mut Uplink) -> Option<Sight>) {
+        let was_wary = self.uplink.is_wary(self.now);
+        if let Some(sight) = end(&mut self.uplink) {
+            self.direction.handle_check(self.now, sent, sight.believed, self.pace.members);
+        }
+        if !was_wary && self.uplink.is_wary(self.now) {
+            self.distrust_samples();
+        }
+        self.release_held();
     }
 
     /// Takes in the replies that waited to learn what the uplink had added to them.
@@ -387,7 +426,7 @@ impl Listed {
             }
             Shift::From(old) => self.handle_shift(key, old, rtt),
         }
-        if (self.census.conclusion(), self.census.is_taken()) == (census.conclusion(), census.is_taken()) {
+        if self.census.conclusion() == census.conclusion() {
             self.review_station(key);
         } else {
             self.review_all();
@@ -397,7 +436,7 @@ impl Listed {
     fn handle_shift(&mut self, key: Key, old: Micros, new: Micros) {
         let station = self.stations.get_mut(&key).expect("it has just been sampled");
         (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
-        station.flows = Default::default();
+        (station.flows, station.quickest_echo) = Default::default();
         let (places, mut moved) = (station.places.clone(), 0);
         for place in places {
             let place = self.places.get_mut(&place).expect("a station lists only places that exist");
@@ -452,7 +491,7 @@ impl Listed {
         let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
         let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
-        place.gateway.sample(heard.rtt);
+        place.gateway.sample_or_rise(heard.rtt);
         place.heard_at = self.now;
         (place.by_echo, place.answered_echo) = (query.echo, Some(query.echo));
         let misses = place.misses;

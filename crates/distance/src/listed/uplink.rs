@@ -3,41 +3,33 @@
 //! A neighbour can hold a queue there. That adds to every round trip, and delays every copy but the neighbour's own.
 //! So the link is held to its vouched length, and anything more is a queue, however long it has stood.
 
-use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::Instant;
 
 use super::exit::Exit;
+pub use super::queue::{CHECKS_TO_STAND, QUEUE_LASTS, Sight};
+use super::queue::{During, Queue, SHORTEST_GAP, SLIGHT};
 use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
 /// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
 const MOST_ACCESS: Micros = Micros(700);
-/// A queue this short is simply taken off each round trip.
-const SLIGHT: Micros = Micros(1100);
 /// Vouched lengths are rounded down.
 const ROUNDING: Micros = Micros(200);
-/// A neighbour may turn its queue on and off, so the longest of this time is taken to be there still.
-pub const QUEUE_LASTS: Duration = Duration::from_secs(60);
-/// No two checks are closer. One this near a probe shows the queue that the probe met.
-const SHORTEST_GAP: Duration = Duration::from_millis(25);
-const TOGETHER: Duration = Duration::from_millis(1);
 /// Between two checks of a busy sender that has neighbours.
 const VIGILANT_GAP: Duration = Duration::from_millis(40);
 /// Linux makes one error a second for each prober, and traces need some of them.
 const EXPIRY_GAP: Duration = Duration::from_secs(2);
 /// The checks a second that the senders behind one router share.
 const POOL: f64 = 6.0;
-/// A queue is believed when a second of this many checks meets it. No stall does that.
-const RECENT: usize = 12;
+/// So many checks follow one that meets a new queue, which may be flickering.
+const FOLLOW_UPS: usize = 6;
 /// With no queue to watch, a sender earns one prompted check with each unprompted one, and can save this many.
 const MOST_SPARE: u8 = 3;
 /// A queue below the noise shows only in the least of this many checks. It is counted in steps of this size.
 const FAINT: (usize, Micros) = (8, Micros(50));
-pub const CHECKS_TO_STAND: usize = 8;
-const CHECKS_KEPT: usize = 64;
 const MOST_MISSES: u8 = 3;
 /// No cut or stall explains this many misses in a row, each while a router past the exit has answered.
 const MOST_LONE_MISSES: u8 = 6;
@@ -57,22 +49,6 @@ pub enum Errand {
     OtherWay,
     /// Whether a router that was given up at the start was silent only because of a cut.
     Recall,
-}
-
-/// What the uplink did while a probe was away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum During {
-    /// The check that followed it has yet to end.
-    Unknown,
-    Steady(Micros),
-    /// The queue changed. This is the one that a check met as the probe left, or failing that the longest.
-    Changed(Micros),
-}
-
-struct Check {
-    sent: Instant,
-    /// `None` while it is away, and `Some(None)` if it was lost.
-    queue: Option<Option<Micros>>,
 }
 
 #[derive(Default)]
@@ -100,7 +76,9 @@ pub struct Uplink {
     has_started_over: bool,
     access: Option<Micros>,
     least: Option<Micros>,
-    checks: VecDeque<Check>,
+    queue: Queue,
+    /// A check has found the link empty, or enough have met a queue to believe it.
+    is_settled: bool,
     sent: u32,
     misses: u8,
     /// How many of them came while a router past the exit was heard, and whether one has been since the last.
@@ -113,10 +91,6 @@ pub struct Uplink {
     is_prompted: bool,
     /// Between two checks that nothing has prompted.
     rest: Duration,
-    /// The latest queue, and the longest that is believed.
-    latest: Micros,
-    longest: (Micros, Instant),
-    shortest: (Micros, Instant),
     /// How much longer than an empty link the last few checks took.
     excess: [Micros; FAINT.0],
     /// This host is busy, and has neighbours.
@@ -142,7 +116,7 @@ impl Uplink {
 
     /// Other routers are timed only once this is true.
     pub fn has_been_tried(&self) -> bool {
-        self.least.is_some() || self.misses >= MOST_MISSES
+        (self.least.is_some() && self.is_settled) || self.misses >= MOST_MISSES
     }
 
     /// The link works, but no check of it is answered. A queue there would pass for distance.
@@ -158,12 +132,12 @@ impl Uplink {
     }
 
     pub fn is_wary(&self, now: Instant) -> bool {
-        now < self.longest.1
+        self.queue.is_wary(now)
     }
 
     /// The longest queue that may be there now.
     pub fn queue(&self, now: Instant) -> Micros {
-        if self.is_wary(now) { self.longest.0.max(self.latest) } else { self.latest }
+        self.queue.longest(now)
     }
 
     /// The same without what may be the access link, by which no copy is late.
@@ -175,8 +149,7 @@ impl Uplink {
 
     /// The queue that the latest checks have all met, unless it is as slight as an access link.
     pub fn standing_queue(&self) -> Micros {
-        let latest = self.checks.iter().rev().filter_map(|check| check.queue.flatten()).take(CHECKS_TO_STAND);
-        latest.min().filter(|&it| it > SLIGHT).unwrap_or_default()
+        self.queue.standing()
     }
 
     /// A queue that is too short for any one check to show. Only a vigilant host checks often enough to follow one.
@@ -187,7 +160,7 @@ impl Uplink {
 
     /// How much longer the queue may be than it has lately been at its shortest.
     pub fn swing(&self, now: Instant) -> Micros {
-        if self.is_wary(now) { (self.queue(now) - self.shortest.0).max(Micros::ZERO) } else { Micros::ZERO }
+        self.queue.swing(now)
     }
 
     /// Whether a check has come back sooner than the roster's length and slowness together allow.
@@ -238,16 +211,25 @@ impl Uplink {
     }
 
     fn check_within(&mut self, gap: Duration) {
-        let Some(last) = self.checks.back().filter(|_| self.misses < MOST_MISSES) else { return };
-        let is_allowed = self.spare > 0 || self.needs_watching(last.sent) || self.least.is_none();
-        if is_allowed && last.sent + gap < self.due {
-            (self.due, self.is_prompted) = (last.sent + gap, true);
+        let Some(last) = self.queue.last_sent().filter(|_| self.misses < MOST_MISSES) else { return };
+        let is_allowed =
+            self.spare > 0 || self.needs_watching(last) || !self.has_been_tried() || self.follow_ups > 0;
+        if is_allowed && last + gap < self.due {
+            (self.due, self.is_prompted) = (last + gap, true);
         }
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        let last = self.checks.back().filter(|_| self.by_expiry && !self.is_anchor);
-        last.map_or(self.due, |last| self.due.max(last.sent + EXPIRY_GAP))
+        let last = self.queue.last_sent().filter(|_| self.by_expiry && !self.is_anchor);
+        last.map_or(self.due, |last| self.due.max(last + EXPIRY_GAP))
+    }
+
+    /// Asks for an echo to another router past the exit, if the check that is about to leave needs a witness. `choose`
+    /// is given the least round trip of the checks.
+    pub fn call_witness<T>(&mut self, choose: impl FnOnce(Micros) -> Option<T>) -> Option<T> {
+        let witness = self.least.filter(|_| self.queue.needs_witness()).and_then(choose)?;
+        self.queue.await_witness();
+        Some(witness)
     }
 
     /// The probes that are due at [`Self::poll_timeout`]. `outside` is any address past the link, drawn afresh.
@@ -290,10 +272,7 @@ impl Uplink {
             }
             (_, Some(depth), Some(outside), _) => self.toward.unwrap_or(Query::echo(outside)).at(depth),
         };
-        if self.checks.len() == CHECKS_KEPT {
-            self.checks.pop_front();
-        }
-        self.checks.push_back(Check { sent: now, queue: None });
+        self.queue.begin_check(now);
         probes.push((check, Errand::Check(now)));
         // The hop that was met first may be slow, or lie past a longer cable or a link to one of the provider's customers.
         let is_due = self.other_ways < OTHER_WAYS || now >= self.other_way_at;
@@ -352,9 +331,10 @@ impl Uplink {
         self.access = Some(self.access.map_or(heard.rtt, |access| access.min(heard.rtt)));
     }
 
-    pub fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) -> Option<Micros> {
+    /// What the check has shown, unless it was lost or waits for its witness.
+    pub fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) -> Option<Sight> {
         // One that was sent to a router which has since been replaced has been written off.
-        if self.checks.iter().any(|check| check.sent == sent && check.queue.is_some()) {
+        if !self.queue.awaits(sent) {
             return None;
         }
         // A probe that was meant to expire may have reached a gateway, which a member can load.
@@ -362,10 +342,8 @@ impl Uplink {
         let is_back = self.by_expiry && heard.is_some() && self.pinged.take().is_some();
         let heard =
             heard.filter(|it| (!is_back || Some(it.from) == self.router) && self.may_replace_router(it));
-        let queue = heard.map(|heard| self.sample(now, heard));
-        if let Some(check) = self.checks.iter_mut().rfind(|check| check.sent == sent) {
-            check.queue = Some(queue);
-        }
+        let excess = heard.map(|heard| self.excess_of(heard));
+        let queue = self.queue.handle_check(now, sent, excess).map(|sight| self.follow_up(sight));
         if is_back {
             (self.by_expiry, self.misses) = (false, 0);
             self.demand();
@@ -410,8 +388,7 @@ impl Uplink {
             (self.router, self.is_anchor, self.least) = (Some(heard.from), heard.arrived(), Some(heard.rtt));
             (self.vouched, self.toward, self.by_expiry) = (self.exit.length, Some(query), false);
             self.pinged = None;
-            (self.longest.0, self.latest, self.shortest.0) = Default::default();
-            self.checks.iter_mut().for_each(|check| check.queue = Some(None));
+            self.queue.write_off();
             self.demand();
         }
         is_better
@@ -426,7 +403,8 @@ impl Uplink {
         ends != Some((true, false))
     }
 
-    fn sample(&mut self, now: Instant, heard: Heard) -> Micros {
+    /// How much longer the check took than it would with the link empty.
+    fn excess_of(&mut self, heard: Heard) -> Micros {
         (self.misses, self.lone_misses) = (0, 0);
         if heard.expired() && !self.is_anchor {
             self.router = Some(heard.from);
@@ -437,39 +415,26 @@ impl Uplink {
         let empty = empty.map_or(least, |empty| least.min(empty));
         self.excess.rotate_left(1);
         self.excess[FAINT.0 - 1] = heard.rtt - least;
-        let queue = Some(heard.rtt - empty).filter(|&queue| queue > Micros::NOISE).unwrap_or_default();
-        let recent = self.checks.iter().rev().take(RECENT).filter_map(|check| check.queue.flatten());
-        let twice = queue.min(recent.max().unwrap_or_default());
-        self.latest = queue;
-        if queue <= self.shortest.0 + Micros::NOISE || now >= self.shortest.1 {
-            self.shortest = (queue, now + QUEUE_LASTS);
-        }
-        if twice > Micros::ZERO && (!self.is_wary(now) || twice + Micros::NOISE > self.longest.0) {
-            self.longest = (twice, now + QUEUE_LASTS);
-        }
-        if queue > Micros::ZERO && (!self.is_wary(now) || queue > self.longest.0 + Micros::NOISE) {
-            self.follow_ups = if queue > SLIGHT { RECENT / 2 } else { 0 };
-            self.demand();
-        }
-        queue
+        heard.rtt - empty
     }
 
-    /// The queue that a probe met, by the last check before it left and the first after it came back.
-    pub fn during(&self, left: Instant, arrived: Instant) -> During {
-        let before = self.checks.iter().rfind(|check| check.sent <= left + SHORTEST_GAP / 2);
-        let after = match self.checks.iter().find(|check| check.sent >= arrived) {
-            Some(Check { queue: Some(queue), .. }) => *queue,
-            _ if self.misses < MOST_MISSES => return During::Unknown,
-            _ => None,
-        };
-        let left_together = before.is_some_and(|check| left <= check.sent + TOGETHER);
-        let before = before.and_then(|check| check.queue.flatten());
-        let [before, after] = [before, after].map(|queue| queue.unwrap_or(self.latest));
-        match (before - after).abs() <= Micros::NOISE {
-            true => During::Steady(before.min(after)),
-            false if left_together => During::Changed(before),
-            false => During::Changed(before.max(after)),
+    /// The same for a check's witness, which took `excess` longer than it has done.
+    pub fn handle_witness(&mut self, now: Instant, sent: Instant, excess: Option<Micros>) -> Option<Sight> {
+        self.queue.handle_witness(now, sent, excess).map(|sight| self.follow_up(sight))
+    }
+
+    fn follow_up(&mut self, sight: Sight) -> Sight {
+        self.is_settled |= sight.believed > Micros::ZERO || sight.is_settled;
+        if !sight.is_settled {
+            self.follow_ups = self.follow_ups.max(if sight.reading > SLIGHT { FOLLOW_UPS } else { 0 });
+            self.demand();
         }
+        sight
+    }
+
+    /// The queue that a probe met.
+    pub fn during(&self, left: Instant, arrived: Instant) -> During {
+        self.queue.during(left, arrived, self.misses < MOST_MISSES)
     }
 }
 
@@ -559,6 +524,6 @@ mod tests {
     #[test]
     fn one_stall_is_forgotten_and_a_flicker_is_not() {
         assert_eq!(queue_after(&[2_400, 12_400, 2_400, 2_400]), Micros::ZERO);
-        assert_eq!(queue_after(&[2_400, 12_400, 2_400, 12_400, 2_400]), Micros(10_000));
+        assert_eq!(queue_after(&[[2_400, 12_400].repeat(3), vec![2_400]].concat()), Micros(10_000));
     }
 }

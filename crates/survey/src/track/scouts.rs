@@ -133,7 +133,9 @@ impl Tracker {
         let Some(subnet) = peer.subnet.filter(|_| is_current) else { return };
         peer.greetings = peer.greetings.checked_add(1).unwrap_or(MOST_GREETINGS);
         let Some(Heard { rtt, .. }) = heard else {
-            if self.awaits_greeting(id) {
+            // It may have been the only scout behind its anchor.
+            let was_scout = now < self.scouts.searched_until && peer.own.is_some();
+            if was_scout || self.awaits_greeting(id) {
                 self.scouts.greetings.push_back(id);
             }
             return self.refresh_peer(id);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_distance::listed::direction::Direction;
 use evencast_distance::listed::exit::Exit;
-use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Errand};
+use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Errand, Sight};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
@@ -261,7 +261,9 @@ impl Tracker {
         // A panel that a flood has cut short may have named a router far past the second hop.
         let uplink = &mut self.uplink;
         let heard = heard.filter(|it| it.expired() || Ttl(it.hops_back) <= uplink.exit_depth());
-        let Some((queue, heard)) = uplink.checks.handle_check(now, sent, heard).zip(heard) else {
+        let Some((Sight { reading: queue, .. }, heard)) =
+            uplink.checks.handle_check(now, sent, heard).zip(heard)
+        else {
             // A flood stops errors, but no echo.
             let is_hidden = uplink.hop.is_none() && uplink.checks.has_been_tried();
             if let Some(parent) = uplink.parent.take_if(|_| is_hidden) {
@@ -279,7 +281,7 @@ impl Tracker {
                 uplink.checks.demand();
             }
         }
-        uplink.checks_owed = if uplink.queue(now) > Micros::ZERO {
+        uplink.checks_owed = if uplink.queue(now).max(queue) > Micros::ZERO {
             CHECKS_TO_CLEAR
         } else {
             uplink.checks_owed.saturating_sub(1)

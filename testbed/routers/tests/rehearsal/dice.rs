@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use evencast_netmodel::Hiccups;
 use evencast_routers::Recipe;
 use evencast_survey::Defence;
 
@@ -114,4 +115,17 @@ fn an_unlisted_member_just_behind_a_long_link_is_on_time() {
         .partition(|it| it.contains(": late") && it.contains("Some(Steep)"));
     assert!(others.is_empty(), "{others:#?}");
     assert!(steep.is_empty(), "open bug 5.14: {steep:#?}");
+}
+
+/// The last of these lies in one city, so that it has no way out to check.
+#[test]
+fn held_replies_and_stalls_leave_listed_venues_fair() {
+    for (seed, members) in [(20001, 8), (20002, 8), (20006, 20), (20058, 8)] {
+        let world = Recipe { has_equal_ecmp: false, ..drawn(seed, members) }.draw();
+        let fortune = Fortune { hiccups: Hiccups::BUSY, ..Fortune::default() };
+        let take = Take { fortune, after: ORDERS, ..Take::default() };
+        let mut misses = misses_by(&take, &world, &roster(&world, Mode::Unequal), Mode::Unequal).0;
+        misses.retain(|it| !it.starts_with("load"));
+        assert_eq!(misses, [""; 0], "seed {seed}");
+    }
 }

@@ -546,7 +546,11 @@ fn a_tenant_of_a_silent_border_gains_nothing_by_answering_late() {
 #[test]
 #[should_panic(expected = "open bug 5.10")]
 fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
-    let mut early = misses(9051, 20, Mode::Listed).0;
+    let world = drawn(9051, 20).draw();
+    let (roster, take) =
+        (roster(&world, Mode::Listed), |luck| Take { fortune: Fortune::asked(luck), ..Take::default() });
+    let mut early: Vec<_> =
+        (0..4).flat_map(|luck| misses_by(&take(luck), &world, &roster, Mode::Listed).0).collect();
     early.retain(|it| it.starts_with("early"));
     assert!(early.is_empty(), "open bug 5.10: {early:#?}");
 }

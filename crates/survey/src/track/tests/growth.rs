@@ -57,7 +57,7 @@ fn a_check_that_meets_a_deeper_burst_takes_back_no_more_than_the_rise() {
     bench.growth.0 = Micros(4000);
     let id = bench.tracker.timed_at(bench.tracker.peers[PEER.index()].subnet.unwrap()).unwrap();
     let reply = bench.answer(Query::echo(address(BEACON))).unwrap();
-    (0..2).for_each(|_| bench.tracker.sample_anchor(bench.now, id, reply));
+    (0..3).for_each(|_| bench.tracker.sample_anchor(bench.now, id, reply));
     assert_eq!(bench.credit_ms(), Some(62));
     bench.growth.0 = GROWTH;
     bench.run(2);
@@ -95,8 +95,7 @@ fn bursts_in_the_uplink_leave_no_mark_on_a_credit() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 25.3")]
 fn a_credit_is_right_soon_after_bursts_that_have_passed_for_branches() {
     let credits = credits_after_bursts(Some(GATEWAY), 122, true).map(Option::unwrap);
-    assert_eq!(credits, [60; 3], "open bug 25.3");
+    assert_eq!(credits, [60; 3]);
 }
