@@ -25,5 +25,5 @@ The node also stays `fair` under each of these. Only the verdict was looked at.
 The node also tries each mask without the bits that other rules name, and all the masks together. The tester's script then passed, with the node `degraded`.
 `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it` has both sets of rules.
 
-It still tries only a few marks, so rules can be written that hide one. A rule by TOS, and a group of next hops without the compatibility mode, are still not seen.
-tests/open_bugs/fairness_finds/group-of-next-hops-is-not-seen.py shows the last.
+It still tries only a few marks, so rules can be written that hide one. A rule by TOS is still not seen.
+A group of next hops without the compatibility mode now is: the route gives only the group's number, so the node asks the kernel for that object. The same test holds it.

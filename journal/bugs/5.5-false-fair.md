@@ -40,5 +40,7 @@ The judge of the real routers now reads a publisher's margin from its neighbours
 - The joiner and the newly vouched member are still late for those seconds, and are told so.
 - A node says `fair` with up to 5% of its peers unproven, or a fifth late by their own word, since it cannot tell those from liars. `evencast peers` names each. It cannot know of a lie that has worked.
 
+Copies that the node holds back itself, by a margin or by `max_delay_ms`, [now count apart](../one-claim.md), with no allowance for liars.
+
 ## Tests
 `verdicts` in crates/proto/tests/venue, `verdicts` in crates/survey/tests/estimator, and `a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds` in the node's `overload`.

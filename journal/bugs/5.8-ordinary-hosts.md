@@ -57,7 +57,7 @@ Twice a second a node or a post now asks the kernel, for 64 members in turn, whe
 Among 4,000 members a lap takes half a minute, but a default route shows at the first look.
 
 The kernel cannot be asked what mark a firewall will give a packet. So a host whose marks never touch the node is `degraded` too, and so is one whose uplinks are equally long. The same rule cures both.
-A rule that matches every mark but one is seen by that one. A next-hop group is not seen if `net.ipv4.nexthop_compat_mode` is off.
+A rule that matches every mark but one is seen by that one.
 
 Putting all probes and copies on one next hop would end the skew as well. It was not built, because the node would have to notice by itself when that gateway dies, and a mistake there loses every copy.
 So the peers still read apart, by 5.6 ms in one run, and the script stays as an expected failure. The node said `degraded` in that run, and `fair` in the control.

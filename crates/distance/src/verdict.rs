@@ -54,6 +54,7 @@ pub enum Cause {
     NoPost,
     Steep,
     SlowHop,
+    TooFar,
 }
 
 impl Cause {
@@ -118,6 +119,10 @@ impl Cause {
             Self::SlowHop => {
                 "the roster says that the router before its last answers late, but some senders time a prompt one; \
                  have the signers list a prompt anchor, or review its `slow_hop_us`"
+            }
+            Self::TooFar => {
+                "it is farther away than the venue's `max_delay_ms`, and no copy leaves sooner than that; have the \
+                 signers raise it, or ask the publisher for a post"
             }
             Self::Branch => "it is credited the quickest ECMP branch until its own has been timed; wait",
         }

@@ -69,7 +69,6 @@ pub struct Driver {
     submitted: Sequence,
     overload: Overload,
     presence: Presence,
-    core_health: Health,
     /// What traders were last told.
     health: Option<Health>,
     next_save: Instant,
@@ -117,7 +116,6 @@ impl Driver {
             submitted: Sequence::ZERO,
             overload: Overload::default(),
             presence: Presence::default(),
-            core_health: pieces.core.health(),
             health: None,
             next_save: now + SAVE_PERIOD,
             was_fair: false,
@@ -302,18 +300,16 @@ impl Driver {
             }
             Output::Accepted(end) => link.set_accepted(end.0),
             Output::Confirmed(end) => link.set_confirmed(end.0),
-            Output::Health(health) => self.tell_health(health),
+            Output::Health(health) => _ = self.tell_health(health),
         }
     }
 
     /// Adds what the core cannot see, and tells traders and the log if that is news.
-    fn tell_health(&mut self, of_core: Health) {
-        self.core_health = of_core;
-        self.overload.has_several_uplinks = self.pieces.shared.has_several_uplinks.load(Ordering::Relaxed);
-        let health = self.overload.apply(of_core);
+    fn tell_health(&mut self, of_core: Health) -> Health {
+        let health = Health { caught_up: of_core.caught_up && !self.overload.reads_late, ..of_core };
         let before = self.health.replace(health);
         if before == Some(health) {
-            return;
+            return health;
         }
         self.pieces.link.set_health(client_health(health));
         log_change(before, health);
@@ -329,6 +325,7 @@ impl Driver {
         if is_first_fair || (was_surveying && health.fairness != Readiness::Surveying) {
             self.next_save = Instant::ZERO;
         }
+        health
     }
 
     fn send_untimed(&mut self) {
@@ -341,8 +338,9 @@ impl Driver {
 
     fn report(&mut self, now: Instant) {
         self.overload.judge(now, || self.pieces.dispatch.outgoing().sender.counters());
-        self.tell_health(self.core_health);
-        let health = self.overload.apply(self.core_health);
+        let has_several_uplinks = self.pieces.shared.has_several_uplinks.load(Ordering::Relaxed);
+        self.pieces.core.set_host(self.overload.host(has_several_uplinks));
+        let health = self.tell_health(self.pieces.core.health());
         let Pieces { me, core, link, tape, dispatch, shared, .. } = &mut self.pieces;
         let (connections, subscribers) = (link.connections(), link.subscribers());
         let view = View {
@@ -374,7 +372,7 @@ fn log_change(before: Option<Health>, health: Health) {
     let says = |health| match health {
         Health { refusal: Some(reason), .. } => (false, format!("refusing orders: {reason}")),
         Health { fairness: Readiness::Degraded, .. } => {
-            (true, "taking orders, but some peers are served late; `evencast status` says why".into())
+            (true, "taking orders, but some peers may be served late; `evencast status` says why".into())
         }
         Health { confirming: false, .. } => {
             (true, "taking orders, but their witnesses are not keeping up".into())

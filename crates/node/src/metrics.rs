@@ -3,6 +3,7 @@
 use std::fmt::{Display, Write};
 
 use evencast_distance::Readiness;
+use evencast_proto::fairness::Claim;
 use evencast_proto::fairness::Summary;
 use serde::Serialize;
 
@@ -17,6 +18,11 @@ pub fn render(status: &Status) -> String {
             "fair",
             "1 while the node knows its peers' distances and sends on time, and members report no spread",
             health.fairness == Readiness::Fair,
+        ),
+        (
+            "fairness_unknown",
+            "1 while the node cannot tell whether it is fair",
+            status.claim == Claim::Unknown,
         ),
         (
             "caught_up",

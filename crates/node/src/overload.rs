@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use evencast_distance::Readiness;
-use evencast_proto::Health;
+use evencast_proto::fairness::Host;
 use evencast_types::Instant;
 
 use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
@@ -39,8 +38,6 @@ fn copies_over(bound_us: u64, before: &Lateness, after: &Lateness) -> u64 {
 
 #[derive(Default)]
 pub struct Overload {
-    /// It cannot tell by which uplink a copy leaves.
-    pub has_several_uplinks: bool,
     window_end: Instant,
     longest_wait: Duration,
     /// The sender's totals when they were last judged, and at the last window's end.
@@ -50,7 +47,7 @@ pub struct Overload {
     unjudged: VecDeque<Sample>,
     /// How many queues for the link there have been, and until when the last counts.
     link_queues: (u64, Option<Instant>),
-    reads_late: bool,
+    pub reads_late: bool,
     sends_late: bool,
 }
 
@@ -100,18 +97,17 @@ impl Overload {
             && sum(|it| it.stalled) * LATE_ONE_IN >= sum(|it| it.all)
     }
 
-    /// Copies leave this host later than they were booked for.
-    pub fn is_late(&self) -> bool {
-        self.sends_late || self.keeps_stalling() || self.link_queues.1.is_some()
+    pub fn host(&self, has_several_uplinks: bool) -> Host {
+        Host {
+            sends_late: self.sends_late || self.keeps_stalling(),
+            queues_for_link: self.link_queues.1.is_some(),
+            has_several_uplinks,
+        }
     }
 
-    pub fn apply(&self, health: Health) -> Health {
-        let is_degraded = (self.is_late() || self.has_several_uplinks) && health.fairness == Readiness::Fair;
-        Health {
-            caught_up: health.caught_up && !self.reads_late,
-            fairness: if is_degraded { Readiness::Degraded } else { health.fairness },
-            ..health
-        }
+    /// Copies leave this host later than they were booked for.
+    pub fn is_late(&self) -> bool {
+        self.host(false) != Host::default()
     }
 }
 
@@ -119,23 +115,13 @@ impl Overload {
 mod tests {
     use super::*;
 
-    const GOOD: Health = Health {
-        refusal: None,
-        fairness: Readiness::Fair,
-        caught_up: true,
-        roster_agreed: true,
-        cut_off: false,
-        confirming: true,
-        disk_ok: true,
-    };
-
     #[test]
     fn a_long_wait_shows_for_one_window() {
         let mut overload = Overload::default();
         let caught_up = [(1, 50), (2, 150), (3, 1)].map(|(window, wait_ms)| {
             overload.note_wait(Duration::from_millis(wait_ms));
             overload.judge(Instant::ZERO + WINDOW * window, Default::default);
-            overload.apply(GOOD).caught_up
+            !overload.reads_late
         });
         assert_eq!(caught_up, [true, false, true]);
     }
@@ -145,7 +131,7 @@ mod tests {
         let (mut overload, refused) = (Overload::default(), FEWEST_COPIES);
         let counters = SenderCounters { copies_refused_by_kernel: refused, ..Default::default() };
         overload.judge(Instant::ZERO, || (counters, Lateness::default()));
-        assert_eq!(overload.apply(GOOD).fairness, Readiness::Degraded);
+        assert!(overload.is_late());
     }
 
     #[test]
@@ -154,7 +140,7 @@ mod tests {
             (Overload::default(), SenderCounters { link_queues: 1, ..Default::default() });
         let degraded = (0..20).filter(|&window| {
             overload.judge(Instant::ZERO + WINDOW * window, || (counters.clone(), Lateness::default()));
-            overload.apply(GOOD).fairness == Readiness::Degraded
+            overload.is_late()
         });
         assert_eq!(Vec::from_iter(degraded), Vec::from_iter(0..10));
     }
@@ -170,7 +156,7 @@ mod tests {
                 totals.copies[8] += 1;
             }
             overload.judge(Instant::ZERO + WINDOW * window, || (SenderCounters::default(), totals.clone()));
-            degraded.extend((overload.apply(GOOD).fairness == Readiness::Degraded).then_some(window));
+            degraded.extend(overload.is_late().then_some(window));
         }
         assert_eq!(degraded, Vec::from_iter(8..50));
     }
@@ -185,7 +171,7 @@ mod tests {
             totals.copies[7] += late;
             now += WINDOW;
             overload.judge(now, || (SenderCounters::default(), totals.clone()));
-            u8::from(overload.apply(GOOD).fairness == Readiness::Degraded)
+            u8::from(overload.is_late())
         });
         assert_eq!(degraded, [0, 1, 0, 0, 1, 0, 0, 0]);
     }

@@ -1,11 +1,9 @@
 //! Answers to operators' queries.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
-use evencast_distance::Readiness;
 use evencast_proto::fairness::Standing;
 use evencast_proto::{Core, Health, PeerInfo, Production};
 use evencast_store::Log;
@@ -17,7 +15,6 @@ use crate::presence::{Presence, Reach};
 use crate::shared::Shared;
 use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
 use crate::tape::Tape;
-use crate::uplinks::SEVERAL_UPLINKS;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
@@ -136,7 +133,9 @@ impl Reporter {
             name: roster.member(me).map(|member| member.name.clone()),
             uptime_s: (now - self.started).as_secs(),
             health: view.health,
-            degraded_because: degraded_because(view),
+            claim: core.claim(),
+            degraded_because: core.reasons().map(|reason| reason.to_string()).collect(),
+            serves_peers_late: core.serves_peers_late(),
             spread: core.spread(),
             members_barred: roster
                 .ids()
@@ -178,20 +177,6 @@ impl Reporter {
     }
 }
 
-fn degraded_because(view: &View<'_>) -> Vec<String> {
-    let uplinks = view.shared.has_several_uplinks.load(Ordering::Relaxed).then(|| SEVERAL_UPLINKS.to_owned());
-    match (view.health.fairness, view.core.health().fairness) {
-        (Readiness::Degraded, Readiness::Degraded) => {
-            view.core.degraded_because().into_iter().chain(uplinks).collect()
-        }
-        (Readiness::Degraded, _) if uplinks.is_some() => Vec::from_iter(uplinks),
-        (Readiness::Degraded, _) => {
-            vec!["this host sends a tenth of its copies over 1 ms late; give it cores of its own".into()]
-        }
-        _ => Vec::new(),
-    }
-}
-
 fn fairness(&View { now, me, roster, core, .. }: &View<'_>) -> FairnessReport {
     let name = |id: NodeId| roster.member(id).map_or_else(|| id.to_string(), |member| member.name.clone());
     let named = |standing: Standing| PublisherStanding { name: name(standing.publisher), standing };
@@ -220,7 +205,7 @@ fn peers(view: &View<'_>) -> Vec<PeerStatus> {
                     .core
                     .post_for(member.id)
                     .map(|(name, credit)| (name.to_owned(), credit.as_micros() as u64)),
-                verdict: view.core.estimator().verdict(member.id),
+                verdict: view.core.verdict(member.id),
             })
         })
         .collect()

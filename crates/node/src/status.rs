@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use evencast_distance::Verdict;
-use evencast_proto::fairness::{Spread, Standing, Summary};
+use evencast_proto::fairness::{Claim, Spread, Standing, Summary};
 use evencast_proto::post::FleetStatus;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
@@ -21,9 +21,15 @@ pub struct Status {
     pub name: Option<String>,
     pub uptime_s: u64,
     pub health: Health,
-    /// Each reason for which its fairness is degraded, with what would mend it.
+    /// It tells `unknown` from `degraded`, which `health` does not.
+    #[serde(default)]
+    pub claim: Claim,
+    /// Each reason for either, with what would mend it.
     #[serde(default)]
     pub degraded_because: Vec<String>,
+    /// It has timed its peers, and knows too many of them to be late. Waiting will not mend that.
+    #[serde(default)]
+    pub serves_peers_late: bool,
     /// How far apart members say that they read its orders.
     #[serde(default)]
     pub spread: Spread,

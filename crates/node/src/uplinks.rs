@@ -5,14 +5,12 @@
 
 use std::net::SocketAddrV4;
 
+use evencast_proto::fairness::SEVERAL_UPLINKS;
 use evencast_sys::host::Routes;
 use evencast_types::Roster;
 
 /// About a millisecond of work.
 const MEMBERS_PER_TURN: usize = 64;
-
-pub const SEVERAL_UPLINKS: &str = "a multipath route, a firewall's mark or a port picks this host's uplink, so its copies \
-    may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
 
 pub struct UplinkWatch {
     routes: Routes,
@@ -115,7 +113,15 @@ mod tests {
             return;
         }
         let (mut watch, roster) = on_a_link();
+        std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", "0").unwrap();
         for (change, has_several) in [
+            ("nexthop add id 1 via 192.0.2.1 dev out", false),
+            ("nexthop add id 2 via 192.0.2.2 dev out", false),
+            ("nexthop add id 9 group 1", false),
+            ("route add default nhid 9", false),
+            ("nexthop replace id 9 group 1/2", true),
+            ("route replace default nhid 1", false),
+            ("route del default", false),
             ("route add default via 192.0.2.1", false),
             ("route replace default nexthop via 192.0.2.1 nexthop via 192.0.2.2", true),
             ("route replace default via 192.0.2.1", false),

@@ -9,7 +9,7 @@ use anyhow::Context;
 use evencast_client::Target;
 use evencast_distance::{Readiness, Verdict};
 use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, TapeStatus, Totals};
-use evencast_proto::fairness::Spread;
+use evencast_proto::fairness::{Claim, Spread};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 
 use super::fetch;
@@ -85,14 +85,15 @@ fn watch(target: &Target, as_json: bool) -> anyhow::Result<()> {
     }
 }
 
-fn troubles(Status { health, name, degraded_because, moved_to, .. }: &Status) -> Vec<String> {
+fn troubles(Status { health, name, claim, degraded_because, moved_to, .. }: &Status) -> Vec<String> {
     if name.is_none() {
         return vec!["removed from the venue, so its peers no longer talk to it".into()];
     }
     if let Some(address) = moved_to {
         return vec![format!("the roster has moved it to {address}, so restart it there")];
     }
-    let degraded = format!("degraded: {}", degraded_because.join("; and "));
+    let word = if *claim == Claim::Degraded { "degraded" } else { "fairness unknown" };
+    let degraded = format!("{word}: {}", degraded_because.join("; and "));
     let conditions = [
         (health.fairness == Readiness::Surveying, "surveying"),
         (health.fairness == Readiness::Degraded, &degraded),

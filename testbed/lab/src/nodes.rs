@@ -71,6 +71,11 @@ pub(crate) fn has_settled_fleet(lab: &Lab, node: NodeId) -> Option<bool> {
     lab.venue().owners().contains(&node).then(|| get(lab, node, "/status").is_some_and(is_settled))
 }
 
+/// Whether it takes orders, and would not become fair by waiting.
+pub(crate) fn serves_peers_late(lab: &Lab, node: NodeId) -> bool {
+    get(lab, node, "/status").is_some_and(|it: Status| it.health.refusal.is_none() && it.serves_peers_late)
+}
+
 /// What the posts of this machine's owners credit, over all peers, in microseconds.
 pub(crate) fn posts_credit_us(lab: &Lab) -> u64 {
     let owners = lab.venue().owners().into_iter().filter(|&owner| lab.is_running(owner));

@@ -93,8 +93,12 @@ pub(crate) fn await_ready(
 
 fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll {
     let founders = lab.hosted.nodes().filter(|node| lab.listed[node.index()]);
-    let is_ready =
-        |node: NodeId| nodes::has_settled_fleet(lab, node).unwrap_or(book.desks[node.index()].is_ready());
+    let is_ready = |node: NodeId| {
+        let desk = &book.desks[node.index()];
+        let takes_orders = || desk.health().is_some_and(|health| health.refusal.is_none());
+        nodes::has_settled_fleet(lab, node)
+            .unwrap_or_else(|| desk.is_ready() || (takes_orders() && nodes::serves_peers_late(lab, node)))
+    };
     let unready: Vec<_> = honest.iter().copied().filter(|&node| !is_ready(node)).collect();
     let silent: Vec<_> = founders.filter(|node| book.desks[node.index()].health().is_none()).collect();
     let late =

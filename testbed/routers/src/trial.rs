@@ -184,7 +184,7 @@ fn takes_orders(health: &Value) -> bool {
     health.get("refusal").is_some_and(Value::is_null)
 }
 
-/// How long it took until all honest nodes took orders, and until they also said `fair`.
+/// How long it took until all honest nodes took orders, and until they also said `fair`, or that they know better.
 fn start(
     daemons: &mut Daemons,
     world: &World,
@@ -199,7 +199,10 @@ fn start(
         let healths: Vec<_> = honest.iter().map(|&id| health(daemons, id)).take_while(takes_orders).collect();
         if healths.len() == honest.len() {
             started.get_or_insert(began.elapsed());
-            if healths.iter().all(|health| health["fairness"] == "fair") {
+            let serves_late =
+                |id| daemons.page(id, "/status").is_some_and(|it| it["serves_peers_late"] == true);
+            if healths.iter().zip(honest).all(|(health, &id)| health["fairness"] == "fair" || serves_late(id))
+            {
                 return Ok([started, Some(began.elapsed())]);
             }
         }

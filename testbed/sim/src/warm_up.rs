@@ -144,7 +144,7 @@ impl<S: Suite> Simulation<S> {
             for &id in &honest {
                 is_timed[id.index()] |= self
                     .core(id)
-                    .is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none());
+                    .is_some_and(|core| core.serves_peers_late() && core.health().refusal.is_none());
             }
             let ready =
                 honest.iter().filter(|id| ready_ns[id.index()].is_some() || is_timed[id.index()]).count();

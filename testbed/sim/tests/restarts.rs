@@ -91,7 +91,10 @@ fn restarted_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) 
     let route = |detour| Change::Route { place, detour };
     venue.network.apply(&route(Detour { extra_ns: 13_000_000, extra_hop }));
     // Nothing vouches for those 13 ms. In these two links they can make over a fifth of forty members late.
-    let may_be_degraded = venue.roster().ids().len() == 40 && [0, 2].contains(&link);
+    let makes_many_late = venue.roster().ids().len() == 40 && [0, 2].contains(&link);
+    // And members that share them as their uplink hold each other back.
+    let behind = venue.network.hosts().iter().filter(|host| place == Place::Uplink(host.router));
+    let may_be_degraded = makes_many_late || behind.count() > 1;
     let (mut simulation, is_fair) = warmed_up(venue);
     assert!(is_fair || may_be_degraded);
     simulation.apply(&Action::Kill(PUBLISHER));

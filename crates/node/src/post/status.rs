@@ -45,7 +45,7 @@ impl Status {
         } else if let Some((owner, standing)) = unfit {
             Some(format!("Node {owner} does not use it: {standing}."))
         } else if self.has_several_uplinks {
-            Some(format!("It may send late: {}.", crate::uplinks::SEVERAL_UPLINKS))
+            Some(format!("It may send late: {}.", evencast_proto::fairness::SEVERAL_UPLINKS))
         } else if owners.iter().any(|it| it.is_late) {
             Some("It sends late. It needs a quicker link, or cores of its own.".into())
         } else {

@@ -2,6 +2,8 @@
 //!
 //! The kernel charges a packet to its socket until the link has taken it.
 
+use std::collections::{HashMap, HashSet};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::Instant;
@@ -18,6 +20,8 @@ const NOTICEABLE: Duration = Duration::from_millis(1);
 const FEWEST_FALLS: u8 = 2;
 /// A steady flow has queued if its least charge would fill the link for this long. A small packet is charged eight times its size.
 const STANDING: Duration = Duration::from_millis(40);
+/// Linux holds packets for an address for 3 s while it asks by ARP. By then, those for a dead member go by another socket.
+const ARP_HOLDS: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub struct Look {
@@ -42,6 +46,8 @@ struct Spell {
 pub struct Drain {
     spell: Option<Spell>,
     rest_until: Instant,
+    /// Since when each address has been seen unresolved, and when they were last read.
+    unresolved: (HashMap<Ipv4Addr, Instant>, Instant),
 }
 
 impl Drain {
@@ -57,13 +63,13 @@ impl Drain {
         self.spell.as_ref().map_or(Instant::NEVER, |spell| spell.last.at + LOOK_GAP)
     }
 
-    /// True if it ends a spell that has shown a queue. `carried` reads how many bytes the host has sent, and `awaits_arp`
-    /// whether packets may be held for that.
+    /// True if it ends a spell that has shown a queue. `carried` reads how many bytes the host has sent, and `unresolved`
+    /// for which addresses ARP has had no answer.
     pub fn handle(
         &mut self,
         look: Look,
         carried: impl Fn() -> Option<u64>,
-        awaits_arp: impl Fn() -> bool,
+        unresolved: impl Fn() -> HashSet<Ipv4Addr>,
     ) -> bool {
         self.rest_until = look.at + REST;
         let Some(spell) = &mut self.spell else { return false };
@@ -87,7 +93,15 @@ impl Drain {
         let (bytes, span) = (carried().unwrap_or_default().saturating_sub(before), look.at - since);
         bytes > 0
             && u128::from(least) * span.as_micros() >= u128::from(bytes) * STANDING.as_micros()
-            && !awaits_arp()
+            && !self.may_await_arp(look.at, unresolved())
+    }
+
+    fn may_await_arp(&mut self, now: Instant, addresses: HashSet<Ipv4Addr>) -> bool {
+        let (known, read_at) = &self.unresolved;
+        let since =
+            |address| known.get(&address).copied().filter(|_| now < *read_at + ARP_HOLDS).unwrap_or(now);
+        self.unresolved = (addresses.into_iter().map(|address| (address, since(address))).collect(), now);
+        self.unresolved.0.values().any(|&since| now < since + ARP_HOLDS)
     }
 }
 
@@ -96,6 +110,7 @@ mod tests {
     use super::*;
 
     const PACKET_BYTES: u64 = 1_250;
+    const DEAD: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 7);
 
     /// Each packet is handed over and freed at these microseconds.
     fn is_queue(packets: impl IntoIterator<Item = (u64, u64)>, awaits_arp: bool) -> bool {
@@ -106,9 +121,21 @@ mod tests {
             let handed = packets.iter().filter(|it| it.0 <= us).count() as u64;
             let freed = packets.iter().filter(|it| it.1 <= us).count() as u64;
             let look = Look { at, queued: 2 * PACKET_BYTES * (handed - freed), handed };
-            has_queued |= drain.handle(look, || Some(PACKET_BYTES * freed), || awaits_arp);
+            has_queued |= drain.handle(
+                look,
+                || Some(PACKET_BYTES * freed),
+                || HashSet::from_iter(awaits_arp.then_some(DEAD)),
+            );
         }
         has_queued
+    }
+
+    #[test]
+    fn a_neighbour_that_stays_dead_hides_a_queue_for_four_seconds_only() {
+        let mut drain = Drain::default();
+        let hides =
+            (0..20).filter(|&s| drain.may_await_arp(Instant::ZERO + Duration::from_secs(s), [DEAD].into()));
+        assert_eq!(Vec::from_iter(hides), [0, 1, 2, 3]);
     }
 
     #[test]

@@ -167,7 +167,9 @@ impl Outlet {
     pub fn unsent(&self) -> u64 {
         let (raw, link) =
             (self.wire.raw.as_ref().map(|it| it.0.as_fd()), self.link.as_ref().map(AsFd::as_fd));
-        [Some(self.udp().as_fd()), raw, link].iter().flatten().flat_map(queues::unsent).sum()
+        let queue = self.wire.queues.get(self.rank).and_then(|queue| queue.0.try_lock().ok());
+        let in_queue = queue.and_then(|mut queue| queue.as_mut().map(XdpSocket::unsent));
+        [Some(self.udp().as_fd()), raw, link].iter().flatten().flat_map(queues::unsent).chain(in_queue).sum()
     }
 
     fn udp(&self) -> &UdpSocket {

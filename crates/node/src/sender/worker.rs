@@ -241,9 +241,12 @@ impl<C: Copies> Worker<C> {
 
     fn look_at_queue(&mut self) {
         let (at, queued) = (clock::mono(), self.outlet.unsent());
-        let awaits_arp = || !unresolved_neighbours().is_ok_and(|it| it.is_empty());
         let look = Look { at, queued, handed: queues::handed() };
-        if self.drain.handle(look, || queues::carried_bytes().ok(), awaits_arp) {
+        if self.drain.handle(
+            look,
+            || queues::carried_bytes().ok(),
+            || unresolved_neighbours().unwrap_or_default(),
+        ) {
             self.post.tally.note_link_queue();
         }
     }

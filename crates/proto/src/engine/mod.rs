@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_distance::{Estimator, Probe, Readiness};
+use evencast_distance::{Estimator, Probe};
 use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
 use rand::Rng;
 
@@ -395,7 +395,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             && self.has_started
             && self.listed
             && self.streams.store.has_room()
-            && self.readiness() != Readiness::Surveying;
+            && !self.is_surveying();
         let me = self.context.me;
         let head = self.streams.head(me).end;
         if may_open
@@ -518,7 +518,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 !self.has_started || self.anti_entropy.rosters.hears_strangers(&self.context),
                 Refusal::CatchingUp,
             ),
-            (self.readiness() == Readiness::Surveying, Refusal::Surveying),
+            (self.is_surveying(), Refusal::Surveying),
             (!self.publisher.is_open() || self.is_opening_refused(), Refusal::CatchingUp),
         ];
         causes.into_iter().find_map(|(holds, refusal)| holds.then_some(refusal))
@@ -533,7 +533,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let roster_agreed = !self.anti_entropy.rosters.differs(&self.context);
         Health {
             refusal: self.refusal(),
-            fairness: self.claimed_fairness(),
+            fairness: self.claim().in_health(),
             caught_up: self.has_started
                 && roster_agreed
                 && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),

@@ -1,6 +1,5 @@
 //! The core's part in borrowed posts: as a borrower, as a lender, and as a peer of both.
 
-use evencast_distance::Readiness;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
@@ -31,21 +30,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         let lateness = self.fleet.clock.observe(now).lateness().filter(|_| uses_posts);
         planner.borrowing = lateness.and_then(|lateness| self.borrower.terms(now, lateness));
         planner.clock_lateness = lateness.unwrap_or_default();
-    }
-
-    /// A node that borrows, or whose own posts stand near most peers, needs no distances of its own.
-    pub(super) fn readiness(&self) -> Readiness {
-        let is_borrowing = self.publisher.planner.borrowing.is_some();
-        match self.estimator.readiness() {
-            _ if is_borrowing && self.borrower.is_served => Readiness::Fair,
-            _ if is_borrowing => Readiness::Degraded,
-            _ if self.fleet.serves_most && !self.fleet.is_degraded(&self.context) => Readiness::Fair,
-            _ if self.fleet.serves_most => Readiness::Degraded,
-            Readiness::Fair if self.borrower.has_lenders() || self.fleet.is_degraded(&self.context) => {
-                Readiness::Degraded
-            }
-            readiness => readiness,
-        }
     }
 
     pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {

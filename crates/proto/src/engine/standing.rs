@@ -1,11 +1,11 @@
 //! How this node is treated and how it treats its peers, for its operator.
 
-use evencast_distance::Readiness;
-use evencast_types::Instant;
+use evencast_distance::{Readiness, Verdict};
+use evencast_types::{Instant, NodeId};
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::fairness::{Spread, Standing, Summary, Way};
+use crate::fairness::{self, Claim, Grounds, Host, Reason, Spread, Standing, Summary, Way};
 use crate::store::Store;
 
 impl<S: Suite, L: Store> Core<S, L> {
@@ -28,52 +28,51 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fairness.set_way(now, Way { serving_posts: self.fleet.serving_posts(), is_borrowing });
     }
 
+    /// A node that borrows, or whose own posts stand near most peers, needs no distances of its own.
     fn times_peers(&self) -> bool {
         self.publisher.planner.borrowing.is_none() && !self.fleet.serves_most
     }
 
+    pub(super) fn is_surveying(&self) -> bool {
+        self.times_peers() && self.estimator.readiness() == Readiness::Surveying
+    }
+
+    pub fn set_host(&mut self, host: Host) {
+        self.fairness.host = host;
+    }
+
+    fn grounds(&self) -> Grounds<'_> {
+        let is_borrowing = self.publisher.planner.borrowing.is_some();
+        Grounds {
+            host: self.fairness.host,
+            estimates: self.times_peers().then(|| (self.estimator.readiness(), self.estimator.trouble())),
+            shortfall: &self.fairness.shortfall,
+            spread: self.spread(),
+            uses_posts: self.fleet.has_posts() || self.borrower.has_lenders(),
+            lenders_fall_short: match is_borrowing {
+                true => !self.borrower.is_served,
+                false => self.borrower.has_lenders() && !self.fleet.serves_most,
+            },
+            posts_fall_short: !is_borrowing && self.fleet.is_degraded(&self.context),
+        }
+    }
+
+    pub fn claim(&self) -> Claim {
+        self.grounds().claim()
+    }
+
+    /// Each reason for which a node that takes orders is not fair.
+    pub fn reasons(&self) -> impl Iterator<Item = Reason> {
+        self.grounds().reasons().filter(|_| !self.is_surveying())
+    }
+
     /// It has timed its peers, and knows too many of them to be late. Waiting will not mend that.
-    pub fn serves_many_late(&self) -> bool {
-        let has_timed = self.times_peers() && self.estimator.readiness() == Readiness::Fair;
-        has_timed && self.fairness.shortfall.is_too_wide
+    pub fn serves_peers_late(&self) -> bool {
+        self.reasons().any(|reason| matches!(reason, Reason::Withheld | Reason::ManyLate))
     }
 
-    pub(super) fn claimed_fairness(&self) -> Readiness {
-        match self.readiness() {
-            Readiness::Fair if self.spread().is_uneven || self.serves_many_late() => Readiness::Degraded,
-            readiness => readiness,
-        }
-    }
-
-    /// Each reason for which the core is degraded, with what would mend it.
-    pub fn degraded_because(&self) -> Vec<String> {
-        let (mut reasons, spread) = (Vec::new(), self.spread());
-        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
-        if self.readiness() == Readiness::Degraded {
-            if self.times_peers() && self.estimator.readiness() == Readiness::Degraded {
-                let trouble = self.estimator.trouble().unwrap_or("some distances are not known");
-                reasons.push(format!("{trouble}; `evencast peers --late` shows who is served late, and why"));
-            }
-            if self.borrower.has_lenders() {
-                reasons.push("borrowed posts do not serve it in full; `evencast posts` says why".into());
-            } else if self.fleet.is_degraded(&self.context) {
-                reasons.push("its posts serve some peers late; `evencast posts` says why".into());
-            }
-        }
-        if self.serves_many_late() {
-            let reason =
-                "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why";
-            reasons.push(reason.into());
-        }
-        if let Some(us) = spread.proven_us.filter(|_| spread.is_uneven) {
-            let posts = if uses_posts { "more posts" } else { "posts near the members" };
-            reasons.push(format!(
-                "members with good clocks read its orders at least {:.1} ms apart; if `evencast peers --late` \
-                 does not explain that, routes are congested or slower one way than the other, and it needs {posts} \
-                 (`evencast posts plan`)",
-                f64::from(us) / 1e3
-            ));
-        }
-        reasons
+    /// How this node serves `peer`, and why.
+    pub fn verdict(&self, peer: NodeId) -> Verdict {
+        fairness::verdict(&self.context, self.estimator.as_ref(), peer)
     }
 }

@@ -4,6 +4,7 @@
 //! offsets, and it compares its own with the earliest of them that liars could not have made up. The publisher's
 //! clock drops out of that. The readers' clocks do not, so a node calls a publisher fair only if they are sure.
 
+mod claim;
 mod clock;
 mod floor;
 mod shortfall;
@@ -22,9 +23,12 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::claim::Grounds;
+pub use self::claim::{Claim, Host, Reason, SEVERAL_UPLINKS};
 use self::clock::{Clocks, Correction};
 use self::floor::Floor;
 use self::shortfall::Shortfall;
+pub(crate) use self::shortfall::verdict;
 pub use self::spread::Spread;
 pub(crate) use self::spread::Way;
 use self::spread::{Pollster, Reading};
@@ -117,6 +121,7 @@ struct Watched {
 
 pub(crate) struct Fairness {
     pub shortfall: Shortfall,
+    pub host: Host,
     rng: ChaCha8Rng,
     watched: FxHashMap<NodeId, Watched>,
     clocks: Clocks,
@@ -136,6 +141,7 @@ impl Fairness {
     pub fn new(context: &Context) -> Self {
         Self {
             shortfall: Shortfall::default(),
+            host: Host::default(),
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
             watched: FxHashMap::default(),
             clocks: Clocks::default(),
@@ -244,7 +250,11 @@ impl Fairness {
                     arrived: arrived.wall,
                     offsets_us: publishers.iter().map(offset).collect(),
                     credit_us: estimator.one_way(from).map(|credit| credit.as_micros() as u32),
-                    cause: if lacks_post { Some(Cause::NoPost) } else { estimator.verdict(from).cause },
+                    cause: if lacks_post {
+                        Some(Cause::NoPost)
+                    } else {
+                        verdict(context, estimator, from).cause
+                    },
                     has_sure_clock: clock.is_some_and(|it| it.is_sure),
                 };
                 send(context, from, &Note::Answer(answer));

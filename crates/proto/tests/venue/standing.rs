@@ -47,7 +47,8 @@ impl Conduct<Production> for Slander {
 /// Each node is 10 ms from the next, and its time source gives `bound`.
 fn line(nodes: usize, bound: Option<Duration>) -> Net {
     let mut net = Net::new(nodes, 5);
-    net.places_us = (0..nodes as u64).map(|node| node * 10_000).collect();
+    // The last stays within the longest delay that the venue allows.
+    net.places_us = (0..nodes as u64).map(|node| node * 10_000.min(170_000 / nodes as u64)).collect();
     let mut net = net.started();
     (0..nodes).for_each(|node| net.core(node).set_clock_error(bound));
     net
@@ -157,7 +158,7 @@ fn a_publisher_is_degraded_for_as_long_as_members_read_it_far_apart_whatever_lia
 
         net.lopsided_us[8..14].fill(6_000);
         assert_eq!(trade(&mut net, 20)[15..], [Degraded; 5], "told {lie_us}");
-        let reason = net.core(0).degraded_because().join("");
+        let reason = String::from_iter(net.core(0).reasons().map(|it| it.to_string()));
         assert!(reason.contains("at least 5.6 ms apart") && reason.contains("posts"), "{reason}");
 
         net.lopsided_us.fill(0);

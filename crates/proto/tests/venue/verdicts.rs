@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, FixedDelays, Output, ProbeId, Readiness, Verdict};
 use evencast_proto::Record;
+use evencast_proto::fairness::{Claim, Host};
 use evencast_types::{Arrival, Instant, NodeId, Roster};
 
 use crate::net::{Net, ms};
@@ -18,6 +19,7 @@ struct Account {
     neighbours: usize,
     /// For the rest.
     margin: Duration,
+    queue: Duration,
     short: Range<usize>,
     short_by: Duration,
     /// These have a cause.
@@ -45,6 +47,9 @@ impl Estimator for Accounted {
     fn margin(&self, peer: NodeId) -> Duration {
         self.1.margin * (peer.index() < NODES - self.1.neighbours).into()
     }
+    fn uplink_queue(&self) -> Duration {
+        self.1.queue
+    }
     fn revision(&self) -> u64 {
         0
     }
@@ -67,7 +72,7 @@ fn venue(account: Account) -> Net {
 fn is_fair(account: Account) -> bool {
     let mut net = venue(account);
     let is_fair = net.core(0).health().fairness == Readiness::Fair;
-    assert_eq!(net.core(0).degraded_because().is_empty(), is_fair);
+    assert_eq!(net.core(0).reasons().next().is_none(), is_fair);
     is_fair
 }
 
@@ -97,7 +102,38 @@ fn held_back(neighbours: usize) -> Account {
 
 #[test]
 fn neighbours_that_are_held_back_count_as_late() {
-    assert_eq!([4, 5].map(|neighbours| is_fair(held_back(neighbours))), [true, false]);
+    let is_fair = |(margin, queue)| {
+        is_fair(Account { margin: ms(margin), queue: ms(queue), explained: 0..0, ..held_back(1) })
+    };
+    assert_eq!([(2, 2), (3, 3), (3, 0), (6, 0)].map(is_fair), [true, false, true, false]);
+}
+
+#[test]
+fn a_peer_past_the_longest_delay_is_late_and_is_told_why() {
+    for (one_way_ms, claim, cause) in [(174, Claim::Fair, None), (180, Claim::Degraded, Some(Cause::TooFar))]
+    {
+        let mut net = Net::new(NODES, 1);
+        net.places_us = (0..NODES).map(|node| one_way_ms * 1000 * u64::from(node == 1)).collect();
+        let mut net = net.started();
+        net.run(ms(2000));
+        assert_eq!((net.core(0).claim(), net.core(0).verdict(NodeId(1)).cause), (claim, cause));
+    }
+}
+
+#[test]
+fn a_doubt_is_unknown_and_what_the_host_has_seen_is_degraded() {
+    let mut net = venue(Account::default());
+    let unsure = Host { has_several_uplinks: true, ..Host::default() };
+    for (host, claim) in [
+        (unsure, Claim::Unknown),
+        (Host { sends_late: true, ..unsure }, Claim::Degraded),
+        (Host { queues_for_link: true, ..Host::default() }, Claim::Degraded),
+        (Host::default(), Claim::Fair),
+    ] {
+        net.core(0).set_host(host);
+        let health = net.core(0).health();
+        assert_eq!((net.core(0).claim(), health.fairness, health.refusal), (claim, claim.in_health(), None));
+    }
 }
 
 #[test]

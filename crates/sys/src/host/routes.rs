@@ -5,7 +5,10 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_core::{
+    DefaultMessage, DefaultNla, Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkDeserializable, NetlinkMessage,
+    NetlinkMessagePayload, NetlinkPayload, Nla, NlasIterator,
+};
 use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
@@ -20,6 +23,12 @@ use socket2::{Protocol, Socket, Type};
 const RTMGRP_IPV4_RULE: i32 = 1 << (libc::RTNLGRP_IPV4_RULE - 1);
 /// The most that the kernel puts in one part of a dump.
 const DUMP_BYTES: usize = 32 << 10;
+/// From linux/nexthop.h, which neither `libc` nor the netlink crates know.
+const RTM_GETNEXTHOP: u16 = 106;
+const NHA_ID: u16 = 1;
+const NHA_GROUP: u16 = 2;
+const NEXT_HOP_HEADER_BYTES: usize = 8;
+const GROUP_ENTRY_BYTES: usize = 8;
 const USABLE_NEIGHBOUR: NeighbourState = NeighbourState::Permanent
     .union(NeighbourState::Reachable)
     .union(NeighbourState::Stale)
@@ -115,14 +124,27 @@ impl Routes {
             };
             let is_split = |mark| {
                 let entry = self.look_up(*from.ip(), *to.ip(), flow(mark), RouteFlags::FibMatch);
-                let has_hops =
-                    |it: &RouteAttribute| matches!(it, RouteAttribute::MultiPath(hops) if hops.len() > 1);
+                let has_hops = |it: &RouteAttribute| match it {
+                    RouteAttribute::MultiPath(hops) => hops.len() > 1,
+                    // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
+                    &RouteAttribute::NhId(id) => self.is_group(id) == Some(true),
+                    _ => false,
+                };
                 entry.is_some_and(|entry| entry.attributes.iter().any(has_hops))
             };
             let uplink = |mark| self.route(*from.ip(), *to.ip(), flow(mark));
             let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink(0));
             is_split(0) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
         })
+    }
+
+    /// Whether a next-hop object is a group of several.
+    fn is_group(&self, id: u32) -> Option<bool> {
+        let mut request = vec![0; NEXT_HOP_HEADER_BYTES];
+        DefaultNla::new(NHA_ID, id.to_ne_bytes().into()).emit(&mut request).ok()?;
+        let reply = self.ask(DefaultMessage::new(RTM_GETNEXTHOP, request))?;
+        let mut attributes = NlasIterator::new(reply.payload().get(NEXT_HOP_HEADER_BYTES..)?).ok()?;
+        Some(attributes.any(|it| it.kind() == NHA_GROUP && it.value().len() > GROUP_ENTRY_BYTES))
     }
 
     fn marks(&self) -> BTreeSet<u32> {
@@ -219,8 +241,8 @@ impl Routes {
         })
     }
 
-    fn send(&self, request: Message, flags: u16) -> Option<()> {
-        let mut request = NetlinkMessage::from(request);
+    fn send(&self, request: impl NetlinkMessagePayload, flags: u16) -> Option<()> {
+        let mut request = NetlinkMessage::new(Default::default(), NetlinkPayload::InnerMessage(request));
         request.header.flags = flags;
         let mut bytes = Vec::new();
         request.emit(&mut bytes).ok()?;
@@ -228,7 +250,7 @@ impl Routes {
     }
 
     /// The kernel answers within the call that asks, so the reply is there at once.
-    fn ask(&self, request: Message) -> Option<Message> {
+    fn ask<M: NetlinkMessagePayload + NetlinkDeserializable>(&self, request: M) -> Option<M> {
         self.send(request, NLM_F_REQUEST)?;
         let mut bytes = vec![0; 8192];
         let length = (&self.queries).read(&mut bytes).ok()?;

@@ -141,6 +141,12 @@ impl XdpSocket {
         self.is_stuck
     }
 
+    /// The room that is taken by the frames which the link has yet to give back.
+    pub fn unsent(&mut self) -> u64 {
+        self.reclaim();
+        if self.is_stuck { 0 } else { ((FRAMES - self.free.len()) * FRAME_BYTES) as u64 }
+    }
+
     /// Queues an IPv4 packet for `flush`. False if it must go some other way.
     pub fn push(&mut self, hop: NextHop, packet: &[u8]) -> bool {
         let parts = [&hop.mac[..], &hop.own_mac, &(libc::ETH_P_IP as u16).to_be_bytes(), packet];

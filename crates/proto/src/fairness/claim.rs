@@ -1,0 +1,141 @@
+//! The one place where a node decides whether it may say that it is fair.
+//!
+//! Any evidence that peers are served late makes it `degraded`. With none, it is `fair` only if nothing is in doubt.
+
+use std::fmt;
+
+use evencast_distance::Readiness;
+use serde::{Deserialize, Serialize};
+
+use super::Spread;
+use super::shortfall::Shortfall;
+
+pub const SEVERAL_UPLINKS: &str = "a multipath route, a firewall's mark or a port picks this host's uplink, so its copies \
+    may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
+
+/// What a node says of its own orders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    /// It knows too few distances to take orders.
+    Surveying,
+    Fair,
+    /// It cannot tell.
+    #[default]
+    Unknown,
+    /// It knows that peers get them late.
+    Degraded,
+}
+
+impl Claim {
+    /// For `health`, whose `degraded` has always meant that peers may be late, and whose readers know no fourth value.
+    pub fn in_health(self) -> Readiness {
+        match self {
+            Self::Surveying => Readiness::Surveying,
+            Self::Fair => Readiness::Fair,
+            Self::Unknown | Self::Degraded => Readiness::Degraded,
+        }
+    }
+}
+
+/// What has become of the copies that the core has booked, which only its host can see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Host {
+    /// Its threads hand many to the kernel late, or the kernel refuses them.
+    pub sends_late: bool,
+    /// They wait below the system call for the card to take them.
+    pub queues_for_link: bool,
+    pub has_several_uplinks: bool,
+}
+
+/// All that bears on the claim.
+pub(crate) struct Grounds<'a> {
+    pub host: Host,
+    /// How sure the estimator is of the credits, and why not. None where posts do the timing.
+    pub estimates: Option<(Readiness, Option<&'static str>)>,
+    pub shortfall: &'a Shortfall,
+    /// What receivers report.
+    pub spread: Spread,
+    pub uses_posts: bool,
+    pub lenders_fall_short: bool,
+    pub posts_fall_short: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Estimates(&'static str),
+    SeveralUplinks,
+    Lenders,
+    Posts,
+    Withheld,
+    ManyLate,
+    Spread { us: u32, uses_posts: bool },
+    SendsLate,
+    QueuesForLink,
+}
+
+impl Grounds<'_> {
+    pub fn reasons(&self) -> impl Iterator<Item = Reason> + use<> {
+        let &Self { host, estimates, shortfall, spread, uses_posts, .. } = self;
+        let doubt = estimates.filter(|it| it.0 != Readiness::Fair);
+        // Until every peer has been timed, those that wait would all count.
+        let has_timed = estimates.is_some() && doubt.is_none();
+        let reasons = [
+            doubt.map(|(_, why)| Reason::Estimates(why.unwrap_or("some distances are not known"))),
+            self.lenders_fall_short.then_some(Reason::Lenders),
+            self.posts_fall_short.then_some(Reason::Posts),
+            (has_timed && shortfall.withholds).then_some(Reason::Withheld),
+            (has_timed && shortfall.is_too_wide).then_some(Reason::ManyLate),
+            spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
+            host.has_several_uplinks.then_some(Reason::SeveralUplinks),
+            host.sends_late.then_some(Reason::SendsLate),
+            host.queues_for_link.then_some(Reason::QueuesForLink),
+        ];
+        reasons.into_iter().flatten()
+    }
+
+    pub fn claim(&self) -> Claim {
+        if matches!(self.estimates, Some((Readiness::Surveying, _))) {
+            return Claim::Surveying;
+        }
+        self.reasons().fold(Claim::Fair, |claim, reason| match reason {
+            Reason::Estimates(_) | Reason::SeveralUplinks if claim != Claim::Degraded => Claim::Unknown,
+            _ => Claim::Degraded,
+        })
+    }
+}
+
+/// With what would mend it.
+impl fmt::Display for Reason {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match *self {
+            Self::Estimates(why) => {
+                return write!(out, "{why}; `evencast peers --late` shows who is served late, and why");
+            }
+            Self::SeveralUplinks => SEVERAL_UPLINKS,
+            Self::Lenders => "borrowed posts do not serve it in full; `evencast posts` says why",
+            Self::Posts => "its posts serve some peers late; `evencast posts` says why",
+            Self::Withheld => {
+                "it holds some peers' copies back by over 2 ms, for a queue in its uplink or for `max_delay_ms`; \
+                 `evencast peers --late` names them"
+            }
+            Self::ManyLate => {
+                "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why"
+            }
+            Self::Spread { us, uses_posts } => {
+                let posts = if uses_posts { "more posts" } else { "posts near the members" };
+                return write!(
+                    out,
+                    "members with good clocks read its orders at least {:.1} ms apart; if `evencast peers --late` \
+                     does not explain that, routes are congested or slower one way than the other, and it needs {posts} \
+                     (`evencast posts plan`)",
+                    f64::from(us) / 1e3
+                );
+            }
+            Self::SendsLate => "this host sends a tenth of its copies over 1 ms late; give it cores of its own",
+            Self::QueuesForLink => {
+                "copies queue for this host's link; check `sender.link_mbit_s`, and what else it sends"
+            }
+        })
+    }
+}
