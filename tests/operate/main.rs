@@ -2,6 +2,7 @@
 
 mod changes;
 mod checked;
+mod clerks;
 mod commands;
 mod doctor;
 mod evidence;

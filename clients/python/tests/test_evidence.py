@@ -108,8 +108,9 @@ def test_with_no_signers_a_trader_need_not_read_the_nodes_data(tmp_path, monkeyp
         _in_force.read_keys(file)
 
 
-def test_a_founding_with_departures_has_the_digest_that_its_signers_signed(tmp_path) -> None:
+def test_a_founding_with_departures_and_clerks_has_the_digest_that_its_signers_signed(tmp_path) -> None:
     file = tmp_path / "venue.toml"
     file.write_text((VECTORS.parent / "release-0.3.0/unsigned/venue.toml").read_text())
-    subprocess.run([BINARY, "venue", "found"], cwd=tmp_path, check=True, capture_output=True)
-    assert "departures" in file.read_text() and _in_force.read_keys(file).number == 1
+    for command in ["clerks nyc ams", "found", "clerks fra"]:
+        subprocess.run([BINARY, "venue", *command.split()], cwd=tmp_path, check=True, capture_output=True)
+    assert "departures" in file.read_text() and _in_force.read_keys(file).number == 2

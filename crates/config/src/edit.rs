@@ -124,6 +124,12 @@ impl VenueEdit {
         self.save()
     }
 
+    pub fn set_clerks(mut self, ids: &[NodeId]) -> Result<(), FileError> {
+        let tape = self.document.entry("tape").or_insert(Table::new().into());
+        set(&mut tape["clerks"], ids.iter().map(|id| i64::from(id.0)).collect());
+        self.save()
+    }
+
     /// What the file says of exactly this prefix.
     pub fn note(&self, prefix: Ipv4Net) -> Option<&PrefixNote> {
         self.roster.prefixes().iter().find(|note| note.prefix == prefix)

@@ -13,6 +13,7 @@ mod posts;
 mod request;
 mod signed;
 mod site;
+mod tape;
 mod venue;
 mod written;
 

@@ -17,6 +17,7 @@ use toml::Spanned;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{FileError, Source, VERSION};
+use crate::tape::WrittenTape;
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -47,6 +48,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
             max_orders_per_s: Some(unplaced(rules.max_orders_per_s)),
             max_bytes_per_s: Some(unplaced(rules.max_bytes_per_s)),
         },
+        tape: WrittenTape::of(roster),
         signers: signers.map(unplaced),
         amendment: Vec::new(),
         rotation: Vec::new(),
@@ -56,7 +58,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
     toml::to_string(&venue).expect("every field is a TOML value")
 }
 
-fn unplaced<T>(value: T) -> Spanned<T> {
+pub(crate) fn unplaced<T>(value: T) -> Spanned<T> {
     Spanned::new(0..0, value)
 }
 
@@ -74,6 +76,7 @@ pub(crate) struct WrittenVenue {
     departures: Vec<WrittenDeparture>,
     #[serde(default)]
     rules: WrittenRules,
+    tape: Option<WrittenTape>,
     pub signers: Option<Spanned<WrittenSigners>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member: Vec<WrittenMember>,
@@ -225,10 +228,11 @@ impl WrittenVenue {
         let roster =
             Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
         site_faults(&roster).into_iter().try_for_each(|fault| self.blame_site(source, fault))?;
-        Ok(roster
+        let roster = roster
             .with_former_keys(former_keys)
             .with_retired_ids(self.retired_ids)
-            .with_departures(self.departures.into_iter().map(Departure::from).collect()))
+            .with_departures(self.departures.into_iter().map(Departure::from).collect());
+        self.tape.unwrap_or_default().added_to(roster, source)
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {

@@ -112,7 +112,7 @@ fn a_venue_that_has_run_names_signers_only_with_the_members_that_ran() {
         node.refuses(&founded(&other, Founding::Signed), "differs from the venue that this node has run");
     }
     let slower = ran.replace("max_delay_ms = 175", "max_delay_ms = 200");
-    node.refuses(&founded(&slower, Founding::Unsigned), "a site, a rule or the seed differs");
+    node.refuses(&founded(&slower, Founding::Unsigned), "a site, a rule, a clerk or the seed differs");
     assert_eq!(node.start(&founded(&slower, Founding::Signed)).unwrap().roster.number(), 1);
     assert_eq!(node.start(&ran).unwrap().roster.number(), 1);
 }

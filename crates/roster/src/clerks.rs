@@ -17,12 +17,15 @@ pub(crate) struct Clerks {
 
 impl Clerks {
     pub fn found(roster: &Roster) -> Self {
-        let is_usual = roster.clerks().iter().eq(roster.ids().iter().take(USUAL_CLERKS));
         Self {
-            named: (!is_usual).then(|| roster.clerks().iter().copied().collect()),
+            named: roster.names_clerks().then(|| roster.clerks().iter().copied().collect()),
             founders: roster.ids().iter().copied().collect(),
             committees: roster.committees().to_vec(),
         }
+    }
+
+    pub fn named(&self) -> Option<Vec<NodeId>> {
+        self.named.as_ref().map(|named| named.iter().copied().collect())
     }
 
     pub fn committees(&self) -> &[Committee] {
@@ -41,8 +44,9 @@ impl Clerks {
     /// None if `target` names no clerks, or only those of these that stay.
     pub fn change_to(&self, target: &Self, stays: impl Fn(NodeId) -> bool) -> Option<Change> {
         let staying = self.named.iter().flatten().filter(|&&id| stays(id));
-        let named = target.named.as_ref().filter(|named| !named.iter().eq(staying))?;
-        Some(Change::SetClerks { ids: named.iter().map(|id| id.0).collect() })
+        let named: Vec<_> = target.named.as_ref()?.iter().filter(|&&id| stays(id)).collect();
+        let is_same = self.named.is_some() && named.iter().copied().eq(staying);
+        (!is_same).then(|| Change::SetClerks { ids: named.iter().map(|id| id.0).collect() })
     }
 
     /// Call it once roster `number` has all its changes. `members` come in order of id.

@@ -19,5 +19,5 @@ pub fn differing_terms(one: &Roster, other: &Roster) -> Option<String> {
         let sites: BTreeMap<_, _> = it.prefixes().iter().map(|note| (note.prefix, note)).collect();
         (it.name(), it.seed(), it.rules(), it.tape(), it.clerks(), it.departures(), sites)
     });
-    (ours != theirs).then(|| "a site, a rule or the seed differs".into())
+    (ours != theirs).then(|| "a site, a rule, a clerk or the seed differs".into())
 }

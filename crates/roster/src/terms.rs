@@ -100,7 +100,13 @@ impl Terms {
     /// These terms with the members and prefixes of `roster`.
     pub fn with_members_of(&self, roster: &Roster) -> Self {
         let Self { seed, rules, tape, .. } = *self;
-        Self { seed, rules, tape, ..Self::new(roster, self.signers.clone(), self.founding) }
+        Self {
+            seed,
+            rules,
+            tape,
+            clerks: self.clerks.clone(),
+            ..Self::new(roster, self.signers.clone(), self.founding)
+        }
     }
 
     /// One way in which these founding terms are not `roster` with signers named, which may set `pinned_only`.
@@ -150,6 +156,7 @@ impl Terms {
             self.prefixes.values().cloned().collect(),
         )
         .map(|roster| {
+            let roster = self.clerks.named().iter().fold(roster, |roster, named| roster.with_clerks(named));
             roster
                 .with_history(self.number, self.key_spans.clone())
                 .with_digests(self.digests.clone())
@@ -178,7 +185,8 @@ impl Terms {
         };
         let entries: Vec<_> = self.entries.values().map(entry).collect();
         let facts = [self.rules.into(), Change::Reseed { seed: self.seed }];
-        let facts: Vec<_> = facts.into_iter().chain(self.prefixes.values().map(Change::from)).collect();
+        let sites = self.prefixes.values().map(Change::from);
+        let facts: Vec<_> = facts.into_iter().chain(sites).chain(self.stated_of_the_tape()).collect();
         let retired: Vec<_> = self.retired.iter().map(|id| id.0).collect();
         let purpose = match self.founding {
             Founding::Unsigned => "evencast founding roster 1",
@@ -195,6 +203,13 @@ impl Terms {
         }
     }
 
+    /// What is not as it would be by default. Earlier releases stated nothing, so their digests stay the same.
+    fn stated_of_the_tape(&self) -> impl Iterator<Item = Change> {
+        let clerks =
+            self.clerks.named().map(|ids| Change::SetClerks { ids: ids.iter().map(|id| id.0).collect() });
+        clerks.into_iter().chain((self.tape != TapeRules::default()).then(|| self.tape.into()))
+    }
+
     /// Founding terms as a signer reviews them. A second key is among the [suspicions](crate::Chain::suspicions).
     pub(crate) fn as_changes(&self) -> Vec<Change> {
         let mut changes = Vec::new();
@@ -202,7 +217,7 @@ impl Terms {
             let Member { id: NodeId(id), ref name, ref keys, address, gateway } = *member;
             changes.push(Change::Admit { id, name: name.clone(), key: keys[0].into(), address, gateway });
         }
-        changes.extend(self.prefixes.values().map(Change::from));
+        changes.extend(self.prefixes.values().map(Change::from).chain(self.stated_of_the_tape()));
         let signers = Change::SetSigners { signers: self.signers.clone() };
         changes.extend([self.rules.into(), Change::Reseed { seed: self.seed }, signers]);
         changes

@@ -142,6 +142,7 @@ pub struct Roster {
     /// Of each roster up to this one, by number.
     digests: Vec<[u8; 32]>,
     clerks: Vec<NodeId>,
+    names_clerks: bool,
     committees: Vec<Committee>,
     tape: TapeRules,
 }
@@ -193,6 +194,7 @@ impl Roster {
         Ok(Self {
             digests: vec![first_digest(&name, &seed, by_id.iter().flatten())],
             clerks: Vec::new(),
+            names_clerks: false,
             committees: Vec::new(),
             tape: TapeRules::default(),
             lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
@@ -211,12 +213,24 @@ impl Roster {
             key_spans: Vec::new(),
         }
         .with_former_keys(Vec::new())
-        .with_clerks(&founders))
+        .with_first_committee(&founders))
     }
 
-    /// Makes these members the clerks since the founding.
+    /// Names these members as the clerks of roster 0.
     #[must_use]
-    pub fn with_clerks(self, ids: &[NodeId]) -> Self {
+    pub fn with_clerks(mut self, ids: &[NodeId]) -> Self {
+        self = Self { names_clerks: true, ..self.with_first_committee(ids) };
+        let ids: Vec<_> = self.clerks.iter().flat_map(|id| id.0.to_le_bytes()).collect();
+        self.digests[0] = blake3::keyed_hash(&self.digests[0], &ids).into();
+        self
+    }
+
+    /// False while the clerks are the founders, since nobody has named others.
+    pub fn names_clerks(&self) -> bool {
+        self.names_clerks
+    }
+
+    fn with_first_committee(self, ids: &[NodeId]) -> Self {
         let clerks: Vec<_> = self.members().filter(|it| ids.contains(&it.id)).map(Into::into).collect();
         self.with_committees(
             (!clerks.is_empty()).then_some(Committee { from: 0, clerks }).into_iter().collect(),
@@ -265,8 +279,8 @@ impl Roster {
         *self.digests.last().expect("there is a roster 0")
     }
 
-    /// What the signers signed. For roster 0 it covers the venue's name, its seed and its members' keys, so it stays
-    /// the same when a running venue names signers.
+    /// What the signers signed. For roster 0 it covers the venue's name, its seed, its members' keys and its clerks, so
+    /// it stays the same when a running venue names signers.
     pub fn digest_of(&self, number: u32) -> Option<[u8; 32]> {
         self.digests.get(number as usize).copied()
     }

@@ -77,6 +77,12 @@ pub enum Edit {
     },
     /// Draw a new seed, and so new panels and witnesses. Do it once the founding members are in
     Reseed,
+    /// Name the members that keep the tape. Until then they are the founders, up to 31
+    Clerks {
+        /// Names or ids. Under a third of the clerks may fail or collude, so name at least four
+        #[arg(required = true)]
+        members: Vec<String>,
+    },
     /// Name the signers. Each must then sign, and from then on every change needs enough of their signatures
     Signers {
         /// How many must sign: more than half
@@ -195,6 +201,12 @@ impl Edit {
             Self::Reseed => {
                 edit.reseed()?;
                 "drew a new seed".to_owned()
+            }
+            Self::Clerks { members } => {
+                let ids =
+                    members.iter().map(|it| Ok(edit.find(it)?.id)).collect::<anyhow::Result<Vec<_>>>()?;
+                edit.set_clerks(&ids)?;
+                format!("named {}", counted(ids.len(), "clerk"))
             }
             Self::Signers { threshold, keys, pinned_only } => {
                 let keys = keys.into_iter().map(Into::into).collect();

@@ -13,6 +13,7 @@ pub fn everything(venue: &Venue) -> String {
     if !roster.retired_ids().is_empty() {
         settings.push(format!("retired ids: {}", joined(roster.retired_ids())));
     }
+    settings.push(format!("clerks: {}", clerks(roster)));
     if let Some(signers) = chain.as_ref().map(|chain| chain.terms().signers()) {
         settings.push(format!("signers: any {} of {}", signers.threshold, joined(&signers.keys)));
     }
@@ -63,6 +64,16 @@ fn ended_keys(roster: &Roster) -> String {
         Some([span.member.to_string(), span.key.to_string(), end.cause.to_string(), when])
     });
     headed(["ID", "ENDED KEY", "CAUSE", "BY ROSTER"], rows)
+}
+
+/// Their names, and what the tape can bear of them.
+pub fn clerks(roster: &Roster) -> String {
+    let names = roster.clerks().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));
+    let bearable = match roster.clerks().len().saturating_sub(1) / 3 {
+        0 => "all of them must run and be honest".to_owned(),
+        count => format!("{count} of them may fail or collude"),
+    };
+    plain(&format!("{}; {bearable}", joined(names)))
 }
 
 fn rules(roster: &Roster) -> String {

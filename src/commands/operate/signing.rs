@@ -13,6 +13,7 @@ use evencast_roster::{Amendment, Chain, Change, Terms};
 use evencast_types::{NodeId, Roster, Rules};
 
 use super::files::VenueFiles;
+use super::list;
 use super::review::review;
 use super::setup::{await_passing_on, running_status};
 use super::text::{counted, plain};
@@ -253,8 +254,13 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
             .filter(|key| !proven.contains(key))
             .map(|key| format!("the new signer {key} has yet to sign")),
     );
-    let terms = chain.preview(amendment).ok().filter(|it| chain.is_draft() || it.signers() != signers);
-    lines.extend(terms.and_then(|it| it.signers().weakness()));
+    if let Ok(terms) = chain.preview(amendment) {
+        let after = terms.roster();
+        if chain.is_draft() || after.clerks() != roster.clerks() {
+            lines.push(format!("the clerks will be {}", list::clerks(&after)));
+        }
+        lines.extend(terms.signers().weakness().filter(|_| chain.is_draft() || terms.signers() != signers));
+    }
     lines.extend(chain.suspicions(amendment).iter().map(|it| format!("WARNING: {it}")));
     lines.join("\n")
 }

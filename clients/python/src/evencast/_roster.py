@@ -32,6 +32,7 @@ _FIELDS = {
     "drop_prefix": ["prefix"],
     "set_rules": list(_RULES),
     "reseed": ["seed"],
+    "set_clerks": ["ids"],
 }
 _OPENING = '# Keep this line and the line "# end of venue file": they show that the file is whole.'
 _ENDING = "# end of venue file"
@@ -161,6 +162,8 @@ def _founding_digest(venue: Table, name: str, is_signed_founding: bool) -> bytes
         {"do": "reseed", "seed": venue["seed"].lower()},
     ]
     facts += [{"do": "set_prefix", **_listing(_in_usual_form(it))} for it in prefixes]
+    if clerks := venue.get("tape", {}).get("clerks"):
+        facts.append({"do": "set_clerks", "ids": [seat[0] for seat in seats if seat[0] in clerks]})
     value = [name, _signers(venue["signers"]), seats, facts, sorted(set(venue.get("retired_ids", [])))]
     departures = [
         [it["id"], it["last_id"], it["key"].lower() if "key" in it else None]

@@ -112,6 +112,7 @@ fn prints(roster: &Roster) -> (u32, u32) {
             hasher.update(&key.0);
         }
     }
+    roster.clerks().iter().for_each(|id| _ = hasher.update(&id.0.to_le_bytes()));
     let members = first_word(&hasher.finalize()) as u32;
     let addresses: Vec<_> = roster.members().map(|member| member.address).collect();
     let mut sites: Vec<_> = roster.prefixes().iter().collect();

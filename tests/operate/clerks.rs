@@ -1,0 +1,46 @@
+//! Naming the clerks.
+
+use evencast_config::read_venue;
+
+use crate::venue::Venue;
+
+fn clerks(venue: &Venue) -> Vec<u16> {
+    read_venue(&venue.path("venue.toml")).unwrap().clerks().iter().map(|id| id.0).collect()
+}
+
+#[test]
+fn the_founders_are_the_clerks_until_a_roster_names_others_and_a_review_shows_each_change() {
+    let mut venue = Venue::new(&["a", "b", "c", "d"]);
+    venue.ok("venue found");
+    venue.add("e");
+    assert!(venue.ok("venue list").contains(r#"clerks: "a" "b" "c" "d"; 1 of them may fail"#));
+
+    venue.ok("venue propose remove b");
+    let review = || venue.ok("venue review --no-probes");
+    assert!(review().contains(r#"the clerks will be "a" "c" "d"; all of them must run"#));
+    assert!(venue.fails("venue propose clerks a b").contains(r#"no member has the name or id "b""#));
+    assert!(venue.fails("venue propose clerks a 1").contains("each named once"));
+    venue.ok("venue propose clerks e d c a");
+    assert!(review().contains(r#"the clerks will be "a" "c" "d" "e""#));
+    venue.ok("venue sign --key venue.toml.key");
+    venue.ok("venue submit");
+
+    venue.add("f");
+    venue.ok("venue remove c");
+    assert_eq!(clerks(&venue), [1, 4, 5]);
+    venue.ok("venue export --editable next.toml");
+    assert!(venue.fails("venue propose from next.toml").contains("would change nothing"));
+    venue.ok("venue clerks f");
+    assert!(venue.fails("venue remove f").contains("1 to 128 clerks"));
+    assert_eq!(clerks(&venue), [6]);
+}
+
+#[test]
+fn a_founding_may_name_its_clerks_and_its_signature_covers_them() {
+    let venue = Venue::new(&["a", "b", "c"]);
+    venue.ok("venue clerks c b");
+    venue.ok("venue found");
+    assert_eq!(clerks(&venue), [2, 3]);
+    venue.shell("sed -i 's/^clerks = .*/clerks = [1]/' venue.toml");
+    assert!(venue.fails("venue list").contains("may have been edited"));
+}
