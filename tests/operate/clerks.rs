@@ -44,3 +44,16 @@ fn a_founding_may_name_its_clerks_and_its_signature_covers_them() {
     venue.shell("sed -i 's/^clerks = .*/clerks = [1]/' venue.toml");
     assert!(venue.fails("venue list").contains("may have been edited"));
 }
+
+#[test]
+fn the_terms_of_the_tape_change_as_the_rules_do() {
+    let venue = Venue::new(&["a"]);
+    venue.ok("venue found");
+    venue.ok("venue export --editable next.toml");
+    venue.shell("printf '[tape]\\nreceipt_lead_ms = 0\\nhold_ms = 150\\n' >> next.toml");
+    assert!(venue.fails("venue propose from next.toml").contains("receipt_lead_ms must be from 1 to 5000"));
+    venue.shell("sed -i 's/lead_ms = 0/lead_ms = 20/' next.toml");
+    venue.enact_alone("from next.toml");
+    venue.ok("venue reseed");
+    assert!(venue.ok("venue list").contains("tape: receipt_lead_ms = 20, hold_ms = 150"));
+}

@@ -1,6 +1,8 @@
 //! The table `[tape]` of a venue file.
 
-use evencast_types::{MAX_CLERKS, NodeId, Roster};
+use std::time::Duration;
+
+use evencast_types::{MAX_CLERKS, NodeId, Roster, TapeRules};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -11,13 +13,18 @@ use crate::written::unplaced;
 #[serde(deny_unknown_fields)]
 pub(crate) struct WrittenTape {
     clerks: Option<Spanned<Vec<NodeId>>>,
+    receipt_lead_ms: Option<Spanned<u32>>,
+    hold_ms: Option<Spanned<u32>>,
 }
 
 impl WrittenTape {
     /// None if all is as by default, so that the file of an earlier release keeps its fingerprint.
     pub fn of(roster: &Roster) -> Option<Self> {
         let clerks = roster.names_clerks().then(|| unplaced(roster.clerks().to_vec()));
-        Some(Self { clerks }).filter(|it| *it != Self::default())
+        let (rules, ms) = (roster.tape(), |time: Duration| unplaced(time.as_millis() as u32));
+        let lead = Some(rules.receipt_lead).filter(|&it| it != TapeRules::default().receipt_lead);
+        Some(Self { clerks, receipt_lead_ms: lead.map(ms), hold_ms: rules.hold.map(ms) })
+            .filter(|it| *it != Self::default())
     }
 
     /// A clerk whose id is retired is one no more.
@@ -35,6 +42,14 @@ impl WrittenTape {
                 return Err(source.error(clerks.span(), cause));
             }
         }
-        Ok(roster)
+        let (default, ms) = (TapeRules::default(), |ms: u32| Duration::from_millis(ms.into()));
+        let lead =
+            source.within(&self.receipt_lead_ms, "receipt_lead_ms", 1..=TapeRules::LONGEST_MS)?.map(ms);
+        let hold = source.within(&self.hold_ms, "hold_ms", 0..=TapeRules::LONGEST_MS)?.map(ms);
+        Ok(roster.with_tape(TapeRules {
+            receipt_lead: lead.unwrap_or(default.receipt_lead),
+            hold,
+            ..default
+        }))
     }
 }

@@ -225,8 +225,9 @@ impl fmt::Display for Change {
                 ids.iter().try_for_each(|id| write!(f, " {id}"))
             }
             Self::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
-                let hold = hold_ms.map_or("no hold_ms".into(), |ms| format!("hold_ms = {ms}"));
-                write!(f, "sets receipt_lead_ms = {receipt_lead_ms}, {hold} and auction_ms = {auction_ms}")
+                write!(f, "sets receipt_lead_ms = {receipt_lead_ms}")?;
+                hold_ms.iter().try_for_each(|ms| write!(f, ", hold_ms = {ms}"))?;
+                if *auction_ms == 0 { Ok(()) } else { write!(f, ", auction_ms = {auction_ms}") }
             }
             Self::SetSigners { signers } => {
                 write!(f, "makes the signers any {} of", signers.threshold)?;

@@ -18,9 +18,6 @@ use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
 use crate::site_faults::site_faults;
 
-/// No term of the tape is longer, so that a slip of the unit cannot stop a venue for hours.
-const LONGEST_TAPE_TERM_MS: u32 = 5000;
-
 /// How a venue began. Its founding digest covers this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Founding {
@@ -365,8 +362,12 @@ impl Terms {
                 self.clerks.name(&ids)?;
             }
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
-                if receipt_lead_ms.max(auction_ms).max(hold_ms.unwrap_or(0)) > LONGEST_TAPE_TERM_MS {
-                    return Err(format!("no term of the tape may be over {LONGEST_TAPE_TERM_MS} ms"));
+                let longest = TapeRules::LONGEST_MS;
+                if receipt_lead_ms == 0 || receipt_lead_ms.max(auction_ms).max(hold_ms.unwrap_or(0)) > longest
+                {
+                    return Err(format!(
+                        "receipts need a lead, and no term of the tape may be over {longest} ms"
+                    ));
                 }
                 let ms = |ms: u32| Duration::from_millis(ms.into());
                 self.tape = TapeRules {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::Serialize;
+
 use crate::{Member, NodeId, PublicKey};
 
 /// A roster that names no clerks has its founders for them, up to this many, the lowest ids first.
@@ -32,7 +34,7 @@ pub struct Committee {
 }
 
 /// The terms of the tape, which hold for the whole venue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct TapeRules {
     /// How long before its instant a batch's receipt must reach the clerks.
     pub receipt_lead: Duration,
@@ -40,6 +42,11 @@ pub struct TapeRules {
     pub hold: Option<Duration>,
     /// The step of the grid on which instants lie. Zero if the venue has no auctions.
     pub auction: Duration,
+}
+
+impl TapeRules {
+    /// No term is longer, so that a slip of the unit cannot stop a venue for hours.
+    pub const LONGEST_MS: u32 = 5000;
 }
 
 impl Default for TapeRules {

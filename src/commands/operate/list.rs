@@ -9,10 +9,11 @@ use super::text::{counted, plain, table};
 pub fn everything(venue: &Venue) -> String {
     let Venue { roster, chain } = venue;
     let mut settings =
-        vec![format!("rules: {}", rules(roster)), format!("seed: {}", hex::encode(roster.seed()))];
+        vec![format!("rules: {}", stated(roster.rules())), format!("seed: {}", hex::encode(roster.seed()))];
     if !roster.retired_ids().is_empty() {
         settings.push(format!("retired ids: {}", joined(roster.retired_ids())));
     }
+    settings.push(format!("tape: {}", stated(roster.tape())));
     settings.push(format!("clerks: {}", clerks(roster)));
     if let Some(signers) = chain.as_ref().map(|chain| chain.terms().signers()) {
         settings.push(format!("signers: any {} of {}", signers.threshold, joined(&signers.keys)));
@@ -76,8 +77,8 @@ pub fn clerks(roster: &Roster) -> String {
     plain(&format!("{}; {bearable}", joined(names)))
 }
 
-fn rules(roster: &Roster) -> String {
-    Change::from(roster.rules()).to_string().trim_start_matches("sets ").to_owned()
+fn stated(rules: impl Into<Change>) -> String {
+    rules.into().to_string().trim_start_matches("sets ").to_owned()
 }
 
 /// One line for each member that the roster says too little of.

@@ -136,6 +136,7 @@ impl Open {
             .chain(places)
             .chain([
                 in_force.rules().into(),
+                in_force.tape().into(),
                 Change::SetSigners { signers: self.chain.terms().signers().clone() },
             ])
             .collect();

@@ -10,7 +10,7 @@ use evencast_config::{
     NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_venue_file, write_chain,
 };
 use evencast_roster::{Amendment, Chain, Change, Terms};
-use evencast_types::{NodeId, Roster, Rules};
+use evencast_types::{NodeId, Roster};
 
 use super::files::VenueFiles;
 use super::list;
@@ -224,8 +224,10 @@ pub fn remember_signing(
 pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
     let (roster, signers) = (chain.terms().roster(), chain.terms().signers());
     let line = |change: &Change| {
-        if let Change::SetRules { .. } = change {
-            return format!("  {change}{}", former_rules(roster.rules(), change));
+        match change {
+            Change::SetRules { .. } => return format!("  {change}{}", former(roster.rules().into(), change)),
+            Change::SetTape { .. } => return format!("  {change}{}", former(roster.tape().into(), change)),
+            _ => {}
         }
         let concerned = match *change {
             Change::Remove { id } | Change::Move { id, .. } | Change::ReplaceKey { id, .. } => {
@@ -266,8 +268,10 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
 }
 
 /// Says which of the rules a change alters, and what they were.
-fn former_rules(old: Rules, change: &Change) -> String {
-    let [old, new] = [&old.into(), change].map(|it: &Change| serde_json::to_value(it).unwrap_or_default());
+fn former(old: Change, change: &Change) -> String {
+    let [old, new] = [&old, change].map(|it: &Change| serde_json::to_value(it).unwrap_or_default());
     let altered = old.as_object().into_iter().flatten().filter(|(rule, value)| new[rule] != **value);
-    altered.map(|(rule, value)| format!("; {rule} was {value}")).collect()
+    altered
+        .map(|(rule, value)| format!("; {rule} was {}", value.to_string().replace("null", "not set")))
+        .collect()
 }

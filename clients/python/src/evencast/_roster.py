@@ -24,6 +24,7 @@ _RULES = {
     "max_orders_per_s": 50_000,
     "max_bytes_per_s": 16_000_000,
 }
+_TAPE = {"receipt_lead_ms": 10, "hold_ms": None, "auction_ms": 0}
 _FIELDS = {
     "admit": ["id", "name", "key", "address", "gateway"],
     "remove": ["id"],
@@ -33,6 +34,7 @@ _FIELDS = {
     "set_rules": list(_RULES),
     "reseed": ["seed"],
     "set_clerks": ["ids"],
+    "set_tape": list(_TAPE),
 }
 _OPENING = '# Keep this line and the line "# end of venue file": they show that the file is whole.'
 _ENDING = "# end of venue file"
@@ -164,6 +166,9 @@ def _founding_digest(venue: Table, name: str, is_signed_founding: bool) -> bytes
     facts += [{"do": "set_prefix", **_listing(_in_usual_form(it))} for it in prefixes]
     if clerks := venue.get("tape", {}).get("clerks"):
         facts.append({"do": "set_clerks", "ids": [seat[0] for seat in seats if seat[0] in clerks]})
+    tape = {term: venue.get("tape", {}).get(term, default) for term, default in _TAPE.items()}
+    if tape != _TAPE:
+        facts.append({"do": "set_tape", **tape})
     value = [name, _signers(venue["signers"]), seats, facts, sorted(set(venue.get("retired_ids", [])))]
     departures = [
         [it["id"], it["last_id"], it["key"].lower() if "key" in it else None]

@@ -117,7 +117,7 @@ fn prints(roster: &Roster) -> (u32, u32) {
     let addresses: Vec<_> = roster.members().map(|member| member.address).collect();
     let mut sites: Vec<_> = roster.prefixes().iter().collect();
     sites.sort_by_key(|note| note.prefix);
-    let terms = (roster.number(), roster.rules(), addresses, sites);
+    let terms = (roster.number(), roster.rules(), roster.tape(), addresses, sites);
     hasher.update(&postcard::to_allocvec(&terms).expect("a roster is plain data"));
     (members, first_word(&hasher.finalize()) as u32)
 }
