@@ -2,7 +2,7 @@
 
 use evencast_config::read_venue;
 
-use crate::venue::Venue;
+use crate::venue::{Venue, wait_until};
 
 fn clerks(venue: &Venue) -> Vec<u16> {
     read_venue(&venue.path("venue.toml")).unwrap().clerks().iter().map(|id| id.0).collect()
@@ -56,4 +56,25 @@ fn the_terms_of_the_tape_change_as_the_rules_do() {
     venue.enact_alone("from next.toml");
     venue.ok("venue reseed");
     assert!(venue.ok("venue list").contains("tape: receipt_lead_ms = 20, hold_ms = 150"));
+}
+
+#[test]
+fn a_running_tape_passes_to_the_named_clerks_and_takes_up_new_terms() {
+    let mut venue = Venue::started(&["a", "b", "c"]);
+    venue.publish("a", "before");
+    venue.add("d");
+    venue.start("d");
+    venue.wait_until_healthy("d");
+    venue.ok("venue clerks d");
+    wait_until(|| venue.status("d")["tape"]["clerk"]["voting"] == true);
+    wait_until(|| venue.status("a")["tape"]["clerks"] == 1);
+
+    // The founders could make no block without this one.
+    venue.stop("c", "KILL");
+    venue.ok("venue export --editable next.toml");
+    venue.shell(r"sed -i 's/^clerks.*/&\nhold_ms = 150\nreceipt_lead_ms = 40/' next.toml");
+    venue.enact_alone("from next.toml");
+    wait_until(|| venue.status("a")["tape"]["hold_us"].as_u64() >= Some(190_000));
+    venue.publish("a", "after");
+    venue.wait_for_tape(&["a", "b", "d"], &["before", "after"]);
 }
