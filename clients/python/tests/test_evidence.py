@@ -112,7 +112,8 @@ def test_a_founding_with_departures_and_terms_of_the_tape_verifies(tmp_path) -> 
     file = tmp_path / "venue.toml"
     file.write_text((VECTORS.parent / "release-0.3.0/unsigned/venue.toml").read_text())
     file.write_text(file.read_text() + "[tape]\nhold_ms = 150\n")
-    script = """$0 venue clerks nyc ams && $0 venue found && $0 venue clerks fra && $0 venue export --editable next.toml
+    script = """$0 venue clerks nyc ams && $0 venue found && $0 venue clerks fra
+        $0 venue export --editable next.toml
         sed -i 's/^hold_ms.*/receipt_lead_ms = 20/' next.toml && $0 venue propose from next.toml
         $0 venue sign --key venue.toml.key && $0 venue submit"""
     subprocess.run(["sh", "-ec", script, BINARY], cwd=tmp_path, check=True, capture_output=True)
