@@ -101,18 +101,25 @@ impl Proposal {
     ) -> Result<Self, Vec<Row>> {
         let (bench, mut tip, mut cut) = (parent.bench, parent.ballot.tip.clone(), parent.cut.clone());
         let mut rounds = Vec::new();
-        for bundle in bundles {
+        for (at, bundle) in bundles.iter().enumerate() {
             if tip.next.is_some() {
                 break;
             }
             let end = slot::end(bundle.slot());
+            let entries = chain::entries(&bundle.tally(bench), &cut, end, links).map_err(|mut missing| {
+                // Those of the later bundles are fetched in the same round trip.
+                let later = bundles[at + 1..].iter().flat_map(|it| it.tally(bench)).map(|it| it.row);
+                missing
+                    .extend(later.filter(|it| it.end > cut.end(it.publisher) && links.header(it).is_none()));
+                missing
+            })?;
             let mut block = Block {
                 number: tip.blocks,
                 end,
                 parent: tip.hash,
                 roster: bundle.roster(bench, tip.roster),
                 hold_us: bundle.hold_us(bench),
-                entries: chain::entries(&bundle.tally(bench), &cut, end, links)?,
+                entries,
             };
             block.sort();
             cut.advance(&block);

@@ -45,6 +45,8 @@ pub struct Host {
     pub skew_ms: i64,
     /// Hosts reach each other only on the same side. The publishers are on side 0.
     pub side: u8,
+    /// Its node gives its clerk no batches, not even those that it had before a restart.
+    pub is_deaf: bool,
     /// The node's tape, and how many of its stretches are synced.
     pub tape: Vec<Arc<Certified>>,
     pub(crate) synced: usize,
@@ -74,6 +76,7 @@ impl Host {
             disk: SimDisk::default(),
             skew_ms: 0,
             side: 0,
+            is_deaf: false,
             tape: Vec::new(),
             synced: 0,
             ledger: Ledger::genesis(&roster),

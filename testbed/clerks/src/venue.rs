@@ -339,6 +339,7 @@ impl Venue {
                 }
                 inputs.push(input);
             }
+            Event::Batch(..) if host.is_deaf => {}
             Event::Batch(id, index) => {
                 let (arrived, handed) = (host.clocks(when).wall, &mut host.handed[id.index()].0);
                 let unseen = self.publishers[id.index()].chain[..=index].iter().skip(*handed);

@@ -23,7 +23,7 @@ pub struct Task {
     job: Job,
     began: Instant,
     asked: Instant,
-    /// The sound bundles of a proposal that is being verified.
+    /// The sound bundles of the proposal. A leader keeps to them while it fetches their batches, or it would never be done.
     bundles: Option<Vec<Bundle>>,
     /// The batches that it waits for, and since when.
     pub missing: Vec<Row>,
@@ -67,7 +67,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             match &task.job.question {
                 Question::Propose(_) => {
                     if is_waiting && now.mono > task.missing_since + GIVE_UP {
-                        (self.reports.tray, task.missing) = (Tray::default(), Vec::new());
+                        (self.reports.tray, task.missing, task.bundles) = (Tray::default(), Vec::new(), None);
                     } else if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
                         self.shelf.save(&proposal, &self.desk);
                         if let Question::Propose(answer) = task.job.question {
@@ -91,32 +91,35 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     fn propose(&mut self, bench: &Bench, task: &mut Task, now: Now) -> Option<Proposal> {
-        let parent = task.job.ancestors[0].clone();
-        let (tip, is_pressed) = (&parent.ballot.tip, now.mono >= task.began + CHOOSY);
-        let first = slot::of(tip.end);
-        let bundles = match tip.next {
-            // The epoch's last proposal will most likely be final without a successor.
-            Some(_) => is_pressed.then(Vec::new)?,
-            None => {
-                let own = (self.me, &self.reports.own);
-                let bundles = self.reports.tray.bundles(bench, own, first, is_pressed);
-                let next = bundles.last().map_or(first, |it| it.slot() + 1);
-                let is_behind = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age());
-                if (is_behind || is_pressed && self.reports.own.from(next).next().is_some())
-                    && now.mono >= task.asked + ASK_EVERY
-                {
-                    task.asked = now.mono;
-                    for id in bench.ids().filter(|&id| !self.reports.tray.covers(id, next)) {
-                        self.links.send(id, Message::WantReports(next).encode(), now.mono);
-                    }
-                }
-                Some(bundles).filter(|it| !it.is_empty())?
-            }
-        };
+        if task.bundles.is_none() {
+            task.bundles = self.gather(bench, task, now);
+        }
+        let bundles = task.bundles.as_ref()?;
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
-        let parent = Parent { bench, ballot: &parent.ballot, cut: &cut };
-        let built = Proposal::build(parent, &bundles, &self.recall.nonces(now.mono), &self.desk);
+        let parent = Parent { bench, ballot: &task.job.ancestors[0].ballot, cut: &cut };
+        let built = Proposal::build(parent, bundles, &self.recall.nonces(now.mono), &self.desk);
         built.map_err(|rows| task.lacks(rows, now.mono)).ok()
+    }
+
+    /// The bundles to propose. It asks for the reports that keep it from having more.
+    fn gather(&mut self, bench: &Bench, task: &mut Task, now: Now) -> Option<Vec<Bundle>> {
+        let (tip, is_pressed) = (&task.job.ancestors[0].ballot.tip, now.mono >= task.began + CHOOSY);
+        if tip.next.is_some() {
+            // The epoch's last proposal will most likely be final without a successor.
+            return is_pressed.then(Vec::new);
+        }
+        let first = slot::of(tip.end);
+        let bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        let next = bundles.last().map_or(first, |it| it.slot() + 1);
+        let is_overdue = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age())
+            || is_pressed && self.reports.own.from(next).next().is_some();
+        if is_overdue && now.mono >= task.asked + ASK_EVERY {
+            task.asked = now.mono;
+            for id in bench.ids().filter(|&id| !self.reports.tray.covers(id, next)) {
+                self.links.send(id, Message::WantReports(next).encode(), now.mono);
+            }
+        }
+        Some(bundles).filter(|it| !it.is_empty())
     }
 
     fn verify(&mut self, bench: &Bench, proposal: &Proposal, task: &mut Task, now: Now) -> Option<bool> {

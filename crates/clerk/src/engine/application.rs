@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{BufMut, Bytes};
-use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, Write};
+use commonware_codec::{Buf, Decode, EncodeSize, Error, RangeCfg, Read, Write};
 use commonware_consensus::marshal::ancestry::Ancestry;
 use commonware_consensus::simplex::types::Context;
 use commonware_consensus::types::Height;
@@ -59,6 +59,11 @@ impl Read for Encoded {
             .ok_or(Error::Invalid("proposal", "malformed"))?;
         Ok(Self { proposal: Arc::new(proposal), bytes })
     }
+}
+
+/// Reads a message that spreads a proposal.
+pub fn read_proposal(message: &Bytes) -> Option<Arc<Proposal>> {
+    Encoded::decode_cfg(message.clone(), &Arc::default()).ok().map(|it| it.proposal)
 }
 
 impl Digestible for Encoded {
@@ -178,7 +183,7 @@ impl<S: Suite> Application<runtime::Context> for Asker<S> {
 
 #[cfg(test)]
 mod tests {
-    use commonware_codec::{Decode, Encode};
+    use commonware_codec::Encode;
     use evencast_proto::{Production, SecretKey};
     use evencast_tape::{Bundle, Desk, Ledger, Parent, Report, Sighting, Stance};
     use evencast_types::{Member, NodeId, Roster, Rules};

@@ -32,7 +32,7 @@ use tokio::sync::mpsc;
 use crate::store::Store;
 use actors::{Order, Parts};
 use application::{Asker, Questions};
-pub use application::{Job, Question};
+pub use application::{Job, Question, read_proposal};
 use channel::{Accuser, Inlet, Outlet};
 pub use channel::{Channel, Outgoing};
 use runtime::Runtime;

@@ -1,6 +1,7 @@
 //! Clerks that come back with an empty, old or damaged disk.
 
 use evencast_clerks::SimDisk;
+use evencast_tape::Certified;
 
 use super::*;
 
@@ -116,4 +117,20 @@ fn a_clerk_that_has_never_run_can_make_up_a_quorum() {
     venue.run(1000);
     venue.start(3);
     assert_live(&mut venue, 6000);
+}
+
+#[test]
+fn an_engine_that_panics_does_not_take_the_node_with_it() {
+    let mut venue = running(26, 1, 1);
+    venue.kill(0);
+    // The engine asserts that the certificate from which it starts is genuine.
+    let mut spoiled = Certified::clone(&venue.hosts[0].tape.pop().unwrap());
+    spoiled.certificate.signatures[0].1 = Default::default();
+    venue.hosts[0].tape.push(spoiled.into());
+    venue.hosts[0].cut_tape(usize::MAX);
+    venue.start(0);
+    venue.run(5000);
+    assert!(
+        matches!(venue.status(0).unwrap().standing, Standing::Failed(why) if why.contains("must verify"))
+    );
 }

@@ -1,0 +1,57 @@
+//! Clerks that lack the batches which they are to vote on.
+
+use super::*;
+
+/// Within `ms` every host has a further 4 blocks.
+#[track_caller]
+fn assert_moves(venue: &mut Venue, ms: u64) {
+    let blocks = venue.record.blocks.len() as u64;
+    venue.run(ms);
+    assert!(venue.hosts.iter().all(|it| it.ledger.blocks() >= blocks + 4), "{:?}", venue.status(0));
+}
+
+#[test]
+fn a_clerk_fetches_from_the_others_what_its_node_never_gets() {
+    let mut venue = running(50, 3, 3);
+    venue.hosts[1].is_deaf = true;
+    // Long enough for it to lead as well.
+    for _ in 0..25 {
+        venue.run(500);
+        assert_live(&mut venue, 1500);
+    }
+}
+
+#[test]
+fn a_block_that_was_voted_for_survives_a_power_cut_that_takes_its_batches_from_every_node() {
+    for ms in (0..50).step_by(10) {
+        let mut venue = running(51, 4, 4);
+        venue.run(ms);
+        venue.orders_per_s = 0.0;
+        (0..4).for_each(|at| venue.cut_power(at));
+        venue.hosts.iter_mut().for_each(|it| it.is_deaf = true);
+        venue.start_all();
+        assert_moves(&mut venue, 6000);
+    }
+}
+
+#[test]
+fn the_tape_goes_on_when_the_only_clerk_that_named_a_batch_has_lost_it() {
+    let mut lost = 0;
+    for (holder, ms) in (0..3).flat_map(|holder| (130..330).step_by(20).map(move |ms| (holder, ms))) {
+        let mut venue = venue(52, 3, 3);
+        venue.start_all();
+        venue.run(2000);
+        venue.hosts.iter_mut().enumerate().for_each(|(at, it)| it.is_deaf = at != holder);
+        venue.orders_per_s = 1000.0;
+        venue.run(1);
+        venue.orders_per_s = 0.0;
+        venue.run(ms);
+        venue.cut_power(holder);
+        venue.hosts[holder].is_deaf = true;
+        venue.start(holder);
+        venue.run(3000);
+        assert_moves(&mut venue, 3000);
+        lost += venue.untaped(venue.now);
+    }
+    assert!(lost > 0);
+}
