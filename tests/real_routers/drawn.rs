@@ -65,31 +65,43 @@ impl Venue {
         self.daemons.page(id, "/status").unwrap_or_default()
     }
 
-    /// Every honest member publishes, and every member must read each order once, in its publisher's sequence.
+    /// Every honest member publishes. Every member must read each confirmed order, and none twice or out of turn.
     fn trade(&self) {
-        let texts = Vec::from_iter((0..ORDERS).map(|nth| format!("order {nth}")));
-        let start = |id| {
-            let mut trader = self.daemons.spawn(id, &["publish", "--rate", "6", "--timeout", "60"]).unwrap();
-            trader.stdin.take().unwrap().write_all((texts.join("\n") + "\n").as_bytes()).unwrap();
-            trader
-        };
-        for trader in Vec::from_iter(self.world.honest().map(start)) {
-            let output = trader.wait_with_output().unwrap();
-            assert!(output.status.success(), "{output:?}");
-        }
+        let publishers = Vec::from_iter(self.world.honest());
+        let confirmed: Vec<_> = std::thread::scope(|scope| {
+            let traders = Vec::from_iter(publishers.iter().map(|&id| scope.spawn(move || self.publish(id))));
+            traders.into_iter().map(|trader| trader.join().unwrap()).collect()
+        });
         for reader in 0..self.world.members.len() {
-            let orders = eventually("a member has every order", || {
-                Some(self.orders(reader)?)
-                    .filter(|orders| orders.len() >= ORDERS * self.world.honest().count())
+            let orders = eventually("a member has every confirmed order", || {
+                let has = |orders: &[Value], id: &Value| orders.iter().any(|order| order["id"] == *id);
+                self.orders(reader).filter(|orders| confirmed.iter().flatten().all(|id| has(orders, id)))
             });
-            for publisher in self.world.honest() {
+            for &publisher in &publishers {
                 let own = Vec::from_iter(orders.iter().filter(|order| order["publisher"] == publisher));
-                assert_eq!(Vec::from_iter(own.iter().map(|it| it["text"].as_str().unwrap())), texts);
+                let number = |order: &&Value| order["text"].as_str().unwrap().parse::<usize>().unwrap();
+                assert!(own.iter().map(number).is_sorted_by(|a, b| a < b), "{own:?}");
                 if publisher != reader {
                     self.assert_none_is_early(publisher, reader, &own);
                 }
             }
         }
+    }
+
+    /// Returns the ids of enough confirmed orders. A node whose disk stalls rightly refuses some, so more may follow.
+    fn publish(&self, id: usize) -> Vec<Value> {
+        let (mut numbers, mut confirmed) = (0.., Vec::new());
+        eventually("a member's orders are confirmed", || {
+            let mut trader = self.daemons.spawn(id, &["publish", "--json", "--rate", "6"]).unwrap();
+            let lines: String = numbers.by_ref().take(ORDERS).map(|number| format!("{number}\n")).collect();
+            // A trader that cannot reach its node ends, and confirms nothing.
+            let _ = trader.stdin.take().unwrap().write_all(lines.as_bytes());
+            let printed = String::from_utf8(trader.wait_with_output().unwrap().stdout).unwrap();
+            let outcomes = printed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+            confirmed.extend(outcomes.filter(|it| it["type"] == "confirmed").map(|it| it["id"].clone()));
+            (confirmed.len() >= ORDERS).then_some(())
+        });
+        confirmed
     }
 
     fn orders(&self, reader: usize) -> Option<Vec<Value>> {
