@@ -2,6 +2,8 @@
 
 **Found by** CI, which refused two submissions, and traced by the tester of flaky tests, a model, at 44c44f3. The lead, a model, traced the rest. Figures from the rehearsal are simulated.
 
+**Since then** CI judges microseconds and rates only in virtual time, and [a later entry](../steady-ci.md) has that. The failures under load that this entry ends with now belong to the benchmark.
+
 ## How it showed
 `drawn::venues_in_one_city_are_fair_with_and_without_facts` failed with an honest member late by 1.7 to 4.2 ms, always in the open venue of seed 5. That venue is one city with a leaf-spine, three remote sites and two tenants of the border router.
 A daemon draws fresh dice at each start, and the rehearsal had only one set. With 500 sets, 12 runs were unfair. Real routers were worse, since a rig that waits for a core loses replies.
