@@ -4,7 +4,8 @@
     .ci/plant.py [FAULT...] [-- OPTIONS OF NEXTEST]
 
 It edits the checkout and puts it back, so start from a tree whose tests pass. Each fault takes a build
-and a run of the Rust tests. `-- --max-fail 1` stops at the first test that catches it.
+and a run of the Rust tests. That stops at the third failure, since a fault can also make a test hang,
+unless the options have a `--max-fail` of their own.
 """
 
 import argparse
@@ -55,6 +56,8 @@ def catchers(fault: Fault, options: list[str]) -> list[str]:
     """The tests that fail with the fault in place."""
     path = ROOT / fault.file
     sound = path.read_text()
+    if "--max-fail" not in options:
+        options = ["--max-fail", "3:immediate", *options]
     command = ["cargo", "nextest", "run", "--workspace", "--locked", "--color", "never", *options]
     # The cases that a planted fault fails are no past failures.
     env = os.environ | {"PROPTEST_DISABLE_FAILURE_PERSISTENCE": "1"}

@@ -69,7 +69,7 @@ CI's own simulations ran as idle-class threads too. Beside busy loops they would
 **What the virtual trials hold.** The judge, its 500 us, and the start within 90 s are the old ones. They are stricter in having eight dice for one, and no `--busy`. A listed venue's facts pass three signers' reviews on the same recording.
 They run the estimator and not the daemon, so they do not see its sockets, its sender, or what the core tells the estimator of arrivals and round trips.
 
-**What the real daemons hold.** Every honest node starts. Every member reads every order once, in sequence, where the old judge wanted one read for each pair. No single copy comes 5 ms before its instant, where the old judge looked at the tenth percentile. A credited lie would win 15 ms.
+**What the real daemons hold.** Every honest node starts. Every member reads every confirmed order, and none twice or out of turn, where the old judge wanted one read for each pair. No single copy comes 5 ms before its instant, where the old judge looked at the tenth percentile. A credited lie would win 15 ms.
 Their facts are not reviewed first. The order in which copies leave is held by `a_far_peer_and_a_near_one_get_an_order_together`, unchanged. The wait that ends a hung test grew from 120 s to 300 s.
 
 **What only the benchmark now sees** is an error of 0.5 to 5 ms in the daemon's own glue, and relays that work only in part there. The lab's runs in CI no longer spin, but for the demo's.
@@ -77,3 +77,44 @@ Their facts are not reviewed first. The order in which copies leave is held by `
 ## Property tests
 Their seed followed the tree's hash, so an unrelated change could draw a failing case. It is now fixed in .cargo/config.toml, to the one seed that is known to have found a bug ([1.15](bugs/1.15-withdrawn-batches-are-still-read.md)).
 `.ci/new-seeds` draws others, and proptest keeps each failure in proptest-regressions/, which the gate replays first. No such file had ever been committed.
+
+## Planted faults
+`.ci/plant.py` plants each in turn. These runs used a part of the gate, about 520 tests at most, and the last three stopped at the third failure. So more tests may catch each.
+
+| Fault | Where | Caught by |
+|---|---|---|
+| No hold | Every copy leaves with the farthest one | 37 tests. Among them are the core's `fairness::nothing_shows_an_order_before_its_instant`, the attack `listed::no_form_pays_by_starting_late`, and on real routers `hold::neither_the_publisher…`, `drawn::cities_listed` and `drawn::shared_router_listed` |
+| No sync | The log's commit does not sync | **One test**, the store's `a_commit_fails_unless_its_sync_succeeds`. Its tests of power loss stand in a disk of their own, so they never reach that call |
+| No check of signatures | Every signature holds | The core's `admission::a_batch_left_with_the_driver…`, `admission::false_signatures_get_few_checks…` and `bars::a_node_that_was_away…` |
+| Timing the peer itself | The credit is half the peer's own round trip | `drawn::cities_listed` and `drawn::shared_router_listed` on real routers, and the attack `protocol::asking_for_held_orders…` |
+| No embargo | A batch is given to whoever asks | The core's `fairness::only_the_proof_of_a_loss…` and `loans::two_shares_of_five…`, and the attack `protocol::the_embargo_stops_a_late_peer…` |
+
+A first run with no check of signatures included the unit tests, and had not ended after ten minutes. I did not find which test hangs, so the script stops at the third failure unless it is told otherwise.
+
+## What the new gate found
+- **A false `fair`.** Once liars could no longer keep their neighbours `degraded`, a node of seed 6 said `fair` while two of its seven peers read 10.4 ms late, with 3 of 24 dice. Their anchor had changed after the start, and nothing counted such peers. They now count as yet to be timed, and all 24 are fair. The paper rehearsal saw it too.
+- **My own test could fail.** The 14 drawn venues ran 20 times each, 28 at once on 10 cores of a machine whose load was 100 to 160. Two of the 280 failed, in the same two minutes, when `publish` got no confirmation for 60 s. Their neighbours took 150 s in place of 80, and a build had just linked some thirty programs, so a stalled disk is the likely cause. It is not proven.
+  The test now publishes until 20 orders of each member are confirmed, and wants each of those at every member.
+
+## The other tests of real processes
+Beside 18 busy loops on 10 cores, one run each of tests/operate, tests/node.rs, the API's, the client's and the node's tests, the Python client, the examples, the open bugs and the walk-through had no failure that load caused. I also read their waits. They wait for events, and their limits only end a hang, but for these:
+
+| Test | What load can still do |
+|---|---|
+| `operate::checked::every_client_keeps…` | It trades for 3 s and needs 50 orders in them. It had 618 under that load |
+| `operate::post_clocks`, and the walk-through | They wait for `fair` on links with no stamps of their own |
+| `real_routers::review` | Wires that are over 50 ms behind lose replies, which a review may take for a router's limit |
+| The lab's tests of posts | They wait for fleets to settle, and a post that is starved for minutes rightly says that it is late |
+| Any test that publishes | A disk that stalls for a minute times its order out |
+
+## The tests that [6.4](bugs/6.4-loosened-tests.md) calls weaker
+| Test | Now |
+|---|---|
+| The judge of real routers excused each neighbour by its own lateness | Restored to one margin for all, except under `--busy`, which CI no longer passes |
+| The lab's borrower took `Late` for `Lends` | It wants `Lends` |
+| `owners.rs` | Above |
+| The survey's `is_done`, its parted ways and its routers that run out of errors | Left, since that tracker is to be deleted |
+| `damage_anywhere…` for a chain that has gone back, and the untested parts of 19.6 and 19.8 | Left, since the tape is to replace rewinds, gap votes and elders |
+| The venue's capacity, and the successors of the scripts of 2.18 and 25.3 | Left. Each strict form is an expected failure, so only a fix of its bug restores it |
+| A slow greeting, a clock that is set back, and `an_own_anchor_that_answers…` | Left. Each follows a change of behaviour |
+| The simulator's `restarted_after_a_shortening` | Left. I tried wanting `fair` wherever the roster lists every site, and the listed venue of 40 was not. The test adds 13 ms to a link that the roster states without them, so `degraded` is probably right |

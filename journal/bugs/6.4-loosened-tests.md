@@ -4,6 +4,8 @@
 
 [An earlier entry](../strict-tests.md) has what 0.3.0 restored, and what the stricter limits found. Most of what stands is there because a lie still pays, so only a fix of that bug can restore it.
 
+[A later entry](../steady-ci.md#the-tests-that-64-calls-weaker) says what became of the tests that are called weaker below. CI no longer passes `--busy` (E37).
+
 ## Restored
 | Id | Now |
 |---|---|
