@@ -80,12 +80,16 @@ impl Grounds<'_> {
         let doubt = estimates.filter(|it| it.0 != Readiness::Fair);
         // Until every peer has been timed, those that wait would all count.
         let has_timed = estimates.is_some() && doubt.is_none();
+        // Both count the same peers, so the wider says it all.
+        let peers = shortfall
+            .is_too_wide
+            .then_some(Reason::ManyLate)
+            .or(shortfall.withholds.then_some(Reason::Withheld));
         let reasons = [
             doubt.map(|(_, why)| Reason::Estimates(why.unwrap_or("some distances are not known"))),
             self.lenders_fall_short.then_some(Reason::Lenders),
             self.posts_fall_short.then_some(Reason::Posts),
-            (has_timed && shortfall.withholds).then_some(Reason::Withheld),
-            (has_timed && shortfall.is_too_wide).then_some(Reason::ManyLate),
+            peers.filter(|_| has_timed),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
             host.sends_late.then_some(Reason::SendsLate),
