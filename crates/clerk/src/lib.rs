@@ -101,7 +101,7 @@ impl fmt::Display for Standing {
             Self::AwaitingEpoch => "it has just started, and waits for the other clerks to begin a new epoch",
             Self::AwaitingQuorum => "it waits to hear from a quorum of the clerks",
             Self::AwaitingEveryone => {
-                "votes have been lost from a disk, so it waits to hear from every clerk"
+                "a clerk has lost votes from its disk, so this one waits to hear from every clerk"
             }
             Self::Failed(why) => why,
         })
