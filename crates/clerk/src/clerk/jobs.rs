@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, Tray, slot};
+use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, slot};
 use evencast_types::{Instant, Now};
 
 use super::Clerk;
@@ -15,9 +15,6 @@ use crate::store::Disk;
 
 /// A leader waits so long for reports that are better than those it has.
 const CHOOSY: Duration = Duration::from_millis(200);
-/// A leader that cannot get a counted batch in this time asks for the reports again. Their clerks may have restarted
-/// and lost the batch, in which case they no longer name it.
-const GIVE_UP: Duration = Duration::from_millis(500);
 
 pub struct Task {
     job: Job,
@@ -25,21 +22,13 @@ pub struct Task {
     asked: Instant,
     /// The sound bundles of the proposal. A leader keeps to them while it fetches their batches, or it would never be done.
     bundles: Option<Vec<Bundle>>,
-    /// The batches that it waits for, and since when.
+    /// The batches that it waits for. If they are lost, the view times out, and a later leader has other reports.
     pub missing: Vec<Row>,
-    missing_since: Instant,
 }
 
 impl Task {
     pub fn new(job: Job, now: Instant) -> Self {
-        Self { job, began: now, asked: Instant::ZERO, bundles: None, missing: Vec::new(), missing_since: now }
-    }
-
-    fn lacks(&mut self, rows: Vec<Row>, now: Instant) {
-        if self.missing.first() != rows.first() {
-            self.missing_since = now;
-        }
-        self.missing = rows;
+        Self { job, began: now, asked: Instant::ZERO, bundles: None, missing: Vec::new() }
     }
 }
 
@@ -66,9 +55,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             let is_waiting = task.missing.iter().any(|row| self.desk.lacks(row));
             match &task.job.question {
                 Question::Propose(_) => {
-                    if is_waiting && now.mono > task.missing_since + GIVE_UP {
-                        (self.reports.tray, task.missing, task.bundles) = (Tray::default(), Vec::new(), None);
-                    } else if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
+                    if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
                         self.shelf.save(&proposal, &self.desk);
                         if let Question::Propose(answer) = task.job.question {
                             _ = answer.send(proposal);
@@ -98,7 +85,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, ballot: &task.job.ancestors[0].ballot, cut: &cut };
         let built = Proposal::build(parent, bundles, &self.recall.nonces(now.mono), &self.desk);
-        built.map_err(|rows| task.lacks(rows, now.mono)).ok()
+        built.map_err(|rows| task.missing = rows).ok()
     }
 
     /// The bundles to propose. It asks for the reports that keep it from having more.
@@ -136,7 +123,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, ballot: &parent.ballot, cut: &cut };
         let follows = proposal.follows(parent, task.bundles.as_ref()?, &self.desk);
-        let is_right = follows.map_err(|rows| task.lacks(rows, now.mono)).ok()?;
+        let is_right = follows.map_err(|rows| task.missing = rows).ok()?;
         if is_right {
             self.shelf.save(proposal, &self.desk);
         }

@@ -304,6 +304,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     fn save(&mut self, now: Instant) {
+        self.recall.store_votes();
         let saved = self.log.save(&self.store);
         self.must_save = saved.is_err();
         if let Err(error) = saved {

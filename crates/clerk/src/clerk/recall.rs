@@ -70,7 +70,6 @@ pub struct Recall {
     epochs_paid: Instant,
     /// The highest vote that has come from each other clerk.
     votes: BTreeMap<NodeId, SignedVote>,
-    votes_saved: Instant,
     /// Since when the other witnesses have been a quorum on their own.
     spared_since: Option<Instant>,
 }
@@ -84,16 +83,8 @@ impl Recall {
         let own = store.get(FOLDER, b"own").and_then(|it| decode(&it)).unwrap_or_default();
         let votes = store.get(FOLDER, b"votes").and_then(|it| decode(&it)).unwrap_or_default();
         let (hellos, epochs_paid) = (BTreeMap::new(), Instant::ZERO);
-        let mut recall = Self {
-            store,
-            own,
-            nonce: Some(nonce),
-            hellos,
-            epochs_paid,
-            votes,
-            votes_saved: Instant::ZERO,
-            spared_since: None,
-        };
+        let mut recall =
+            Self { store, own, nonce: Some(nonce), hellos, epochs_paid, votes, spared_since: None };
         if found == Found::Damaged {
             recall.forget(nonce);
         }
@@ -130,15 +121,16 @@ impl Recall {
     }
 
     /// The vote is not checked here, since a false one harms only the clerk that sent it.
-    pub fn saw_vote(&mut self, from: NodeId, vote: SignedVote, now: Instant) {
+    pub fn saw_vote(&mut self, from: NodeId, vote: SignedVote) {
         if self.votes.get(&from).is_none_or(|it| rank(it) < rank(&vote)) {
-            let is_news = self.votes.insert(from, vote).is_none_or(|it| it.epoch < vote.epoch);
-            if is_news || now >= self.votes_saved + Duration::from_secs(1) {
-                self.votes.retain(|_, it| it.epoch + 1 >= self.own.voted.0);
-                self.store.put(FOLDER, b"votes", &encode(&self.votes));
-                self.votes_saved = now;
-            }
+            self.votes.insert(from, vote);
         }
+    }
+
+    /// Call it before the store is saved.
+    pub fn store_votes(&mut self) {
+        self.votes.retain(|_, it| it.epoch >= self.own.voted.0);
+        self.store.put(FOLDER, b"votes", &encode(&self.votes));
     }
 
     pub fn hello_to(&self, id: NodeId, office: Office, blocks: u64) -> Hello {

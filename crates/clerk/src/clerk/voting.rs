@@ -30,7 +30,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if channel == Channel::Votes
             && let Some(vote) = SignedVote::read::<S>(&bytes).filter(|it| it.epoch == self.office().epoch)
         {
-            self.recall.saw_vote(from, vote, now);
+            self.recall.saw_vote(from, vote);
         }
         // The engine asks about one proposal at a time. A clerk that keeps lacking batches would need a round trip for
         // each, and so it asks as soon as a proposal comes.

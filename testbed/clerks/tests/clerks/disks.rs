@@ -134,3 +134,51 @@ fn an_engine_that_panics_does_not_take_the_node_with_it() {
         matches!(venue.status(0).unwrap().standing, Standing::Failed(why) if why.contains("must verify"))
     );
 }
+
+/// All four clerks are down. All but `away` start, and `doubtful` must not vote until that one is back.
+#[track_caller]
+fn assert_waits_for_everyone(venue: &mut Venue, doubtful: usize, away: usize) {
+    venue.run(500);
+    let since = venue.now;
+    (0..4).filter(|&at| at != away).for_each(|at| venue.start(at));
+    venue.run(5000);
+    assert!(venue.record.last_vote[&NodeId(doubtful as u16)] < since, "clerk {doubtful}");
+    venue.start(away);
+    assert_live(venue, 6000);
+}
+
+#[test]
+fn the_log_itself_shows_damage_to_its_very_last_vote() {
+    for at in 0..4 {
+        let mut venue = running(27, 4, 4);
+        (0..4).for_each(|at| venue.kill(at));
+        let disk = venue.hosts[at].disk.copy();
+        disk.damage(|file| *file.last_mut().unwrap() ^= 1);
+        venue.swap_disk(at, disk);
+        assert_waits_for_everyone(&mut venue, at, (at + 1) % 4);
+    }
+}
+
+#[test]
+fn the_others_show_a_clerk_that_its_disk_is_half_a_second_old() {
+    for at in 0..4 {
+        let mut venue = running(28, 4, 4);
+        let old = venue.hosts[at].disk.copy();
+        venue.run(500);
+        (0..4).for_each(|at| venue.cut_power(at));
+        venue.swap_disk(at, old);
+        assert_waits_for_everyone(&mut venue, at, (at + 1) % 4);
+    }
+}
+
+#[test]
+fn the_tape_shows_two_clerks_that_their_disks_are_old_when_no_other_can() {
+    let mut venue = running(29, 4, 4);
+    venue.kill(3);
+    venue.run(3000);
+    let old = [0, 1].map(|at| venue.hosts[at].disk.copy());
+    venue.run(3000);
+    (0..3).for_each(|at| venue.kill(at));
+    old.into_iter().enumerate().for_each(|(at, disk)| venue.swap_disk(at, disk));
+    assert_waits_for_everyone(&mut venue, 0, 2);
+}
