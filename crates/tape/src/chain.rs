@@ -20,28 +20,28 @@ pub(crate) fn attaches(header: &Header, head: Place) -> bool {
     header.previous == head || header.is_opening() && header.first >= head.end
 }
 
-/// Whether a walk back from this batch needs no earlier one. A publisher with no head starts at an opening.
-pub(crate) fn is_last_needed(header: &Header, head: Option<Place>) -> bool {
-    header.previous.end <= head.unwrap_or_default().end || head.is_none() && header.is_opening()
+/// Whether a walk back from this batch needs no earlier one. Once that is so it stays so, whatever becomes final. So a
+/// row that an honest clerk could decide when it reported can always be decided from that clerk's batches.
+pub(crate) fn is_last_needed(header: &Header, head: Place) -> bool {
+    header.previous.end <= head.end || header.is_opening()
 }
 
 /// The batches that lead from `head` to `row`, and their instants. There are none if it is behind the head, or on
 /// another fork. The error is a batch that must be fetched before we can tell.
-fn path(row: Row, head: Option<Place>, links: &impl Links) -> Result<Vec<(Row, WallTime)>, Row> {
-    let (mut path, mut sound) = (Vec::new(), 0);
-    let mut next = Some(row).filter(|it| it.end > head.unwrap_or_default().end);
-    while let Some(row) = next {
+fn path(mut row: Row, head: Place, links: &impl Links) -> Result<Vec<(Row, WallTime)>, Row> {
+    let mut path = Vec::new();
+    while row.end > head.end {
         let header = links.header(&row).ok_or(row)?;
         path.push((row, header.instant));
-        if attaches(&header, head.unwrap_or_default()) {
-            sound = path.len();
+        if attaches(&header, head) {
+            path.reverse();
+            return Ok(path);
+        } else if is_last_needed(&header, head) {
+            break;
         }
-        let Place { end, hash } = header.previous;
-        next = (!is_last_needed(&header, head)).then_some(Row { end, hash, ..row });
+        (row.end, row.hash) = (header.previous.end, header.previous.hash);
     }
-    path.truncate(sound);
-    path.reverse();
-    Ok(path)
+    Ok(Vec::new())
 }
 
 /// The entries of the block that ends at `end`, by publisher. The error lists batches that must be fetched first.
@@ -55,7 +55,8 @@ pub(crate) fn entries(
     let share = MOST_CARRIED.div_ceil(by_publisher().count().max(1));
     let (mut entries, mut missing) = (Vec::new(), Vec::new());
     for rows in by_publisher() {
-        let (mut head, mut room, first) = (cut.head(rows[0].row.publisher), share, entries.len());
+        let (mut head, mut room, first) =
+            (cut.head(rows[0].row.publisher).unwrap_or_default(), share, entries.len());
         for (at, counted) in rows.iter().enumerate() {
             let path = match path(counted.row, head, links) {
                 Ok(path) => path,
@@ -79,7 +80,7 @@ pub(crate) fn entries(
             if !fits {
                 break;
             }
-            (head, room) = (Some(last.place()), room + 1 - path.len());
+            (head, room) = (last.place(), room + 1 - path.len());
         }
         keep_in_sequence(&mut entries[first..], end);
     }

@@ -63,6 +63,8 @@ pub struct Host {
     pub(crate) has_missed_batches: bool,
     /// Its disk has lost votes, through no fault of the clerk's.
     pub(crate) incarnation: u32,
+    /// How many stretches its own clerk has given it.
+    pub own_finals: u64,
     pub cpu: Duration,
     pub notes_sent: u64,
     pub bytes_sent: u64,
@@ -89,6 +91,7 @@ impl Host {
             last_block: 0,
             has_missed_batches: true,
             incarnation: 0,
+            own_finals: 0,
             cpu: Duration::ZERO,
             notes_sent: 0,
             bytes_sent: 0,

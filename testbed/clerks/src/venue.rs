@@ -376,6 +376,7 @@ impl Venue {
         match output {
             Output::Note { to, bytes } => self.transmit(at, when, to, bytes),
             Output::Final { certified, batches } => {
+                self.hosts[at].own_finals += 1;
                 let hashes =
                     certified.blocks.iter().flat_map(|it| &it.entries).map(|it| (it.publisher, it.end));
                 assert!(hashes.eq(batches.iter().map(|it| (it.header().publisher, it.header().end()))));

@@ -215,7 +215,11 @@ impl Desk {
             slot < self.taped + STUCK || open / HEARTBEAT != self.beat && slot < self.moved + 4 * STUCK;
         let mut late = Vec::new();
         if is_due && slot + 1 >= open && self.bytes > 0 {
-            self.publishers.iter().for_each(|(&id, it)| it.add_late_rows(id, slot, self.taped, &mut late));
+            for (&publisher, pending) in &mut self.publishers {
+                self.bytes -= pending.bytes();
+                pending.add_late_rows(publisher, slot, self.taped, &mut late);
+                self.bytes += pending.bytes();
+            }
             share_out(&mut late, most_rows - on_time.len());
         }
         let sighting = Sighting { since: self.quiet_since.min(slot), slot, on_time, late };

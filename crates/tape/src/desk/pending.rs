@@ -10,7 +10,7 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use super::BYTES_PER_BATCH;
 use crate::Row;
 use crate::chain::{attaches, is_last_needed};
-use crate::slot::{self, GRACE, Slot};
+use crate::slot::{self, GRACE, STUCK, Slot};
 
 /// Notices this close together are rivals for one race, since a body may come as late as `GRACE`.
 const RIVALRY: Duration = GRACE.saturating_mul(2);
@@ -21,6 +21,9 @@ const NOTICE_LIFE: Duration = Duration::from_secs(2);
 const SETTLED: Slot = 6;
 /// How far past the head a late row may reach.
 const FARTHEST_LATE: usize = 4096;
+/// Batches that cannot attach for so many reports in a row, while the tape keeps up, are no longer vouched for. After
+/// as many again no undecided report names them, and they are dropped.
+const ASTRAY: u32 = 100;
 
 type Key = (Sequence, Hash);
 
@@ -38,6 +41,10 @@ pub(super) struct Pending {
     bytes: usize,
     /// Those of `held` that have an ancestor missing. They are not reported, since their row could not be decided.
     orphans: BTreeSet<Key>,
+    /// Those of `held` that are openings, but for one whose missing ancestors have been given up.
+    openings: BTreeSet<Key>,
+    /// In how many reports in a row nothing of `held` could attach.
+    astray: u32,
     /// The notices that came in time, and whose batches have not come.
     notices: BTreeSet<(WallTime, Hash)>,
     /// The batch that the node handed over last, and when.
@@ -101,6 +108,7 @@ impl Pending {
             return true;
         }
         self.bytes += batch.bytes().len() + BYTES_PER_BATCH;
+        self.openings.extend(batch.header().is_opening().then_some(key));
         self.held.insert(key, Held { batch, due, is_timely });
         self.orphans.insert(key);
         self.adopt(key);
@@ -115,7 +123,7 @@ impl Pending {
             next = self.orphans.range(key..).nth(1).copied();
             let header = self.held[&key].batch.header();
             let parent = (header.previous.end, header.previous.hash);
-            if is_last_needed(header, self.head)
+            if is_last_needed(header, self.head.unwrap_or_default())
                 || self.held.contains_key(&parent) && !self.orphans.contains(&parent)
             {
                 self.orphans.remove(&key);
@@ -126,13 +134,15 @@ impl Pending {
     }
 
     pub fn set_head(&mut self, head: Place) {
-        // Once there is a head, an opening needs the batches between the two.
-        if self.head.replace(head).is_none() {
-            self.orphans = self.held.keys().copied().collect();
-        }
-        while let Some(settled) = self.held.first_entry().filter(|it| it.key().0 <= head.end) {
-            self.orphans.remove(settled.key());
-            self.bytes -= settled.remove().batch.bytes().len() + BYTES_PER_BATCH;
+        (self.head, self.astray) = (Some(head), 0);
+        self.drop_while(|key| key.0 <= head.end);
+    }
+
+    fn drop_while(&mut self, is_dropped: impl Fn(&Key) -> bool) {
+        while let Some(first) = self.held.first_entry().filter(|it| is_dropped(it.key())) {
+            self.orphans.remove(first.key());
+            self.openings.remove(first.key());
+            self.bytes -= first.remove().batch.bytes().len() + BYTES_PER_BATCH;
         }
         self.adopt(Key::default());
     }
@@ -159,23 +169,35 @@ impl Pending {
         let Some(held) = self.held.get(&key).filter(|_| !self.orphans.contains(&key)) else { return false };
         let instant = held.batch.header().instant;
         let mut rivals = self.notices.range((instant - RIVALRY, [0; 32])..=(instant, [u8::MAX; 32]));
-        instant >= self.tangled_until && rivals.next().is_none() && !self.would_skip_an_epoch(key)
+        instant >= self.tangled_until
+            && rivals.next().is_none()
+            && self.astray < ASTRAY
+            && self.barrier().is_none_or(|it| key < it)
     }
 
-    /// A publisher with no head starts at the opening before its first counted row.
-    fn would_skip_an_epoch(&self, key: Key) -> bool {
-        let mut earlier = self.held.range(..=key).filter(|it| !self.orphans.contains(it.0)).skip(1);
-        self.head.is_none() && earlier.any(|it| it.1.batch.header().is_opening())
+    /// An opening closes the epochs before it. So nothing from here on is reported until the batches that this one
+    /// builds on are final. A publisher with no head starts at its first opening.
+    fn barrier(&self) -> Option<Key> {
+        self.openings.iter().copied().find(|key| match self.head {
+            Some(head) => self.held[key].batch.header().previous.end > head.end,
+            None => self.held.range(..key).any(|it| !self.orphans.contains(it.0)),
+        })
     }
 
     /// Adds the oldest batch that has missed its block, and the newest that every clerk will have by now.
-    pub fn add_late_rows(&self, publisher: NodeId, slot: Slot, taped: Slot, rows: &mut Vec<Row>) {
-        let (mut head, mut oldest, mut newest) = (self.head.unwrap_or_default(), None, None);
-        for (&(end, hash), held) in self.held.iter().take(FARTHEST_LATE) {
+    pub fn add_late_rows(&mut self, publisher: NodeId, slot: Slot, taped: Slot, rows: &mut Vec<Row>) {
+        if self.held.is_empty() {
+            return;
+        }
+        let (mut head, barrier) = (self.head.unwrap_or_default(), self.barrier());
+        let (mut oldest, mut newest, mut is_astray) = (None, None, true);
+        let before_barrier = self.held.iter().take_while(|it| Some(*it.0) != barrier);
+        for (&(end, hash), held) in before_barrier.take(FARTHEST_LATE) {
             let header = held.batch.header();
-            if self.orphans.contains(&(end, hash)) || !attaches(header, head) {
+            if !attaches(header, head) {
                 continue;
             }
+            is_astray = false;
             if held.due > slot || held.is_timely && held.due >= taped {
                 break;
             }
@@ -188,5 +210,18 @@ impl Pending {
             }
         }
         rows.extend(oldest.into_iter().chain(newest));
+        self.astray = if is_astray && slot < taped + STUCK { self.astray + 1 } else { 0 };
+        if self.astray >= 2 * ASTRAY {
+            self.give_up();
+        }
+    }
+
+    /// Drops a fork that lost, or batches whose ancestors nobody has. The publisher goes on from its next opening.
+    fn give_up(&mut self) {
+        let head = self.head.unwrap_or_default();
+        let opening = self.openings.iter().copied().find(|it| attaches(self.held[it].batch.header(), head));
+        self.drop_while(|key| Some(*key) != opening);
+        opening.inspect(|it| _ = self.openings.remove(it));
+        self.astray = 0;
     }
 }

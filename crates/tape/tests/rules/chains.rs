@@ -26,14 +26,13 @@ fn an_opening_attaches_although_it_passes_over_a_final_batch() {
 }
 
 #[test]
-fn an_opening_brings_the_batches_that_it_builds_on_and_closes_the_rest() {
+fn an_opening_closes_the_epoch_before_and_needs_none_of_its_batches() {
     let root = first(50, 1);
-    let kept = after(&root, 2, "");
-    let (abandoned, opening) = (after(&kept, 3, ""), sign(50, kept.receipt().place(), 1000, 70, ""));
-    let (mut tape, held) = (Tape::new(4), Held::of([&root, &kept, &abandoned, &opening]));
-    tape.decide(&[&root], &[], &held);
-    let second = tape.decide(&[&opening], &[], &held);
-    assert_eq!(entries(&second.blocks[0]), [(row(&kept), at(70)), (row(&opening), at(70))]);
+    let (abandoned, ghost) = (after(&root, 2, ""), after(&root, 2, "nobody has this"));
+    let opening = sign(50, ghost.receipt().place(), 1000, 7, "");
+    let (mut tape, held) = (Tape::new(4), Held::of([&root, &abandoned, &opening]));
+    let block = &tape.decide(&[&root, &opening], &[], &held).blocks[0];
+    assert_eq!(entries(block), [(row(&root), at(1)), (row(&opening), at(7))]);
     assert!(tape.decide(&[], &[&abandoned], &held).blocks[0].entries.is_empty());
 }
 

@@ -115,3 +115,55 @@ fn a_full_desk_refuses_batches_and_asks_until_it_has_had_them_all() {
     }
     assert!(chain.iter().all(|it| !desk.lacks(&row(it))));
 }
+
+/// Lets a lone clerk decide so many slots, and returns each row that was taped with how many slots that took.
+fn play(tape: &mut Tape, desk: &mut Desk, all: &[&Batch], slots: u64) -> Vec<(Row, u64)> {
+    let mut taped = Vec::new();
+    for turn in 0..slots {
+        let sighting = sightings(desk, tape.slot..=tape.slot).pop().unwrap_or_default();
+        let named = |rows: &[Row]| Vec::from_iter(all.iter().copied().filter(|it| rows.contains(&row(it))));
+        let held = Held::of(all.iter().copied().filter(|it| desk.batch(&row(it)).is_some()));
+        let block = tape.decide(&named(&sighting.on_time), &named(&sighting.late), &held).blocks.remove(0);
+        taped.extend(block.rows().map(|it| (it, turn)));
+        desk.advance(&block);
+    }
+    taped
+}
+
+#[test]
+fn an_opening_waits_for_the_batches_that_it_builds_on() {
+    let mut tape = Tape::new(1);
+    let (mut desk, root) = (desk(&mut tape), first(50, -300));
+    let tail = after(&root, -200, "");
+    let opening = sign(50, tail.receipt().place(), 1000, 20, "");
+    let all = [&root, &tail, &opening];
+    all.iter().for_each(|it| see(&mut desk, it, 0));
+    assert_eq!(play(&mut tape, &mut desk, &all, 5), [(row(&root), 0), (row(&tail), 1), (row(&opening), 2)]);
+}
+
+#[test]
+fn a_publisher_goes_on_from_an_opening_after_ten_seconds_if_what_it_builds_on_is_lost() {
+    let mut tape = Tape::new(1);
+    let (mut desk, root) = (desk(&mut tape), first(50, -300));
+    let orphan = after(&after(&root, -200, "lost"), -100, "");
+    let opening = sign(50, orphan.receipt().place(), 1000, 20, "");
+    let all = [&root, &orphan, &opening];
+    all.iter().for_each(|it| see(&mut desk, it, 0));
+    assert_eq!(play(&mut tape, &mut desk, &all, 210), [(row(&root), 0), (row(&opening), 201)]);
+}
+
+#[test]
+fn a_fork_that_lost_is_dropped_and_never_while_a_report_names_it() {
+    let mut tape = Tape::new(1);
+    let (mut desk, root) = (desk(&mut tape), first(50, -300));
+    let (won, lost) = (after(&root, -200, "buy"), after(&root, -200, "sell"));
+    desk.advance(&tape.decide(&[], &[&won], &Held::of([&root, &won])).blocks[0]);
+    let mut last = lost;
+    for turn in 1..=210 {
+        last = after(&last, turn * 50 + 20, "");
+        see(&mut desk, &last, turn * 50);
+        let sighting = sightings(&mut desk, tape.slot..=tape.slot).pop().unwrap_or_default();
+        assert_eq!((sighting.rows(), desk.lacks(&row(&last))), (usize::from(turn <= 100), turn == 200));
+        desk.advance(&tape.decide(&[], &[], &Held::default()).blocks[0]);
+    }
+}

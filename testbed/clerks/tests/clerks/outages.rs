@@ -97,6 +97,10 @@ fn a_minority_that_is_cut_off_catches_up_and_votes() {
     venue.run(1500);
     (5..7).for_each(|at| venue.kill(at));
     assert_live(&mut venue, 4000);
+    // The others no longer have the proposals that it missed, and its engine must not wait for them.
+    let finals = venue.hosts[0].own_finals;
+    venue.run(3000);
+    assert!(venue.hosts[0].own_finals > finals + 10);
 }
 
 #[test]
