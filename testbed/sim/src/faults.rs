@@ -24,6 +24,7 @@ struct Starter {
     coalition: Option<Coalition>,
     roster: Arc<Roster>,
     revoked: Vec<usize>,
+    reach: Option<std::time::Duration>,
     secrets: BTreeMap<NodeId, SecretKey>,
     old_rosters: BTreeMap<NodeId, Arc<Roster>>,
 }
@@ -62,6 +63,7 @@ impl Starter {
             now,
         );
         core.set_fleet(now, self.venue.fleet_of(me, &self.revoked));
+        self.reach.into_iter().for_each(|reach| crate::tape::hold(&mut core, reach));
         core = self.config.without.into_iter().fold(core, Core::without);
         if let Some(conduct) = self.coalition.as_ref().and_then(|coalition| coalition.conduct::<S>(me)) {
             core.set_conduct(conduct);
@@ -145,6 +147,7 @@ impl<S: Suite> Simulation<S> {
             coalition: coalition.clone(),
             roster: roster.clone(),
             revoked: self.revoked.clone(),
+            reach: self.reach,
             secrets: self.secrets.clone(),
             old_rosters: self.old_rosters.clone(),
         }
@@ -233,6 +236,7 @@ impl<S: Suite> Simulation<S> {
         self.old_rosters.remove(&node);
         let roster = Arc::clone(&self.roster);
         self.change_host(node, |host, _| host.set_roster(&roster));
+        self.hand_out_tape_terms();
     }
 
     /// Every node gets it at once, unless it is held on an old one.
@@ -245,5 +249,6 @@ impl<S: Suite> Simulation<S> {
                 host.set_roster(&roster);
             }
         });
+        self.hand_out_tape_terms();
     }
 }

@@ -32,6 +32,7 @@ mod spending;
 mod stand_in;
 mod state;
 mod suggested;
+mod tape;
 mod treachery;
 mod twins;
 mod warm_up;

@@ -52,6 +52,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) old_rosters: BTreeMap<NodeId, Arc<Roster>>,
     /// Places in the venue's list of posts.
     pub(crate) revoked: Vec<usize>,
+    /// The venue's longest one-way delay, once the nodes hold for it.
+    pub(crate) reach: Option<std::time::Duration>,
     pub(crate) pool: Arc<rayon::ThreadPool>,
     now_ns: u64,
 }
@@ -138,6 +140,7 @@ impl<S: Suite> Simulation<S> {
             roster: Arc::new(venue.roster_of(founders.iter().cloned())),
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
             revoked: Vec::new(),
+            reach: None,
             secrets: BTreeMap::new(),
             old_rosters: BTreeMap::new(),
             notary: None,

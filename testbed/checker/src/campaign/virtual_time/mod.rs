@@ -1,6 +1,7 @@
 //! Rounds of faults on a small venue in the simulator. The cores, the node's feed and the library's
 //! cursor are the real ones; the clients' sockets and timers are modelled.
 
+mod clerks;
 mod courier;
 mod revival;
 mod subscriber;
@@ -26,6 +27,7 @@ use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
 use crate::record::{Entry, Fact, Note};
 use crate::{Verdict, judge};
+use clerks::Clerks;
 use courier::Courier;
 use revival::{REVIVAL_MS, Revival};
 use subscriber::Subscriber;
@@ -125,6 +127,7 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
         run.simulation.run_until(now_ns);
         run.log.now_ms = now_ms;
         run.listen();
+        run.clerks.step(&mut run.simulation, &mut run.log);
         while let Some(cue) = run.cues.pop_front_if(|cue| cue.at_ms <= now_ms) {
             run.play(cue.what);
         }
@@ -162,6 +165,7 @@ struct Run {
     revival: Option<Revival>,
     registrar: Registrar,
     courier: Courier,
+    clerks: Clerks,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
     /// So many of those keep to one node.
@@ -254,6 +258,7 @@ impl Run {
             revival,
             registrar: Registrar::new(Roster::clone(simulation.roster()), secrets),
             courier: Courier::new(seed),
+            clerks: Clerks::new(seed, &simulation, &mut log),
             log,
             simulation,
             rng,
@@ -285,6 +290,7 @@ impl Run {
             Move::Do(action) => {
                 if let Action::Kill(node) | Action::Restart { node, .. } = action {
                     self.listen();
+                    self.clerks.handle_kill(node);
                     let revival = self.revival.as_ref().filter(|it| it.publisher == node);
                     self.traders[node.index()].disconnect(revival.map_or(0, |it| it.retries_from_ms));
                     self.subscribers
