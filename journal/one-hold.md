@@ -1,0 +1,47 @@
+# One hold and one clock
+
+An order's place on the tape goes by its instant. Each publisher held an order for its own farthest peer's distance, so one in the middle of the world had the earlier instant: New York won 35 races of 35, by 22 ms.
+A clock that was 2 s slow won too.
+
+## The hold
+
+Everyone must hold for the venue's longest one-way delay. No node can measure that, since it knows only its own distances.
+
+| Option | Why not |
+|---|---|
+| The venue's `max_delay`, 175 ms | A venue in one city would wait 175 ms |
+| Each clerk's own farthest peer, and the (f+1)-th highest of those | Clerks in one city see the radius, and not the diameter |
+| The highest claim of any member, capped by the triangle inequality | One colluder could double a regional venue's hold |
+| **Each member claims its own farthest delay, and the clerks pass over the highest 15%, or one** | Chosen |
+
+Colluders cannot raise it above an honest member's claim. They can lower it, by claiming nothing, and so can a venue whose far corner is under 15% of it. Those far members then hold longer than the rest, by the difference.
+The longest route has two ends, so in a small venue the second highest claim is exact.
+
+With seven nodes in five cities in the lab, the time from submission to instant was between 159.6 and 165.0 ms at all of them, on a busy machine.
+
+The batch is signed and synced at once, and **booked** only when the rest of the hold is what its route needs, less 3 ms. Booking at once would have been simpler. But posts are fed, and a borrower's bodies leave, as a batch is booked, so
+they would have shown it up to 60 ms sooner.
+
+## Notices
+
+A receipt as the wire had it shows the number of orders, and its hash can be matched by a guess. A salt in the batch would have changed the log's format. An Ed25519 signature is already a secret that only the publisher can make, so the seal is the hash of that.
+
+We first chained notices, so that a cheat could not send thousands and reveal one. That fails, since the cheat can fork the unrevealed parent as well. The clerks now count an unrevealed notice against the next batch.
+
+**Notices are not free where every member is a clerk.** Each is one more datagram to read, beside a batch and its acknowledgements. In the simulator's venue of 30 slow hosts, 0 of 25 runs kept to the old capacity, and six of ten tests of overload failed.
+
+| A node sends no notices | Tests of overload that pass |
+|---|---|
+| Never | 4 of 10 |
+| While its witnesses ration it | 6 of 10 |
+| While it is behind on its own datagrams | 10 of 10 |
+
+So a node that is behind does without, and its orders are late. Whoever can flood a publisher until it is behind can thus cost it its place, by up to a slot and the grace.
+
+## The clock
+
+Taking the median of the clerks' times, with half of each round trip, would put each route's asymmetry into the clock: up to tens of milliseconds on `routed`, where NTP had it right. An answer does bound the clerk's clock, by the round trip.
+So a node keeps its own clock while it is within bounds that a third of the clerks back, and otherwise takes their middle. A clock that is wrong by less than the way to the nearest third of the clerks is not noticed. If it is slow, it gains
+at most the 25 ms of grace, since beyond that its batches seem late.
+
+A node with posts keeps its own clock, because its posts send by theirs. Otherwise clerks with wrong clocks could spread its copies.
