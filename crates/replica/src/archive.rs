@@ -29,6 +29,7 @@ const MAGIC: [u8; 8] = *b"EVCTAPE\x01";
 const HEADER_BYTES: usize = 32;
 /// Old segments whose records' places are kept in memory.
 const INDEXED_SEGMENTS: usize = 4;
+const LEAST_ALLOWED_BYTES: u64 = 1 << 20;
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -170,6 +171,10 @@ struct Contents {
 }
 
 impl Contents {
+    fn bytes(&self) -> u64 {
+        self.closed.values().sum::<u64>() + self.last.as_ref().map_or(0, Segment::bytes)
+    }
+
     fn first(&self) -> u64 {
         self.closed.keys().next().copied().or(self.last.as_ref().map(|it| it.first)).unwrap_or(0)
     }
@@ -227,6 +232,14 @@ impl Reader {
     /// The base of the segment that has this block.
     pub fn base(&self, number: u64) -> Result<Found, ReadError> {
         self.look_in(number, |segment| segment.found(0))
+    }
+
+    /// Whether finding this block takes a scan of an old segment.
+    pub fn needs_scan(&self, number: u64) -> bool {
+        let contents = self.lock();
+        let is_old = contents.last.as_ref().is_some_and(|last| number < last.first);
+        let holding = contents.closed.range(..=number).next_back().filter(|_| is_old);
+        holding.is_some_and(|(&first, _)| contents.indexed.iter().all(|it| it.first != first))
     }
 
     /// Where a peer that is too far behind should start. The oldest segment is about to go.
@@ -327,8 +340,15 @@ impl Archive {
         &self.reader
     }
 
+    /// It leaves as much free as it takes. The log needs the disk more, since it has orders that nobody else has.
+    fn allowed_bytes(&self) -> u64 {
+        let Ok(space) = nix::sys::statvfs::statvfs(&*self.reader.dir) else { return self.retention_bytes };
+        let room = self.reader.lock().bytes() + space.blocks_available() * space.fragment_size();
+        self.retention_bytes.min((room / 2).max(LEAST_ALLOWED_BYTES))
+    }
+
     pub fn wants_segment(&self) -> bool {
-        let enough = (self.retention_bytes / 8).min(LARGEST_SEGMENT_BYTES);
+        let enough = (self.allowed_bytes() / 8).min(LARGEST_SEGMENT_BYTES);
         self.reader.lock().last.as_ref().is_none_or(|last| last.places.len() > 1 && last.bytes() >= enough)
     }
 
@@ -336,7 +356,7 @@ impl Archive {
     pub fn begin_segment(&mut self, first: u64, base: &[u8]) -> io::Result<()> {
         let follows = self.reader.numbers().end == first;
         self.reader.sync()?;
-        self.retire(if follows { self.retention_bytes / 8 * 7 } else { 0 })?;
+        self.retire(if follows { self.allowed_bytes() / 8 * 7 } else { 0 })?;
         if !follows {
             let last = self.reader.lock().last.as_ref().map(|it| it.first);
             last.map_or(Ok(()), |last| remove(&self.reader.path(last)))?;
@@ -380,11 +400,8 @@ impl Archive {
     }
 
     fn retire(&mut self, most_bytes: u64) -> io::Result<()> {
-        let bytes = |contents: &Contents| {
-            contents.closed.values().sum::<u64>() + contents.last.as_ref().map_or(0, Segment::bytes)
-        };
         loop {
-            let kept = bytes(&self.reader.lock());
+            let kept = self.reader.lock().bytes();
             if kept <= most_bytes || !self.make_room()? {
                 return Ok(());
             }

@@ -17,6 +17,8 @@ pub(crate) const LEASE: Duration = Duration::from_millis(1500);
 const MOST_FOLLOWERS: usize = 256;
 /// The members' shares together are this many pieces a second, and so is the pool that those use who have spent theirs.
 const PIECES_PER_S: u32 = 10_000;
+/// Peers who ask for one old segment after another must leave the thread time for its own tape.
+const SCAN_EVERY: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -25,6 +27,7 @@ pub(crate) struct Feeder {
     /// When each peer that has asked lately will have paid for its answers, and the same for the pool.
     paid_at: FxHashMap<NodeId, Instant>,
     pool_paid_at: Instant,
+    scanned_at: Instant,
 }
 
 pub(crate) struct Ask {
@@ -51,6 +54,12 @@ impl Feeder {
             false if self.pool_paid_at <= now + BURST => (&mut self.pool_paid_at, each),
             false => return,
         };
+        if tape.needs_scan(ask.number) {
+            if now < self.scanned_at + SCAN_EVERY {
+                return;
+            }
+            self.scanned_at = now;
+        }
         let (before, next) = (out.len(), tape.numbers().end);
         let is_sound = answer(tape, from, &ask, out).is_some();
         *paid_at = now.max(*paid_at) + price * (1 + out.len() - before) as u32;

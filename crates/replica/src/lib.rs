@@ -19,7 +19,7 @@ mod venue_time;
 pub use archive::{Found, ReadError, Reader};
 pub use entry::Entry;
 pub use follower::Peer;
-pub use note::Note;
+pub use note::{Form, Note};
 pub use proof::{Proof, ProofError, Proven};
 pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};

@@ -324,7 +324,6 @@ impl<S: Suite> Replica<S> {
         (self.trouble, self.lacking_since, self.jump) = (None, None, None);
     }
 
-    /// The log needs the disk more, since it holds orders that nobody else has.
     fn fail(&mut self, now: Instant, error: &io::Error) {
         if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
             let _ = self.archive.make_room();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_proto::Production;
-use evencast_replica::{Note, Proof, ProofError, ReadError};
+use evencast_replica::{Form, Note, Proof, ProofError, ReadError};
 use evencast_types::NodeId;
 use venue::{Venue, secret};
 
@@ -204,4 +204,19 @@ fn a_lone_clerk_with_an_empty_disk_has_not_caught_up_until_most_members_have_ans
     assert!(!venue.nodes[0].replica.as_ref().unwrap().is_caught_up());
     (1..3).for_each(|node| venue.start(node));
     venue.assert_all_agree();
+}
+
+#[test]
+fn a_peer_that_asks_for_one_old_segment_after_another_gets_few_answers() {
+    let mut venue = Venue::new(2, 1);
+    venue.nodes[0].retention_bytes = 1_000_000;
+    venue.start(0);
+    venue.run(30 * SECOND);
+    let (numbers, now) = (venue.nodes[0].reader.numbers(), venue.now());
+    let replica = venue.nodes[0].replica.as_mut().unwrap();
+    for number in numbers.step_by(20).cycle().take(200) {
+        let ask = Note::Ask { number, offset: u32::MAX, form: Form::Whole, follow: false };
+        replica.handle_note(now + SECOND, NodeId(1), ask);
+    }
+    assert!((1..150).contains(&replica.take_notes().len()));
 }

@@ -120,6 +120,10 @@ impl Venue {
         venue
     }
 
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
     pub fn path(&self, node: usize) -> std::path::PathBuf {
         self.dir.path().join(node.to_string())
     }
