@@ -12,7 +12,7 @@ use crate::simulation::Simulation;
 impl<S: Suite> Simulation<S> {
     /// Reckons the venue's reach as a clerk does, and gives it to every node at once. No tape runs during the warm-up,
     /// so the start costs nothing more.
-    pub(crate) fn agree_tape_terms(&mut self) {
+    pub fn agree_tape_terms(&mut self) {
         let mut claims = Claims::default();
         for node in self.nodes() {
             let reach = self.change_host(node, |host, _| host.process_mut().map(|it| it.core.own_reach()));

@@ -168,7 +168,6 @@ impl<S: Suite> Simulation<S> {
             }
         }
         self.change_hosts(|host, _| host.demand = None);
-        self.agree_tape_terms();
 
         let mut by_time: Vec<_> =
             honest.iter().map(|id| (ready_ns[id.index()].unwrap_or(u64::MAX), orders[id.index()])).collect();

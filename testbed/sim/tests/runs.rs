@@ -123,6 +123,5 @@ fn slow_planning_shows_in_the_figures() {
             run_charged(&small(EstimatorName::DirectPing), |costs| costs.plan_copy_ns = plan_copy_ns);
         report.head_start_us.p50.unwrap() + report.added_delay_us.p50.unwrap()
     };
-    // A held batch is booked 3 ms early, which hides planning that takes less.
-    assert!(delay_us(250_000) > delay_us(100) + 1000.0);
+    assert!(delay_us(50_000) > delay_us(100) + 1000.0);
 }

@@ -247,6 +247,8 @@ impl Run {
             "seed {seed} never started"
         );
 
+        simulation.agree_tape_terms();
+
         let homes = nodes.iter().chain(&nodes[..ROAMERS]);
         Ok(Self {
             traders: simulation.nodes().map(|node| Trader::new(node, &simulation)).collect(),
