@@ -60,6 +60,8 @@ pub enum Input {
     Stored(Arc<Certified>),
     /// The node has asked the members that it can reach for newer blocks.
     CaughtUp(bool),
+    /// The node is in touch with every other member, or no longer is.
+    HearsEveryone(bool),
     /// The hold that this clerk asks for.
     Hold {
         us: u32,
@@ -88,6 +90,7 @@ pub enum Standing {
     AwaitingEpoch,
     AwaitingQuorum,
     AwaitingEveryone,
+    AwaitingMembers,
     Failed(String),
 }
 
@@ -103,6 +106,7 @@ impl fmt::Display for Standing {
             Self::AwaitingEveryone => {
                 "a clerk has lost votes from its disk, so this one waits to hear from every clerk"
             }
+            Self::AwaitingMembers => "the clerks that were removed may have made more blocks, so it waits to hear from every member",
             Self::Failed(why) => why,
         })
     }

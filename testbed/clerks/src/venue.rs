@@ -274,6 +274,9 @@ impl Venue {
 
     /// Fetches the batches and the blocks that the node has missed.
     fn repair(&mut self, at: usize) {
+        let is_heard =
+            |it: usize| it == at || self.reaches(at, it) || self.roster.member(self.hosts[it].id).is_none();
+        self.post(at, self.now, Event::Input(Input::HearsEveryone((0..self.hosts.len()).all(is_heard))));
         let (host, now) = (&self.hosts[at], self.now);
         if host.has_missed_batches && host.side == 0 {
             for id in (0..self.publishers.len() as u16).map(NodeId) {

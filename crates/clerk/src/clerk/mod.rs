@@ -53,6 +53,8 @@ pub struct Clerk<S, D> {
     rng: ChaCha20Rng,
     hold_us: u32,
     is_caught_up: bool,
+    /// Since when the node has been in touch with every member of this roster.
+    hears_everyone: Option<Instant>,
 
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
@@ -103,6 +105,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             roster,
             hold_us: 0,
             is_caught_up: false,
+            hears_everyone: None,
             stored: ledger.blocks(),
             stored_at: now.mono,
             ledger,
@@ -171,11 +174,14 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
             Input::Roster(roster) => {
-                self.roster = roster;
+                (self.roster, self.hears_everyone) = (roster, self.hears_everyone.and(Some(now.mono)));
                 self.reseat();
             }
             Input::Stored(certified) => self.take_stored(&certified, now.mono),
             Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
+            Input::HearsEveryone(is_so) => {
+                self.hears_everyone = is_so.then(|| self.hears_everyone.unwrap_or(now.mono))
+            }
             Input::Hold { us } => self.hold_us = us,
         }
     }

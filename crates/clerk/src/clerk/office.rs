@@ -14,7 +14,8 @@ use crate::engine::{self, Engine, Start};
 use crate::message::Office;
 use crate::store::Disk;
 
-/// When so many clerks have left that they may have made blocks on their own, the rest first wait so long for those.
+/// When the clerks that have left are a quorum by themselves, any member may hold blocks of theirs that the rest lack. So
+/// the rest go on only after being in touch with every member for so long, in which each gets the roster and is asked.
 const INTERREGNUM: Duration = Duration::from_secs(10);
 /// After a failure, the engine is started again so much later.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -76,7 +77,12 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let idle = now - self.moved;
         let may_have_rivals = bench.committee() != self.ledger.tip().term().1
             || bench.full_quorum() + bench.quorum() <= bench.seats().len();
-        if !self.recall.is_sure() && !self.is_caught_up || may_have_rivals && idle < INTERREGNUM {
+        // The founders of an old venue may have left before there was a tape, and some member is always away.
+        let heard = if self.ledger.blocks() == 0 { Some(self.moved) } else { self.hears_everyone };
+        if may_have_rivals && heard.is_none_or(|it| idle.min(now - it) < INTERREGNUM) {
+            return Err(Standing::AwaitingMembers);
+        }
+        if !self.recall.is_sure() && !self.is_caught_up {
             return Err(Standing::CatchingUp);
         }
         self.recall.decide::<S>((&bench, seat), &self.ledger, idle, now).map_err(|wait| match wait {

@@ -32,6 +32,7 @@ struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     is_caught_up: bool,
+    hears_everyone: bool,
     asked_hold_at: Instant,
     /// When it last had not failed.
     sound_at: Instant,
@@ -94,8 +95,16 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, asked_hold_at)) = (Arc::clone(roster), Default::default());
-                self.office = Some(Office { clerk, roster, is_caught_up, asked_hold_at, sound_at: now });
+                let (roster, (is_caught_up, hears_everyone, asked_hold_at)) =
+                    (Arc::clone(roster), Default::default());
+                self.office = Some(Office {
+                    clerk,
+                    roster,
+                    is_caught_up,
+                    hears_everyone,
+                    asked_hold_at,
+                    sound_at: now,
+                });
                 self.failure = None;
             }
             Err(error) => {
@@ -120,11 +129,21 @@ impl Clerking {
     }
 
     /// `is_synced` says that the clerk has been given every block that the replica has.
-    pub fn tend(&mut self, roster: &Arc<Roster>, replica: &Replica<Production>, is_synced: bool) {
+    pub fn tend(
+        &mut self,
+        roster: &Arc<Roster>,
+        replica: &Replica<Production>,
+        is_synced: bool,
+        peers: usize,
+    ) {
         let Some(office) = &mut self.office else { return };
         if !Arc::ptr_eq(&office.roster, roster) {
             office.roster = Arc::clone(roster);
             office.clerk.tell(ToClerk::Roster(Arc::clone(roster)));
+        }
+        let hears_everyone = peers + 1 >= roster.ids().len();
+        if std::mem::replace(&mut office.hears_everyone, hears_everyone) != hears_everyone {
+            office.clerk.tell(ToClerk::HearsEveryone(hears_everyone));
         }
         if !office.is_caught_up && replica.is_caught_up() && is_synced {
             office.is_caught_up = true;

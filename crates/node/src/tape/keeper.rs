@@ -307,7 +307,7 @@ impl Keeper {
         if self.unsynced.is_empty() {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
-        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty(), outlook.peers.len());
     }
 
     fn publish_status(&self) {

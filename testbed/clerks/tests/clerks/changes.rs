@@ -103,3 +103,19 @@ fn a_clerk_with_a_new_key_and_an_empty_disk_takes_its_seat() {
     venue.run(2000);
     assert_eq!(committee(&venue, 0), 1);
 }
+
+#[test]
+fn a_clerk_that_is_cut_off_does_not_go_on_alone_when_its_signers_remove_the_others() {
+    // The last host is a member, which stays with the three and takes their blocks.
+    let mut venue = running(36, 4, 5);
+    venue.hosts[0].side = 1;
+    venue.run(3000);
+    (1..4).for_each(|id| venue.signers.remove(id));
+    venue.sign_roster();
+    venue.run(300);
+    (1..4).for_each(|at| venue.kill(at));
+    venue.run(30_000);
+    assert_eq!(venue.status(0).unwrap().standing, Standing::AwaitingMembers);
+    venue.hosts[0].side = 0;
+    assert_live(&mut venue, 14_000);
+}
