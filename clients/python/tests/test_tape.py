@@ -2,12 +2,13 @@
 
 import json
 import time
+from contextlib import suppress
 
 import pytest
 from test_other_interfaces import hear, run, stream
 from venue import PATIENCE_S, Venue
 
-from evencast import Block, Disconnected, Publisher, Rejected, Tape
+from evencast import Block, Disconnected, Publisher, Refused, Rejected, Tape
 
 
 def read(tape: Tape, orders: int) -> list[Block]:
@@ -23,11 +24,18 @@ def read(tape: Tape, orders: int) -> list[Block]:
 def test_every_interface_reads_the_same_blocks_however_large(venue: Venue) -> None:
     orders = [b"%d " % number + b"\x01" * 4000 for number in range(400)] + [b"\xff"]
     with Publisher(venue.unix(0)) as publisher:
-        numbers = [receipt.confirmed() for receipt in [publisher.submit(order) for order in orders]]
+        numbers: dict[bytes, int] = {}
+        deadline = time.monotonic() + PATIENCE_S
+        # A busy host refuses part of such a burst.
+        while left := [order for order in orders if order not in numbers]:
+            assert time.monotonic() < deadline
+            for order, receipt in [(order, publisher.submit(order)) for order in left]:
+                with suppress(Refused):
+                    numbers[order] = receipt.confirmed()
     with Tape(venue.unix(1), start=0) as tape:
         blocks = read(tape, len(orders))
     taped = [order for block in blocks for order in block.orders]
-    assert sorted((it.sequence, it.data) for it in taped) == sorted(zip(numbers, orders, strict=True))
+    assert [(it.data, it.sequence) for it in taped] == sorted(numbers.items(), key=lambda it: it[1])
 
     code, lines = run(venue, 2, "tape", "--json", "--from", "0", "--to", str(blocks[-1].number))
     printed = [json.loads(line) for line in lines]
