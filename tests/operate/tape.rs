@@ -167,3 +167,16 @@ fn a_joiner_is_no_clerk_and_starts_from_a_checkpoint_once_the_first_blocks_are_g
     let last: Value = serde_json::from_str(here.lines().last().unwrap()).unwrap();
     assert_eq!(last["roster"], venue.status("fra")["roster_number"]);
 }
+
+#[test]
+fn the_tape_begins_in_a_venue_whose_founders_have_all_left() {
+    let mut venue = Venue::new(&NAMES[..2]);
+    venue.ok("venue found");
+    let names = &NAMES[2..];
+    names.iter().for_each(|name| venue.add(name));
+    NAMES[..2].iter().for_each(|name| drop(venue.ok(&format!("venue remove {name}"))));
+    names.iter().for_each(|name| venue.start(name));
+    names.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("lon", "first");
+    venue.wait_for_tape(names, &["first"]);
+}
