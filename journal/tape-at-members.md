@@ -43,3 +43,5 @@ not run since the upgrade, in a venue where a third of the clerks have lost thei
 3. **That two more open files could not matter.** The test of clients that take all descriptors began to fail. The server shed a connection only if the newest had a high number, and every other one took the low number of the last that was shed.
    So strangers could always fill the table, and the test had passed by the parity of the count.
 4. **That having asked was the same as having caught up.** A lone clerk with an empty disk whose peers were slow to answer would have made block 0 again. It now needs answers from most of them.
+5. **That an offered checkpoint would still be there.** A tester gave nodes 1 MiB of retention, which held about 2 s of the tape. A joiner waited 1.5 s for better offers, asked for one that had been retired meanwhile, and began again, for ever.
+   It now asks that peer for its latest.

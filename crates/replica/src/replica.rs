@@ -26,6 +26,8 @@ const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const DISK_REST: Duration = Duration::from_secs(1);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
+/// In place of a checkpoint's number: the last that the peer has.
+const LATEST: u64 = u64::MAX;
 const OTHERS_CALLED: usize = 8;
 const ENTRIES_PER_TURN: usize = 64;
 
@@ -215,6 +217,10 @@ impl<S: Suite> Replica<S> {
                 }
             }
             Note::TooOld { first } => {
+                if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
+                    jump.number = LATEST;
+                    jump.transfer.ask(now, LATEST, Form::Start, false, out);
+                }
                 self.follower.drop_source(from);
                 if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
                     self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
@@ -389,7 +395,7 @@ impl<S: Suite> Replica<S> {
                 // It may be of clerks who are no longer believed. The peer's latest is not.
                 let peer =
                     Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
-                jump.offers.splice(..0, (jump.number != u64::MAX).then_some((u64::MAX, peer)));
+                jump.offers.splice(..0, (jump.number != LATEST).then_some((LATEST, peer)));
                 self.is_caught_up |= jump.offers.is_empty();
                 self.try_offer(now, jump.offers);
             }

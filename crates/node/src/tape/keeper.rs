@@ -318,6 +318,7 @@ impl Keeper {
         }
         self.desk.status.store(Arc::new(TapeStatus {
             stopped_because: trouble,
+            ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),
             feed: self.replica.feed(),

@@ -13,6 +13,8 @@ pub struct TapeStatus {
     pub next: u64,
     /// How long ago the last block ended. With no block, it is how long the node has waited for one.
     pub lag_ms: u64,
+    /// How far the last block ends in the future, after the clerks' clocks were ahead. Every order is late until then.
+    pub ahead_ms: u64,
     /// Present while the tape does not grow.
     pub stopped_because: Option<String>,
     /// How many clerks are in office, and how many of them a block needs.
@@ -41,8 +43,12 @@ pub struct ClerkStatus {
 impl TapeStatus {
     pub(super) fn completed(self, now: Instant, tape: &Reader, hold: Duration) -> Self {
         let (numbers, lag) = (tape.numbers(), tape.lag(now));
-        let no_quorum =
-            || format!("it needs {} of its {} clerks, running and in touch", self.quorum, self.clerks);
+        let no_quorum = || {
+            format!(
+                "it needs {} of its {} clerks, running and in touch, and all of them if one has lost its disk",
+                self.quorum, self.clerks
+            )
+        };
         Self {
             first: numbers.start,
             next: numbers.end,

@@ -220,3 +220,18 @@ fn a_peer_that_asks_for_one_old_segment_after_another_gets_few_answers() {
     }
     assert!((1..150).contains(&replica.take_notes().len()));
 }
+
+#[test]
+fn a_joiner_gets_a_tape_whose_checkpoints_are_retired_before_it_can_ask_for_them() {
+    let mut venue = Venue::new(5, 4);
+    for node in 0..4 {
+        venue.nodes[node].retention_bytes = 40_000;
+        venue.start(node);
+    }
+    venue.nodes[4].replica = None;
+    venue.run(5 * SECOND);
+    venue.nodes[4].has_stream = false;
+    venue.start(4);
+    venue.run(8 * SECOND);
+    assert!(venue.behind(4) <= 6, "{}", venue.behind(4));
+}
