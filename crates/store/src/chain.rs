@@ -140,8 +140,11 @@ impl Shared {
         let Some(top) = self.top_of_stretch(publisher, after) else { return Ok(Vec::new()) };
         let mut stretch = self.batches_back(top, after, after).collect::<Result<Vec<_>, _>>()?;
         stretch.reverse();
-        if let Some(first) =
-            stretch.first().filter(|it| it.back.is_none() && it.header().previous.end > after)
+        // A gap that damage made still has its link, which leads nowhere.
+        let follows_gap = |it: &Entry| {
+            it.back.is_none() || self.state.lock().damage.is_lost(publisher, it.header().previous.end)
+        };
+        if let Some(first) = stretch.first().filter(|it| it.header().previous.end > after && follows_gap(it))
         {
             self.check_before_gap(after, first)?;
         }

@@ -325,14 +325,21 @@ fn a_batch_that_was_given_up_says_nothing_of_later_damage_to_earlier_ones() {
 #[test]
 fn a_restart_remembers_what_was_given_up_and_tells_it_from_new_damage() {
     let dir = tempfile::tempdir().unwrap();
-    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 9]);
+    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 8]);
     let peers = Script::of(&script.records[..5]);
-    for (victim, after, hole_end) in [(Some(5), 0, Some(12)), (None, 10, None), (Some(7), 10, Some(16))] {
+    // Each has the damaged batch, where the read begins, and the hole's end and whether silent peers are waited for.
+    for (victim, after, hole) in [
+        (Some(5), 0, Some((12, true))),
+        (None, 10, None),
+        (Some(4), 0, Some((12, false))),
+        (Some(6), 10, Some((14, true))),
+    ] {
         damage_records(dir.path(), &script, victim.as_slice());
         let mut log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
-        assert_eq!(try_chain(&log, NodeId(1), Sequence(after)).is_err(), hole_end.is_some());
-        assert_eq!(log.holes().pop().map(|it| (it.last.end.0, it.is_damage)), hole_end.map(|it| (it, true)));
+        assert_eq!(try_chain(&log, NodeId(1), Sequence(after)).is_err(), hole.is_some(), "{victim:?}");
+        assert_eq!(log.holes().pop().map(|it| (it.last.end.0, it.is_damage)), hole);
         settle(&mut log, &peers);
+        assert!(chain(&log, NodeId(1), Sequence::ZERO) == peers.chain(NodeId(1)), "{victim:?}");
     }
 }
 
