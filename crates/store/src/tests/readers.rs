@@ -45,7 +45,11 @@ proptest! {
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let unseen = &before.chain(publisher)[seen(publisher)..];
             if unseen.first().is_some_and(|first| cursor(publisher) < first.header().previous.end) {
-                prop_assert_eq!(batches_of(&old, publisher), batches_of(&before.records, publisher));
+                // It leaves out batches that the chain has gone back from only if one that stands follows the cursor.
+                let all = batches_of(&before.records, publisher);
+                let stands = |at: usize| all[at + 1..].iter().all(|it| it.header().previous.end >= all[at].header().end());
+                let first = (0..).find(|&at| stands(at)).filter(|&at| all[at].header().previous.end == Sequence::ZERO);
+                prop_assert_eq!(batches_of(&old, publisher), &all[first.unwrap_or(0)..]);
             } else {
                 prop_assert_eq!(batches_of(&old, publisher).first().cloned(), unseen.first().cloned());
             }
