@@ -37,7 +37,8 @@ pub fn refusal_of(command: &mut Command) -> String {
 
 pub fn run(arguments: &str, scratch: &TempDir) -> Value {
     let out = scratch.path().join("out");
-    stdout_of(evencast(&format!("lab run --relaxed --settle 0.5 {arguments} --out")).arg(&out));
+    let pace = if crate::IS_QUIET { "" } else { "--relaxed" };
+    stdout_of(evencast(&format!("lab run {pace} --settle 0.5 {arguments} --out")).arg(&out));
     assert!(out.join("report.html").exists());
     serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap()
 }

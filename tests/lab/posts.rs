@@ -136,7 +136,10 @@ fn a_borrower_names_the_lenders_that_withhold_and_loses_no_order() {
     let named = [[Lending::Withholds; 3].as_slice(), &[Lending::Lends; 2]].concat();
     eventually("just the three are named", || {
         venue.trade("borrower", "peer");
-        venue.lenders().iter().map(|&it| it == Lending::Withholds).eq([true, true, true, false, false])
+        let lenders = venue.lenders();
+        let are_three =
+            lenders.iter().map(|&it| it == Lending::Withholds).eq([true, true, true, false, false]);
+        if crate::IS_QUIET { lenders == named } else { are_three }
     });
     // While orders flow, a busy machine really does make the other two late. That lapses once the orders stop.
     eventually("the other two lend", || venue.lenders() == named);

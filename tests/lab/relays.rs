@@ -68,7 +68,12 @@ fn in_virtual_time_few_orders_need_repair() {
         assert_all_delivered(&report);
         let counters = &report["extra"]["counters"];
         assert_eq!(counters["batches_direct"], 0);
-        assert!(counters["orders_repaired"].as_u64().unwrap() < most, "{counters}");
+        let count = |name: &str| counters[name].as_u64().unwrap();
+        assert!(count("orders_repaired") < most, "{counters}");
+        assert!(
+            attack != FAMINE || count("keys_without_body") > 0 && count("bypasses_asked") > 0,
+            "{counters}"
+        );
     }
 }
 
