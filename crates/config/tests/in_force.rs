@@ -118,6 +118,15 @@ fn a_venue_that_has_run_names_signers_only_with_the_members_that_ran() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 4.8")]
+fn whoever_writes_the_file_of_a_venue_with_no_signers_cannot_make_itself_the_signer() {
+    let node = Node::new();
+    let ran = format!("{}{}{}{ENDING}", node.heading(), member(1, "a", 1), member(2, "b", 2));
+    node.start(&ran).unwrap();
+    assert!(node.start(&founded(&ran, Founding::Signed)).is_err(), "open bug 4.8");
+}
+
+#[test]
 fn the_members_that_the_third_release_kept_guard_the_first_start_and_then_go() {
     let (node, whole) = (Node::new(), fs::read_to_string(format!("{RELEASE_3}/venue.toml")).unwrap());
     fs::copy(format!("{RELEASE_3}/ams/members"), node.path("members")).unwrap();

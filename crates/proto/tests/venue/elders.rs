@@ -127,6 +127,26 @@ fn joiners_that_an_earlier_release_listed_before_a_key_ended_get_its_orders() {
     assert!(net.handed_over(4, 0) == orders, "open bug 21.4");
 }
 
+/// Node 0 starts with its new key and a new disk. It may refuse orders, but must not open past the confirmed ones.
+fn assert_a_new_disk_passes_over_none((mut net, orders): (Net, Vec<(Sequence, u128)>)) {
+    net.nodes[0].secret = key(NEW_KEY);
+    replace_disk(&mut net, 0);
+    net.run(ms(20_000));
+    assert!(net.core(0).health().refusal.is_some() || net.handed_over(0, 0) == orders, "open bug 21.4");
+}
+
+#[test]
+#[should_panic(expected = "open bug 21.4")]
+fn those_joiners_let_no_new_disk_open_past_the_orders() {
+    assert_a_new_disk_passes_over_none(upgraded_with_joiners_that_never_ran(Revoke));
+}
+
+#[test]
+#[should_panic(expected = "open bug 21.4")]
+fn nor_do_fewer_of_them_past_an_order_that_a_founder_missed() {
+    assert_a_new_disk_passes_over_none(grow_past_a_missed_order(Revoke, Keeper::Commands, 3));
+}
+
 #[test]
 fn a_departure_that_says_who_ran_gives_those_joiners_the_orders() {
     for end in [Revoke, Remove] {
@@ -322,6 +342,27 @@ fn signed_joiners_get_the_last_order_of_an_ended_key_though_a_founder_missed_it(
         net.assert_everyone_has(0, &orders);
         assert!((1..10).all(|node| net.core(node).health().caught_up));
     }
+}
+
+fn assert_a_corrected_departure_brings_the_missed_order(end: Step) {
+    for earlier in [3, 0] {
+        let (mut net, orders) = grow_past_a_missed_order(end, Keeper::Commands, earlier);
+        net.set_roster(after_admitting(SIX, &[end, Admit], Keeper::Commands));
+        net.run(ms(10_000));
+        assert!((1..10).all(|node| net.handed_over(node, 0) == orders), "open bug 21.4");
+        assert!((1..10).all(|node| net.core(node).health().caught_up));
+    }
+}
+
+#[test]
+fn a_departure_that_says_who_ran_brings_a_revoked_keys_order_that_a_founder_missed() {
+    assert_a_corrected_departure_brings_the_missed_order(Revoke);
+}
+
+#[test]
+#[should_panic(expected = "open bug 21.4")]
+fn a_departure_that_says_who_ran_brings_a_leavers_order_that_a_founder_missed() {
+    assert_a_corrected_departure_brings_the_missed_order(Remove);
 }
 
 #[test]

@@ -200,6 +200,18 @@ fn by_default_no_one_of_four_or_more_signers_can_fork_or_freeze_the_venue() {
 }
 
 #[test]
+fn an_id_never_goes_to_another_firm() {
+    let mut chain = founded(3);
+    amend(&mut chain, vec![Change::Remove { id: 2 }]);
+    for id in [1, 2] {
+        let (key, name) = (key(9).public().into(), "other".into());
+        let admission = vec![Change::Admit { id, name, key, address: address(9), gateway: None }];
+        let refusal = chain.amend(&next(&chain, admission, &SIGNERS)).unwrap_err();
+        assert!(refusal.to_string().contains("needs a new id"), "{refusal}");
+    }
+}
+
+#[test]
 fn the_largest_proposal_has_room_for_its_signatures() {
     let chain = founded(3);
     let named = |length| {
