@@ -10,7 +10,7 @@ const FIXTURE_RETENTION_BYTES: u64 = 64 << 10;
 
 /// Every kind of record, and enough of them for a waypoint and a checkpoint.
 fn write_fixture(dir: &Path) -> Script {
-    let (mut log, mut script) = (open(dir, FIXTURE_RETENTION_BYTES), Script::default());
+    let (mut log, mut script) = (open_by_position(dir, FIXTURE_RETENTION_BYTES), Script::default());
     script.extend(&mut log, 2, 20, 3);
     for step in [Step::Sign, Step::Sign, Step::Send, Step::Rewind { publisher: 2, batches: 2 }] {
         script.play(&mut log, step);

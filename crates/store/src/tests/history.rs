@@ -13,17 +13,12 @@ const FULL: usize = 250;
 
 /// Plays `runs` of (publisher, batches) on the log in `dir`, and lets retention finish.
 fn write(dir: &Path, script: &mut Script, arrival: Arrival, runs: &[(u16, usize)]) {
-    let mut log = open_heeding(dir, RETENTION_BYTES);
+    let mut log = open(dir, RETENTION_BYTES);
     script.arrival = Some(arrival);
     runs.iter().for_each(|&(publisher, batches)| script.extend(&mut log, publisher, ORDER_BYTES, batches));
     drop(log);
     // Each start has a round, and a round may stop at one segment.
-    (0..4).for_each(|_| drop(open_heeding(dir, RETENTION_BYTES)));
-}
-
-fn open_heeding(dir: &Path, retention_bytes: u64) -> Log {
-    let patience = Patience { heeds_history: true, ..HASTY };
-    Log::open_on(options(dir, retention_bytes), patience, RealDisk, |_| ()).unwrap()
+    (0..4).for_each(|_| drop(open(dir, RETENTION_BYTES)));
 }
 
 /// How many batches of each of three publishers a replay gives, and the log's size in tenths of its retention.
@@ -38,7 +33,7 @@ fn held(dir: &Path) -> ([usize; 3], u64) {
 fn a_quiet_chain_that_was_fetched_first_outlives_the_busy_ones_oldest_batches() {
     let (dir, script) = (tempfile::tempdir().unwrap(), &mut Script::default());
     script.arrival = Some(Arrival::Replayed);
-    script.extend(&mut open_heeding(dir.path(), RETENTION_BYTES), 2, 10, 20);
+    script.extend(&mut open(dir.path(), RETENTION_BYTES), 2, 10, 20);
     write(dir.path(), script, Arrival::Replayed, &[(1, FULL * 8 / 10)]);
     write(dir.path(), script, Arrival::OnTime, &[(1, FULL / 2), (2, 1)]);
     let ([busy, quiet, _], tenths) = held(dir.path());
@@ -92,7 +87,7 @@ proptest! {
     fn copies_bring_back_nothing_that_a_chain_has_gone_back_from(runs in prop::collection::vec(steps(100..300), 1..4)) {
         let (dir, mut script) = (tempfile::tempdir().unwrap(), Script::default());
         for run in runs {
-            let mut log = open_heeding(dir.path(), 64 << 10);
+            let mut log = open(dir.path(), 64 << 10);
             let steps = run.into_iter().filter(|step| !matches!(step, Step::Afresh { .. }));
             steps.for_each(|step| script.play(&mut log, step));
             drop(log);

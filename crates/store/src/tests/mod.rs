@@ -30,10 +30,10 @@ use crate::{Log, Options, Tail};
 
 const ME: NodeId = NodeId(0);
 const AMPLE_BYTES: u64 = 1 << 30;
-/// Every record is old at once, however it came.
+/// Every record is old at once.
 const HASTY: Patience = Patience {
     least_age: Duration::ZERO,
-    heeds_history: false,
+    heeds_history: true,
     ids: Duration::ZERO,
     reading: Duration::ZERO,
     writing: Duration::from_secs(3600),
@@ -46,6 +46,11 @@ fn options(dir: &Path, retention_bytes: u64) -> Options {
 }
 
 /// A log whose size alone decides what it retains.
+fn open_by_position(dir: &Path, retention_bytes: u64) -> Log {
+    let patience = Patience { heeds_history: false, ..HASTY };
+    Log::open_on(options(dir, retention_bytes), patience, RealDisk, |_| ()).unwrap()
+}
+
 fn open(dir: &Path, retention_bytes: u64) -> Log {
     Log::open_on(options(dir, retention_bytes), HASTY, RealDisk, |_| ()).unwrap()
 }

@@ -26,14 +26,14 @@ proptest! {
         let dir = tempfile::tempdir().unwrap();
         let mut script = Script::default();
         for run in runs {
-            let mut log = open(dir.path(), RETENTION_BYTES);
+            let mut log = open_by_position(dir.path(), RETENTION_BYTES);
             run.into_iter().for_each(|step| script.play(&mut log, step));
             script.assert_kept(&log);
             drop(log);
 
             let on_disk: u64 = segment_files(dir.path()).iter().map(|path| path.metadata().unwrap().len()).sum();
             prop_assert!(on_disk < RETENTION_BYTES + 5000, "the last record alone may overhang: {on_disk}");
-            let log = open(dir.path(), RETENTION_BYTES);
+            let log = open_by_position(dir.path(), RETENTION_BYTES);
             script.assert_kept(&log);
             let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
             for publisher in (0..PUBLISHERS).map(NodeId) {

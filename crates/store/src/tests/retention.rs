@@ -19,14 +19,14 @@ fn publish(script: &mut Script, log: &mut Log, batches: usize) {
 #[test]
 fn own_batches_outlive_retention_and_restarts_until_they_are_confirmed() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut log, mut script) = (open(dir.path(), SMALL_BYTES), Script::default());
+    let (mut log, mut script) = (open_by_position(dir.path(), SMALL_BYTES), Script::default());
     publish(&mut script, &mut log, 100);
     log.confirm(script.chain(ME)[39].header().end());
     let unconfirmed_bytes = log.unconfirmed_bytes();
     script.extend(&mut log, 1, 4000, 100);
     drop(log);
 
-    let mut log = open(dir.path(), SMALL_BYTES);
+    let mut log = open_by_position(dir.path(), SMALL_BYTES);
     assert!(chain(&log, NodeId(1), Sequence::ZERO).len() < 20);
     assert!(chain(&log, ME, Sequence::ZERO) == script.chain(ME)[40..]);
     let replayed =
@@ -38,7 +38,7 @@ fn own_batches_outlive_retention_and_restarts_until_they_are_confirmed() {
     assert_eq!(log.unconfirmed_bytes(), 0);
     script.extend(&mut log, 1, 4000, 10);
     drop(log);
-    assert!(chain(&open(dir.path(), SMALL_BYTES), ME, Sequence::ZERO) == script.chain(ME)[99..]);
+    assert!(chain(&open_by_position(dir.path(), SMALL_BYTES), ME, Sequence::ZERO) == script.chain(ME)[99..]);
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn a_fork_takes_no_chain_forward_to_batches_that_damage_has_taken() {
 #[test]
 fn a_rewind_outlives_retention_and_a_later_proof() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut log, mut script) = (open(dir.path(), 64 << 10), Script::default());
+    let (mut log, mut script) = (open_by_position(dir.path(), 64 << 10), Script::default());
     script.extend(&mut log, 1, 10, 3);
     let [first, _, last] = [0, 1, 2].map(|it| script.chain(PEER)[it].receipt());
     let rival = evencast_proto::batch::Receipt { orders_hash: [7; 32], ..last };
@@ -53,7 +53,7 @@ fn a_rewind_outlives_retention_and_a_later_proof() {
     script.extend(&mut log, 2, 4000, 100);
     drop(log);
 
-    let log = open(dir.path(), 64 << 10);
+    let log = open_by_position(dir.path(), 64 << 10);
     assert_eq!((log.head(PEER), log.last(PEER)), (first.place(), None));
     assert!(chain(&log, PEER, Sequence::ZERO).is_empty() && chain_back(&log, PEER, Sequence::MAX).is_empty());
     assert!(drain(&mut log.reader().replay(|_| Sequence::ZERO)).contains(&rewind));
