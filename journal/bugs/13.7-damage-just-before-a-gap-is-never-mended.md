@@ -57,3 +57,4 @@ Those still need over a third of the peers.
 
 A range that is given up is [noted like a gap](../one-backfill.md), with the hash of the batch before it where peers have named that. A replay asks again at every gap, so a batch that too few peers could name comes back once enough are up.
 A gap that release 0.3.0 took has no note, until retention passes it. docs/log-format.md states that as a limit, and `the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it` bounds it.
+That is still a `gap` for an order that a peer holds, so [it stays open](../tests-second-reading.md), and `one_peer_is_enough_before_a_gap_that_has_no_note` is expected to fail.

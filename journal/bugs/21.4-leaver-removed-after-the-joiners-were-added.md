@@ -32,3 +32,5 @@ With no signers, nothing says which of the listed members ran, and [no rule is s
 ## Since rosters are always signed
 
 Now that [every change is a signed roster](../signed-history.md), only the signed form can arise, and it is fixed. The doubt that held joiners back is gone. So if release 0.3.0 listed the joiners before the key ended, and they first run after the upgrade, they miss its orders and say `caught_up`. The upgrade steps have every member catch up first. A lower `last_id` in the founding that names the signers also mends it. In `crates/proto/tests/venue/elders.rs`, `joiners_that_an_earlier_release_listed_before_a_key_ended_get_its_orders` is expected to fail, and the test after it shows the remedy.
+
+[A second reading](../tests-second-reading.md) found that it is worse. A new key on a new disk opens past the confirmed orders, and no `last_id` mends that. Nor does one bring a leaver's last order that a founder had missed. Three more tests there are expected to fail.
