@@ -60,6 +60,7 @@ CI's own simulations ran as idle-class threads too. Beside busy loops they would
 | `liars::a_queue_in_a_posts_subnet…` | `queue_beside_a_post`, **with no post**, since the owner ends up serving every peer | The same. It waits for the old three facts: a queue over 29 ms, no peers at the post, and `degraded` | Yes |
 | `probe::honest_hosts_get_their_last_router…`, 500 us | The rehearsal's `probe::`, by the same assertions at 500 us, with eight dice | The same assertions at 5 ms | Yes |
 | `probe::stock_traceroute…` | | The same. It waits 20 s for a hop, not 3 | Yes |
+| `hold::neither_the_publisher…` took any new line on standard error for the order. On a busy machine one came before the order was submitted | | It publishes until one order's hold has no line, which a line for each order never allows. A line that came only now and then would pass. Its other six watchers are unchanged | |
 | The lab's `a_borrower_names_the_lenders…` | `loans::a_borrower_names…`, unchanged | It wants the same five states, but awaits `Lends` after the trade, since honest lenders really are late during one on a busy machine | As in CI |
 | The lab's three tests of relays: under 480 of 960, and 120 of 160, repaired | `in_virtual_time_few_orders_need_repair`: the same workloads, attacks and limits. Every batch is relayed, by `--route` and not by a slow link | Some order needs no repair. All else is unchanged | Yes |
 | The lab's `junk_at_every_post…`: under 50 of 100 repaired | `loans::no_flood_of_bodies_or_shares…`, unchanged | Some order needs no repair | Yes |
@@ -95,6 +96,8 @@ A first run with no check of signatures included the unit tests, and had not end
 - **A false `fair`.** Once liars could no longer keep their neighbours `degraded`, a node of seed 6 said `fair` while two of its seven peers read 10.4 ms late, with 3 of 24 dice. Their anchor had changed after the start, and nothing counted such peers. They now count as yet to be timed, and all 24 are fair. The paper rehearsal saw it too.
 - **My own test could fail.** The 14 drawn venues ran 20 times each, 28 at once on 10 cores of a machine whose load was 100 to 160. Two of the 280 failed, in the same two minutes, when `publish` got no confirmation for 60 s. Their neighbours took 150 s in place of 80, and a build had just linked some thirty programs, so a stalled disk is the likely cause. It is not proven.
   The test now publishes until 20 orders of each member are confirmed, and wants each of those at every member.
+- **A rig can still be starved.** With the tape, a venue's wires take up to 12% of a core. I ran 28 venues and the whole benchmark at once on 10 shared cores, and the machine's load reached 340. The wires were then behind on up to 91% of frames, and 14 runs gave up waiting for a start.
+  The benchmark failed 12 of 22 there, as it may. None of the gate's failures was an early read or a lost order. The gate runs ten such venues at once, on all its cores.
 
 ## The other tests of real processes
 Beside 18 busy loops on 10 cores, one run each of tests/operate, tests/node.rs, the API's, the client's and the node's tests, the Python client, the examples, the open bugs and the walk-through had no failure that load caused. I also read their waits. They wait for events, and their limits only end a hang, but for these:

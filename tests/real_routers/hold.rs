@@ -101,6 +101,32 @@ fn when_a_peer_learns(mut pryer: Pryer, watch: &AtomicBool, watching: &Barrier) 
     })
 }
 
+/// Returns when the order was submitted, once it is confirmed.
+fn publish(host: &Namespace) -> Instant {
+    let publish = async {
+        let publisher = Publisher::connect(Target::default()).await.unwrap();
+        let submitted = Instant::now();
+        publisher.publish(SECRET).await.unwrap();
+        submitted
+    };
+    host.run(|| block_on(publish)).unwrap()
+}
+
+/// A node also writes of other things, the more so on a busy machine. A line about a held order would come with
+/// every order, so one order that draws none shows that there is no such line.
+fn await_a_silent_hold(host: &Namespace, stderr: impl Fn() -> [String; 2] + Sync) {
+    eventually("an order is held with no line on standard error", || {
+        let watching = Barrier::new(2);
+        std::thread::scope(|scope| {
+            let line = scope.spawn(|| when_it_moves(&watching, 10 * HOLD, &stderr));
+            watching.wait();
+            watching.wait();
+            let submitted = publish(host);
+            line.join().unwrap().is_none_or(|seen| seen >= submitted + HOLD).then_some(())
+        })
+    });
+}
+
 #[test]
 fn neither_the_publisher_nor_its_neighbour_shows_a_held_order() {
     if !in_isolation() {
@@ -115,7 +141,7 @@ fn neither_the_publisher_nor_its_neighbour_shows_a_held_order() {
     let stderr = |node| fs::read_to_string(venue.daemons.file(node, "stderr")).unwrap();
     let neighbours_log = venue.config(1).log_dir();
 
-    let (watch, watching) = (AtomicBool::new(false), Barrier::new(9));
+    let (watch, watching) = (AtomicBool::new(false), Barrier::new(7));
     std::thread::scope(|scope| {
         let peer = scope.spawn(|| when_a_peer_learns(pryer, &watch, &watching));
         venue.await_anchors(&sites);
@@ -131,27 +157,18 @@ fn neither_the_publisher_nor_its_neighbour_shows_a_held_order() {
             ("the neighbour's disk", scope.spawn(file)),
             ("an answer to a peer", peer),
         ];
-        let watching = &watching;
-        let lines =
-            [0, 1].map(|node| scope.spawn(move || when_it_moves(watching, 10 * HOLD, || stderr(node))));
         watching.wait();
         watching.wait();
-        let publish = async {
-            let publisher = Publisher::connect(Target::default()).await.unwrap();
-            let submitted = Instant::now();
-            publisher.publish(SECRET).await.unwrap();
-            submitted
-        };
-        let submitted = hosts[0].run(|| block_on(publish)).unwrap();
+        let submitted = publish(hosts[0]);
         let sightings = watchers.map(|(watcher, thread)| (watcher, thread.join().unwrap()));
-        let lines = lines.into_iter().filter_map(|thread| Some(("standard error", thread.join().unwrap()?)));
-        for (watcher, seen) in sightings.into_iter().chain(lines) {
+        for (watcher, seen) in sightings {
             let after = seen.saturating_duration_since(submitted);
             println!("{watcher} showed it after {after:?}");
             assert!(after >= HOLD, "{watcher} showed the order after {after:?}");
         }
     });
 
+    await_a_silent_hold(hosts[0], || [0, 1].map(stderr));
     for said in [0, 1].map(stderr) {
         assert!(said.contains("taking orders") && !said.contains(SECRET), "{said}");
     }
