@@ -45,3 +45,5 @@ not run since the upgrade, in a venue where a third of the clerks have lost thei
 4. **That having asked was the same as having caught up.** A lone clerk with an empty disk whose peers were slow to answer would have made block 0 again. It now needs answers from most of them.
 5. **That an offered checkpoint would still be there.** A tester gave nodes 1 MiB of retention, which held about 2 s of the tape. A joiner waited 1.5 s for better offers, asked for one that had been retired meanwhile, and began again, for ever.
    It now asks that peer for its latest.
+6. **That a member could go on asking for batches until it was level.** One that was 75 ms from its peers lacked a batch for a moment after a restart. It then fetched whole entries at one window for each round trip, or 500 KB/s, from a tape
+   of 800 KB/s, and never caught up. It now goes back to briefs as soon as its stream has an entry's batches.

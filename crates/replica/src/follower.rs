@@ -125,7 +125,7 @@ impl Follower {
         }
     }
 
-    /// The stream has not brought the next entry's batches, so peers are asked for them, until the tape has caught up.
+    /// The stream has not brought the next entry's batches, so peers are asked for them.
     pub fn want_batches(&mut self, now: Instant, out: &mut Outbox) {
         self.form = Form::Whole;
         let feed = self.feed();
@@ -137,6 +137,11 @@ impl Follower {
                 transfer.ask(now, self.wanted, Form::Whole, Some(transfer.peer) == feed, out);
             }
         }
+    }
+
+    /// The stream has the batches again. Whole entries come too slowly from afar to catch up with a busy tape.
+    pub fn want_briefs(&mut self) {
+        self.form = Form::Bare;
     }
 
     pub fn shun(&mut self, now: Instant, peer: NodeId) {

@@ -252,7 +252,17 @@ impl<S: Suite> Replica<S> {
         let mut lacks = false;
         for (peer, form, bytes) in self.follower.ready() {
             match self.read_entry(form, bytes, stream) {
-                Ok(Some(entry)) => return self.append(now, entry, Some(peer)),
+                Ok(Some(entry)) => {
+                    let mut places =
+                        entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
+                    if form == Form::Whole
+                        && places.peek().is_some()
+                        && places.all(|it| stream.batch_ending(it.publisher, it.end).is_some())
+                    {
+                        self.follower.want_briefs();
+                    }
+                    return self.append(now, entry, Some(peer));
+                }
                 Ok(None) => lacks = true,
                 Err(Malformed) => self.follower.shun(now, peer),
             }

@@ -145,6 +145,10 @@ impl Transfer {
 
     pub fn ask(&mut self, now: Instant, wanted: u64, form: Form, follow: bool, out: &mut Outbox) {
         let number = if form == Form::Start { wanted } else { self.frontier(wanted) };
+        if form == Form::Bare {
+            // Its rest would bring the start of the next whole entry, and so on for ever.
+            self.retain(|first, part| first != number || part.form != Form::Whole);
+        }
         let begun = match form {
             Form::Start => self.parts.values().find(|it| it.form == Form::Start),
             _ => self.part_with(number).map(|(_, part)| part).filter(|it| it.form >= form),

@@ -235,3 +235,15 @@ fn a_joiner_gets_a_tape_whose_checkpoints_are_retired_before_it_can_ask_for_them
     venue.run(8 * SECOND);
     assert!(venue.behind(4) <= 6, "{}", venue.behind(4));
 }
+
+#[test]
+fn a_member_goes_back_to_briefs_once_its_stream_has_caught_up() {
+    let mut venue = Venue::new(2, 1);
+    // That is more than one window for each round trip can carry.
+    venue.orders_per_block = 700;
+    venue.nodes[1].has_stream = false;
+    venue.run(SECOND);
+    venue.nodes[1].has_stream = true;
+    venue.run(SECOND);
+    assert!(venue.behind(1) <= 1, "{}", venue.behind(1));
+}
