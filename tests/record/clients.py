@@ -8,7 +8,6 @@ import select
 import subprocess
 import time
 import traceback
-import zlib
 from pathlib import Path
 
 from rig import (
@@ -19,6 +18,7 @@ from rig import (
     new_id,
 )
 from run import OPTIONS, RATE, N, now, recorder
+from tape_readers import library_tape, mark
 
 # isort: split
 import evencast
@@ -45,10 +45,6 @@ def body(r):
     return r.randbytes(
         r.choice((0, 40, 40, 40, 100, 100, 100, 100, 300)) if r.random() < 0.985 else r.choice((1200, 4096))
     )
-
-
-def mark(data):
-    return len(data) << 32 | zlib.crc32(data)
 
 
 def pace(r, rate):
@@ -264,6 +260,10 @@ def serve(n, share):
     if 10 < n <= N:
         return  # in a large venue the rest have only roaming subscribers, and the last replay
     spawn("trader", f"trader-wire-{n}", wire_trader, n, RATE * share, Link)
+    spawn("reader", f"reader-library-{n}", library_reader, n)
+    spawn("reader", f"tape-library-{n}", library_tape, lambda _: n)
+    if OPTIONS["clients"] == "few":
+        return
     if n in (1, 3):
         spawn("trader", f"trader-wire-web-{n}", wire_trader, n, min(RATE * share / 8, 100), WebLink)
     if n <= 2:
@@ -272,6 +272,5 @@ def serve(n, share):
         spawn("reader", f"reader-library-command-{n}", command_reader, f"cursor{n}", n)
     if n <= 3:
         spawn("trader", f"trader-library-{n}", library_trader, n, min(RATE * share / 8, 100))
-    spawn("reader", f"reader-library-{n}", library_reader, n)
     if n <= 3:
         spawn("reader", f"reader-wire-{n}", wire_reader, n, WebLink if n == 2 else Link)

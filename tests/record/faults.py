@@ -75,7 +75,8 @@ def look():
 
 def may_lose(n):
     bare.difference_update([it for it in bare if it not in members or is_ready(it)])
-    return bare <= {n}
+    # A clerk with a new disk may wait for every other, so the tape would not go on until the absent return.
+    return bare <= {n} and not (absent and float(OPTIONS["tape_wait"]))
 
 
 def lose(n, old=False):
@@ -233,6 +234,9 @@ def play(kind):
     elif kind == "move":
         fault("move", n), change("move", f"n{n}", f"127.0.1.{n}:{rng.randint(7401, 7499)}", but=n)
         nap(0, 4), down(n), hand_out(n), up(n), nap(0, 3)
+    elif kind == "clerks":
+        fault("clerks", some := rng.sample(members, rng.randint(1, len(members))))
+        change("clerks", *[f"n{it}" for it in some])
     elif kind == "reseed":
         change("reseed")
     elif kind == "wipe" and may_lose(n):

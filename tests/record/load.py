@@ -32,9 +32,26 @@ from rig import (
 )
 
 # isort: split
-from clients import command_reader, kids, library_reader, note_message, serve, spawn
+from clients import any_member, command_reader, kids, library_reader, note_message, serve, spawn
 from faults import admit, come_back, fault, hand_out, log, look, members, nap, play, up
 from run import OPTIONS, OUT, now, recorder, rng
+from tape_readers import command_tape, library_tape, prove, tip, web_tape
+
+
+def tape_goes_on(after, limit):
+    """Every node must get blocks that no node had when the fault ended. The last block is then proved."""
+    began, newest = now(), max(tip(n) or 0 for n in members) + 2
+    stuck = []
+    for n in members:
+        has_it = until(lambda n=n: look() or (tip(n) or 0) > newest, began + limit - now())
+        log("goes-on", after, n, now() - began if has_it else None)
+        if not has_it:
+            stuck.append(n), say(f"node {n} is at block {tip(n)}, short of {newest}:", status(n).get("tape"))
+    say(f"waited {now() - began:.1f} s for the tape")
+    if not stuck and (last := tip(n)):
+        log("proof", n, last - 1, *prove(n, last - 1))
+    return not stuck
+
 
 ec("venue", "new", "case")
 for n in members:
@@ -49,17 +66,19 @@ need(ready(*members), "a cold start")
 log("options", OPTIONS)
 for n in members:
     serve(n, {1: 0.6, 2: 0.25, 3: 0.1}.get(n, 0.005))
-for i in (1, 2):
-    spawn("reader", f"reader-roaming-{i}", library_reader, None)
-spawn("reader", "reader-roaming-command", command_reader, "cursor", None)
-stop_at = now() + float(OPTIONS["seconds"])
-while now() < stop_at:
-    (
-        nap(0, 1.5),
-        look(),
-        come_back(now()),
-        OPTIONS["faults"] and play(rng.choice(OPTIONS["faults"].split(","))),
-    )
+if OPTIONS["clients"] == "all":
+    for i in (1, 2):
+        spawn("reader", f"reader-roaming-{i}", library_reader, None)
+    spawn("reader", "reader-roaming-command", command_reader, "cursor", None)
+spawn("reader", "tape-roaming", library_tape, any_member)
+spawn("reader", "tape-web", web_tape, 1), spawn("reader", "tape-command", command_tape, members[:2][-1])
+stop_at, script = now() + float(OPTIONS["seconds"]), OPTIONS["script"].split(",")
+while script if OPTIONS["script"] else now() < stop_at:
+    nap(0, 1.5), look(), come_back(now())
+    if kind := script.pop(0) if OPTIONS["script"] else rng.choice(OPTIONS["faults"].split(",")):
+        play(kind)
+    if (limit := float(OPTIONS["tape_wait"])) and not tape_goes_on(kind, limit):
+        break
 look(), come_back(1e18), fault("calm")
 fault("recovered", bool(ready(*members, limit=float(OPTIONS["settle"]))))
 time.sleep(1), Path("quiet").touch()
@@ -76,6 +95,7 @@ time.sleep(3)
 until(lambda: all(is_ready(n) and status(n)["health"]["confirming"] for n in members), 20), look()
 for n in members:
     log("health", n, status(n)["health"])
+tape_goes_on("calm", float(OPTIONS["settle"]))
 time.sleep(6), Path("over").touch(), log("members", members)
 for pid in kids["trader"] + kids["reader"]:
     os.waitpid(pid, 0)
@@ -87,4 +107,7 @@ for n in members:
     note.file.close(), (OUT / f"status-{n}.json").write_text(json.dumps(status(n)))
 for it in Path().glob("*.log"):
     shutil.copy(it, OUT)
-say("recorded"), kill(*nodes), leave(subprocess.run([sys.executable, HERE / "check.py", OUT]).returncode)
+say("recorded"), kill(*nodes)
+leave(
+    max(subprocess.run([sys.executable, HERE / it, OUT]).returncode for it in ("check_tape.py", "check.py"))
+)

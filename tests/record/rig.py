@@ -260,6 +260,9 @@ class WebLink(Link):
     def send(self, id_, data):
         self.write({"type": "publish", "id": id_, "base64": base64.b64encode(data).decode()})
 
+    def decode(self, text):
+        return from_json(text)
+
     def split(self, data):
         at, out = 0, []
         while len(data) - at >= 2:
@@ -269,7 +272,7 @@ class WebLink(Link):
             if stop_at > len(data):
                 break
             if data[at] == 0x81:
-                out.append(from_json(data[start:stop_at]))
+                out.append(self.decode(data[start:stop_at]))
             at = stop_at
         return out, data[at:]
 

@@ -13,7 +13,7 @@ from rig import (
 ALL = "kill,term,blackout,rolling,pause,isolate,split,oneway,loss,wipe,strand,backup,restore"
 ALL += ",rotate,revoke,join,leave"
 ALL += ",disk,power-cut,starve,reseed,hidden-key"
-ALL += ",unreadable,damage,hot-backup,stale"  # and revive, away, move, clock, long-split
+ALL += ",unreadable,damage,hot-backup,stale"  # and clerks, revive, away, move, clock, long-split
 OPTIONS = {
     "seed": "1",
     "delay": "0",
@@ -24,6 +24,9 @@ OPTIONS = {
     "settle": "90",
     "keeper": "0",
     "faults": ALL,
+    "script": "",
+    "clients": "all",
+    "tape_wait": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),
