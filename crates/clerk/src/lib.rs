@@ -60,7 +60,8 @@ pub enum Input {
     Stored(Arc<Certified>),
     /// The node has asked the members that it can reach for newer blocks.
     CaughtUp(bool),
-    /// The node is in touch with every other member, or no longer is.
+    /// Every other member has just said that it has no more blocks than this node. It matters only while the clerk's
+    /// standing is [`Standing::AwaitingMembers`].
     HearsEveryone(bool),
     /// The hold that this clerk asks for.
     Hold {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use evencast_clerk::{Hooks, Input as ToClerk, Output, Running, Standing};
 use evencast_proto::Production;
-use evencast_replica::Replica;
+use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
 use evencast_sys::host::lower_priority;
 use evencast_tape::{Certified, Ledger};
@@ -17,6 +17,8 @@ use super::{ClerkStatus, Desk, Input, Setup, Voice};
 
 const START_AGAIN: Duration = Duration::from_secs(5);
 const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
+const POLL_EVERY: Duration = Duration::from_millis(500);
+const ANSWER_HOLDS: Duration = Duration::from_secs(3);
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
@@ -24,6 +26,8 @@ const WANTED_BATCHES: usize = 1000;
 pub(super) struct Clerking {
     untaped: BTreeMap<NodeId, Sequence>,
     office: Option<Office>,
+    /// Where each member last said that its tape ends, and when.
+    ends: BTreeMap<NodeId, (u64, Instant)>,
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
 }
@@ -32,7 +36,7 @@ struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     is_caught_up: bool,
-    hears_everyone: bool,
+    polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
     sound_at: Instant,
@@ -40,7 +44,7 @@ struct Office {
 
 impl Clerking {
     pub fn new(untaped: BTreeMap<NodeId, Sequence>) -> Self {
-        Self { untaped, office: None, failure: None }
+        Self { untaped, office: None, ends: BTreeMap::new(), failure: None }
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -95,16 +99,10 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, hears_everyone, asked_hold_at)) =
+                let (roster, (is_caught_up, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
-                self.office = Some(Office {
-                    clerk,
-                    roster,
-                    is_caught_up,
-                    hears_everyone,
-                    asked_hold_at,
-                    sound_at: now,
-                });
+                self.office =
+                    Some(Office { clerk, roster, is_caught_up, polled_at, asked_hold_at, sound_at: now });
                 self.failure = None;
             }
             Err(error) => {
@@ -129,26 +127,39 @@ impl Clerking {
     }
 
     /// `is_synced` says that the clerk has been given every block that the replica has.
-    pub fn tend(
-        &mut self,
-        roster: &Arc<Roster>,
-        replica: &Replica<Production>,
-        is_synced: bool,
-        peers: usize,
-    ) {
+    pub fn tend(&mut self, roster: &Arc<Roster>, replica: &Replica<Production>, is_synced: bool) {
         let Some(office) = &mut self.office else { return };
         if !Arc::ptr_eq(&office.roster, roster) {
             office.roster = Arc::clone(roster);
             office.clerk.tell(ToClerk::Roster(Arc::clone(roster)));
         }
-        let hears_everyone = peers + 1 >= roster.ids().len();
-        if std::mem::replace(&mut office.hears_everyone, hears_everyone) != hears_everyone {
-            office.clerk.tell(ToClerk::HearsEveryone(hears_everyone));
-        }
         if !office.is_caught_up && replica.is_caught_up() && is_synced {
             office.is_caught_up = true;
             office.clerk.tell(ToClerk::CaughtUp(true));
         }
+    }
+
+    /// While the clerk waits for every member, asks each where its tape ends. A session proves nothing, since it outlives
+    /// a partition.
+    pub fn poll_members(&mut self, now: Instant, me: NodeId, blocks: u64, desk: &Desk) {
+        let Some(office) = self.office.as_mut().filter(|it| now >= it.polled_at + POLL_EVERY) else { return };
+        office.polled_at = now;
+        let others = || office.roster.ids().iter().copied().filter(|&id| id != me);
+        let is_level =
+            |id| self.ends.get(&id).is_some_and(|&(next, at)| next <= blocks && now < at + ANSWER_HOLDS);
+        if office.clerk.status().standing == Standing::AwaitingMembers {
+            office.clerk.tell(ToClerk::HearsEveryone(others().all(is_level)));
+            let ask =
+                Note::Ask { number: blocks, offset: u32::MAX, form: Form::Bare, follow: false }.encode();
+            desk.send(Voice::Replica, others().map(|to| (to, ask.clone().into())));
+        } else {
+            office.clerk.tell(ToClerk::HearsEveryone(false));
+        }
+    }
+
+    /// A member's tape ends before block `next`.
+    pub fn handle_end(&mut self, now: Instant, from: NodeId, next: u64) {
+        self.ends.insert(from, (next, now));
     }
 
     pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {

@@ -185,6 +185,9 @@ impl Keeper {
     }
 
     fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
+        if let Note::End { next, .. } = note {
+            self.clerking.handle_end(arrived.mono, from, next);
+        }
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
             Note::AskTime { asked } if is_clerk(self.setup.me) => {
@@ -307,7 +310,8 @@ impl Keeper {
         if self.unsynced.is_empty() {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
-        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty(), outlook.peers.len());
+        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
     }
 
     fn publish_status(&self) {
