@@ -1,0 +1,38 @@
+# A clerk's disk
+
+## The problem
+
+In the trial the engine started without complaint after its log of votes was cut, and after a bit was flipped in it. It takes any bad record for a torn write. The release that we pin also lacks a later mend to
+its recovery from torn writes. And it syncs its votes, its cache of proposals and two archives separately, in many small files.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The engine's files, and a mark of our own with the last view voted | One more sync for each vote. It would not show a flipped bit in the archives, on which the engine panics. Not built. |
+| **The engine's files in memory, with every change in one log of ours** | Kept. |
+
+The engine's syncs do nothing. The clerk holds back all that the engine says after a vote, appends the changes as one record, syncs once, and then lets it out. So what is on the disk is always the whole store at one moment,
+and nothing that has left rests on a later one. The engine never meets a torn write, or a file that is newer than its neighbour.
+
+That is two syncs for each proposal, whatever the engine does: 38 a second at the full rate. The batches of a proposal go in the same record as the vote for it, so rule 6 costs no sync of its own.
+The leader's proposal leaves before the sync, since it binds nobody.
+
+## Torn or damaged
+
+Both look like a bad last record. The log's head has the length that was last synced. It is written after each sync and carried by the next, so it may lag but never leads. A log that is sound for less than that is damaged.
+A test flips a bit in every byte, and cuts at every length.
+
+One case is missed: damage to the very last record, after a power cut that also lost the head's update. Closing it would take a second sync for each vote. That disk is then an old one, which [the other clerks can show](tape-clerk-recovery.md).
+
+A damaged log's sound part is kept, since it is a true earlier state. That it was damaged is saved with the next write, so a second restart does not clear the doubt.
+
+## Bounded
+
+Marshal keeps 16 proposals behind what the node has stored, and a clerk that is further behind follows its node's tape. The log is written afresh when it has grown by seven times the live data, or by 32 MB.
+With only the first bound it reached 120 MB while catching up from a 5 s stall at 20,000 orders/s. The manual's figures were taken before the second.
+
+Marshal starts from a final proposal, and wants its body. After every clerk has lost its disk nobody has that, since members keep only blocks and certificates. A ballot's digest does not need the body, so a
+stub with no blocks stands in.
+
+**A slip.** I first let any body pass under a ballot that the node had stored. A false clerk could then have given others a made-up parent, and so a wrong cut to vote on. Reading the code again found it, and no test had.
