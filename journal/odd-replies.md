@@ -15,7 +15,7 @@ The tracker then failed as it does on real routers, and it failed as badly at on
 | One reply in fifty held | 85 | 14 |
 | One in five | 106 | 14 |
 
-I worked on those seeds. [The figures](../docs/figures.md#venues-on-real-linux-routers) have fresh ones on real routers.
+I worked on those seeds. [Real routers](#on-real-routers) had fresh ones.
 
 ## The causes
 | Where | The old rule | What it took for a fact |
@@ -59,9 +59,29 @@ A stall does delay both. So a margin now lasts in proportion to its evidence: a 
 - **That the fifth deepest of sixteen readings would do for an uneven queue.** It left half of that queue unmet. Once a queue is believed, a check that its witness seconds counts in full.
 - **That a gateway's cap would age out soon enough.** One sample from a route that was shorter for 300 ms capped a site for 48 s. The test had passed by its dice. A level far above the cap now replaces it.
 
+## On real routers
+These ran on 32 quiet cores, once each, with `evencast routers run --seed 22001-22016 --members 8,20 --facts listed --jobs 32 --patience 60`.
+
+| | 8dbe794 | This rule, and the tape |
+|---|---|---|
+| Fair, of 16 venues of 8 members | 12 | 13 |
+| Fair, of 16 venues of 20 | 16 | 12 |
+| A liar gains, or a member is over 2 ms late while its sender says `fair` | 0 | 0 |
+| Four sites whose routers hold one reply in five: orders read over 2 ms apart, of 480 | 45 | 0 |
+
+**So the aim of 95% is missed, and the drawn venues show no gain from this rule.** A quiet rig holds back no reply, and the release did well on it. The 16 of 34 that prompted this work must have come from a rig that stalled.
+Three venues of 8 failed on both sides: two by a listed slowness, 3.6 and 5.0 ms late, and one by 1 ms with no cause given.
+
+In the four venues of 20 that failed only afterwards, the rig's one thread for the wires was behind on 59 to 81% of frames, and one never started. That build also had the tape, whose clerks talk all the time.
+One venue of 8 carried 14,360 frames with this rule alone, and 35,159 with the tape too. So the tape is the likely cause, but I did not run those four without it.
+
+An earlier run of this rule with no tape, on seeds 21001-21014 and a host that was short of CPU, had 23 of 28 fair. Four had a member 0.7 to 1.2 ms late. In the fifth a liar gained 1.4 ms, and the rehearsal of that seed shows it behind a flooded router and unequal cables.
+Subtracting the widest known branch from a router that answers no datagram would end that gain, and make about as many honest members late by as much. I did not build it.
+
 ## Costs, and what is left
 - A new queue takes three checks to be believed where it took two, and a rise three samples. A check also waits for its witness, which may be far away, but eight checks in a row need none.
 - A queue that is full for under about a twentieth of the time, at a new depth each time, is not met. That is the price of not believing stalls.
 - A router whose delays come in a few fixed sizes would recur. The witness covers the uplink, but a gauge would take that for a branch, and three in a row for a rise until the next prompt reply.
 - The 14 rehearsed venues that are off with no noise have other causes: a listed slowness that this sender's way does not meet, a flooded hop, and [a flood that hides the quicker of two cables](bugs/5.7-other-lies.md).
+- After bursts in the uplink, a surveyed peer is now wrong less often, but [early where it was late](bugs/25.3-restart-under-a-bursty-queue.md).
 - The rule did not shrink the code. It added about 250 lines besides tests, for the witness and the memory. What fills `uplink.rs` is the choice of the router to check, and what fills `standing.rs` is the shapes of sites. Neither is about noise.

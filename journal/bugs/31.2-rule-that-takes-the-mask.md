@@ -25,5 +25,5 @@ The node also stays `fair` under each of these. Only the verdict was looked at.
 The node also tries each mask without the bits that other rules name, and all the masks together. The tester's script then passed, with the node `degraded`.
 `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it` has both sets of rules.
 
-It still tries only a few marks, so rules can be written that hide one. A rule by TOS is still not seen.
-A group of next hops without the compatibility mode now is: the route gives only the group's number, so the node asks the kernel for that object. The same test holds it.
+It still tries only a few marks, so rules can be written that hide one. It also tries each TOS that a rule names, in `a_rule_by_tos_is_seen_until_a_rule_settles_it`.
+A group of next hops without the compatibility mode is seen too: the route gives only the group's number, so the node asks the kernel for that object. The same test holds it.

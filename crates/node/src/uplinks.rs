@@ -108,6 +108,24 @@ mod tests {
     }
 
     #[test]
+    fn a_rule_by_tos_is_seen_until_a_rule_settles_it() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        let (mut watch, roster) = on_a_link();
+        for (change, has_several) in [
+            ("route add default via 192.0.2.1", false),
+            ("route add default via 192.0.2.2 table 100", false),
+            ("rule add tos 0x10 table 100 priority 20", true),
+            ("rule add from 192.0.2.9 table main priority 10", false),
+            ("rule add tos 0x08 fwmark 4 table 100 priority 9", true),
+        ] {
+            ip(change);
+            assert_eq!(watch.has_several(&roster), has_several, "{change}");
+        }
+    }
+
+    #[test]
     fn a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it() {
         if !evencast_netns::in_isolation() {
             return;

@@ -184,7 +184,8 @@ fn takes_orders(health: &Value) -> bool {
     health.get("refusal").is_some_and(Value::is_null)
 }
 
-/// How long it took until all honest nodes took orders, and until they also said `fair`, or that they know better.
+/// How long it took until all honest nodes took orders, and until they also said `fair`. One that knows
+/// its peers to be late is not waited for, and the venue then has no such time.
 fn start(
     daemons: &mut Daemons,
     world: &World,
@@ -201,9 +202,10 @@ fn start(
             started.get_or_insert(began.elapsed());
             let serves_late =
                 |id| daemons.page(id, "/status").is_some_and(|it| it["serves_peers_late"] == true);
-            if healths.iter().zip(honest).all(|(health, &id)| health["fairness"] == "fair" || serves_late(id))
-            {
-                return Ok([started, Some(began.elapsed())]);
+            let unfair =
+                || healths.iter().zip(honest).filter(|it| it.0["fairness"] != "fair").map(|it| *it.1);
+            if unfair().all(serves_late) {
+                return Ok([started, unfair().next().is_none().then(|| began.elapsed())]);
             }
         }
     }

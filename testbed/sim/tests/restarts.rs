@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use evencast_distance::Readiness;
 use evencast_netmodel::{Change, Detour, Network, Place};
 use evencast_proto::Record;
+use evencast_proto::fairness::Reason;
 use evencast_sim::{Config, Simulation, StandIn};
 use evencast_types::{NodeId, OrderId, Refusal};
 use evencast_world::{Action, Disk, RunOptions, Venue, Vouch};
@@ -97,6 +98,11 @@ fn restarted_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) 
     let may_be_degraded = makes_many_late || behind.count() > 1;
     let (mut simulation, is_fair) = warmed_up(venue);
     assert!(is_fair || may_be_degraded);
+    let reasons = simulation.nodes().flat_map(|node| simulation.core(node).unwrap().reasons());
+    assert_eq!(
+        reasons.filter(|it| !matches!(it, Reason::Withheld | Reason::ManyLate)).collect::<Vec<_>>(),
+        []
+    );
     simulation.apply(&Action::Kill(PUBLISHER));
     simulation.apply(&Action::Network(route(Detour::default())));
     simulation.run_until(simulation.now_ns() + SECOND_NS);

@@ -88,7 +88,7 @@ impl Routes {
         };
         targets
             .map(|target| {
-                let Uplink { link, gateway } = self.route(from, target, [])?;
+                let Uplink { link, gateway } = self.route(from, target, 0, [])?;
                 let gateway = gateway?;
                 *known.entry((link, gateway)).or_insert_with(|| hop(link, gateway))
             })
@@ -103,12 +103,12 @@ impl Routes {
             RouteAttribute::Sport(from.port()),
             RouteAttribute::Dport(to.port()),
         ];
-        let raw = self.route(*from.ip(), *to.ip(), [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
-        self.route(*from.ip(), *to.ip(), ports).filter(|&uplink| Some(uplink) != raw)
+        let raw = self.route(*from.ip(), *to.ip(), 0, [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
+        self.route(*from.ip(), *to.ip(), 0, ports).filter(|&uplink| Some(uplink) != raw)
     }
 
     /// The first of `targets` whose packets may leave by one of several uplinks, as a multipath hash or a firewall's
-    /// mark picks. Nothing can ask the kernel what mark a packet will get, so each that a rule names is tried.
+    /// mark picks. Nothing can ask the kernel what mark or TOS a packet will get, so each that a rule names is tried.
     pub fn first_with_several_uplinks(
         &self,
         from: SocketAddrV4,
@@ -122,8 +122,8 @@ impl Routes {
                     .into_iter()
                     .chain([RouteAttribute::IpProtocol(IpProtocol::Udp), RouteAttribute::Mark(mark)])
             };
-            let is_split = |mark| {
-                let entry = self.look_up(*from.ip(), *to.ip(), flow(mark), RouteFlags::FibMatch);
+            let is_split = |(mark, tos)| {
+                let entry = self.look_up(*from.ip(), *to.ip(), tos, flow(mark), RouteFlags::FibMatch);
                 let has_hops = |it: &RouteAttribute| match it {
                     RouteAttribute::MultiPath(hops) => hops.len() > 1,
                     // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
@@ -132,9 +132,9 @@ impl Routes {
                 };
                 entry.is_some_and(|entry| entry.attributes.iter().any(has_hops))
             };
-            let uplink = |mark| self.route(*from.ip(), *to.ip(), flow(mark));
-            let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink(0));
-            is_split(0) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
+            let uplink = |(mark, tos)| self.route(*from.ip(), *to.ip(), tos, flow(mark));
+            let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink((0, 0)));
+            is_split((0, 0)) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
         })
     }
 
@@ -147,10 +147,12 @@ impl Routes {
         Some(attributes.any(|it| it.kind() == NHA_GROUP && it.value().len() > GROUP_ENTRY_BYTES))
     }
 
-    fn marks(&self) -> BTreeSet<u32> {
+    /// Each with a TOS.
+    fn marks(&self) -> BTreeSet<(u32, u8)> {
         let mut request = RuleMessage::default();
         request.header.family = AddressFamily::Inet;
         let (mut marks, mut masks, mut bytes) = (BTreeSet::new(), Vec::new(), vec![0; DUMP_BYTES]);
+        let mut by_tos = Vec::new();
         self.send(Message::GetRule(request), NLM_F_REQUEST | NLM_F_DUMP);
         // Each read makes the kernel queue the next part, until the last.
         while let Ok(length) = (&self.queries).read(&mut bytes) {
@@ -170,6 +172,7 @@ impl Routes {
                         }
                     }
                     marks.extend(mark);
+                    by_tos.extend((rule.header.tos != 0).then_some((mark.unwrap_or(0), rule.header.tos)));
                     masks.extend(mask.filter(|_| mark.is_none()));
                 }
                 rest = rest.get(length.max(1).next_multiple_of(4)..).unwrap_or_default();
@@ -179,7 +182,7 @@ impl Routes {
         // may catch those that it names, or every mark that lacks its own.
         let (named, all) = (marks.iter().fold(0, |a, b| a | b), masks.iter().fold(0, |a, b| a | b));
         marks.extend(masks.into_iter().chain([all]).flat_map(|it| [it, it & !named]).filter(|&it| it != 0));
-        marks
+        marks.into_iter().map(|mark| (mark, 0)).chain(by_tos).collect()
     }
 
     fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
@@ -197,11 +200,13 @@ impl Routes {
         &self,
         from: Ipv4Addr,
         to: Ipv4Addr,
+        tos: u8,
         flow: impl IntoIterator<Item = RouteAttribute>,
         flags: RouteFlags,
     ) -> Option<RouteMessage> {
         let mut request = RouteMessage::default();
         (request.header.address_family, request.header.flags) = (AddressFamily::Inet, flags);
+        request.header.tos = tos;
         (request.header.source_prefix_length, request.header.destination_prefix_length) = (32, 32);
         request.attributes =
             vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
@@ -214,9 +219,10 @@ impl Routes {
         &self,
         from: Ipv4Addr,
         to: Ipv4Addr,
+        tos: u8,
         flow: impl IntoIterator<Item = RouteAttribute>,
     ) -> Option<Uplink> {
-        let reply = self.look_up(from, to, flow, RouteFlags::empty())?;
+        let reply = self.look_up(from, to, tos, flow, RouteFlags::empty())?;
         let (mut link, mut gateway) = (None, None);
         for attribute in reply.attributes {
             match attribute {

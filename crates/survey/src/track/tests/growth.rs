@@ -99,3 +99,10 @@ fn a_credit_is_right_soon_after_bursts_that_have_passed_for_branches() {
     let credits = credits_after_bursts(Some(GATEWAY), 122, true).map(Option::unwrap);
     assert_eq!(credits, [60; 3]);
 }
+
+#[test]
+#[should_panic(expected = "open bug 25.3")]
+fn no_peer_is_early_soon_after_bursts() {
+    let credits = credits_after_bursts(Some(GATEWAY), 1311, true).map(Option::unwrap);
+    assert_eq!(credits, [60; 3], "open bug 25.3");
+}
