@@ -121,3 +121,8 @@ Beside 18 busy loops on 10 cores, one run each of tests/operate, tests/node.rs, 
 | The venue's capacity, and the successors of the scripts of 2.18 and 25.3 | Left. Each strict form is an expected failure, so only a fix of its bug restores it |
 | A slow greeting, a clock that is set back, and `an_own_anchor_that_answers…` | Left. Each follows a change of behaviour |
 | The simulator's `restarted_after_a_shortening` | Left. I tried wanting `fair` wherever the roster lists every site, and the listed venue of 40 was not. The test adds 13 ms to a link that the roster states without them, so `degraded` is probably right |
+
+## Not yet shown
+- **The benchmark has not passed since it moved,** for want of a quiet machine. At 62ffba83, at a load of about 150, 18 of its 22 tests passed. In three of the four failures the wires were behind on 40 to 69% of frames, and in the fourth a post's haul had grown to 364 ms. That says nothing about the estimator either way.
+- **Three clean runs beside 64 busy loops.** Two whole runs at loads of 100 to 300 took 1,221 and 1,469 s. The first failed on two lints and the false `fair`, and the second only on the old test of the hold.
+- The time and the disk that CI takes on an idle machine. `.ci/test` now prints the second.
