@@ -55,10 +55,25 @@ For each it asked whether the promise is still guarded as strictly. Where a test
 | The line of 20 in `standing.rs` is 162 ms long, not 190 | As strict. The old one was past `max_delay_ms`, which now has its own test |
 | Neighbours that are held back | Stricter: one is enough |
 | A check that meets a deeper burst takes three samples, not two | It follows [the new rule](odd-replies.md), with the same assertions |
+| An opening brings the batches that it builds on | **Turned round.** A confirmed order can be in no block, which was stated only as a limit. It is now [41.1](bugs/41.1-the-tape-and-the-witnesses-differ.md), with the old test as an expected failure |
+| The simulator's restarts excused any node that shared its uplink, and `routers run` timed a `degraded` venue as fair | **Weaker.** Their author now checks the reason, and gives such a venue no time |
+| 25.3 and 31.2 had lost their expected failures, and stayed known issues | Their author mended 31.2, and ran the seeds of 25.3 again. Those found peers 10 ms early, and one is now the expected failure |
 | One far peer of eight that seems next door leaves a node `fair` | Turned round on purpose, so that liars cannot degrade it. The known issue 5.5 covers it |
+
+## The watchers
+
+These were read before they landed. At first no test replaced the 20 of the auditors, none played `false-watch`, and one form of `hide-address` was judged nowhere. Their author added all three.
+The new tests are of another mechanism, and were matched to the old by their names alone. Three promises are weaker by design:
+
+- A member that answers nothing keeps a dead hop's credit for up to 10 s, not 3. The old form is an expected failure of 10.2.
+- A credit lapses behind a flood that lets nothing through, where it used to stand. It stands if one probe in a hundred gets through.
+- The rehearsed venue of seed 1021 with 20 members is no longer fair in half a minute. That is an expected failure too.
 
 ## What stays weaker
 
+- The benchmark, which alone holds real daemons to the old limits, [has not passed since it moved](steady-ci.md#not-yet-shown).
+- The test of the hold wants one order that draws no line on standard error. A line that only some held orders draw would pass.
+- A damaged block of the tape is not fetched again. That is stated as a limit, and has no expected failure.
 - CI holds real daemons to 5 ms, not 500 us. It no longer asks them to start within 90 s, to tell a late member so, or to pass a review of a drawn venue's facts. The benchmark does, and the virtual trials ask it of the estimator.
 - On real daemons CI accepts relays, and a flooded borrower, that spare only one order its repair.
 - No trial in virtual time has the post of seed 147.

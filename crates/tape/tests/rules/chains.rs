@@ -36,6 +36,19 @@ fn an_opening_closes_the_epoch_before_and_needs_none_of_its_batches() {
     assert!(tape.decide(&[], &[&abandoned], &held).blocks[0].entries.is_empty());
 }
 
+/// The desks have given up waiting for `kept` to be final.
+#[test]
+#[should_panic(expected = "open bug 41.1")]
+fn an_opening_brings_the_batches_that_it_builds_on() {
+    let root = first(50, 1);
+    let kept = after(&root, 2, "");
+    let opening = sign(50, kept.receipt().place(), 1000, 70, "");
+    let (mut tape, held) = (Tape::new(4), Held::of([&root, &kept, &opening]));
+    tape.decide(&[&root], &[], &held);
+    let second = tape.decide(&[&opening], &[], &held);
+    assert_eq!(entries(&second.blocks[0]), [(row(&kept), at(70)), (row(&opening), at(70))], "open bug 41.1");
+}
+
 #[test]
 fn a_publisher_with_older_history_starts_at_its_opening() {
     let opening = sign(50, first(50, -99_000).receipt().place(), 1000, 5, "");
