@@ -133,7 +133,9 @@ def measure(
         writer = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0
         )
-        pipes.append(stack.enter_context(writer).stdin.fileno() if writer.stdin else -1)
+        stack.enter_context(writer)
+        assert writer.stdin
+        pipes.append(writer.stdin.fileno())
     victims = [str(node["id"]) for node in nodes[1:]] if options.kill else []
     faults = [[verb, victim] for victim in victims for verb in ("kill", "restart")]
     before = [usage(options.binary, lab, node) for node in watched]

@@ -116,7 +116,11 @@ impl Peer {
                     heartbeat,
                 ]
             }
-            Request::Terms(_) | Request::History(_) | Request::Steady | Request::AskTime { .. } => return,
+            Request::Terms(_)
+            | Request::History(_)
+            | Request::Steady
+            | Request::AskTime { .. }
+            | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
                 vec![Message::Subscribed { cursor: Cursor::default().positions() }]

@@ -243,9 +243,12 @@ async fn a_balancer_may_check_health_by_head_or_options() {
         ask("HEAD").await.starts_with("HTTP/1.1 503") && ask("OPTIONS").await.starts_with("HTTP/1.1 503")
     );
     rig.core().link().set_health(evencast_client::Health::GOOD);
-    let (whole, head) = (ask("GET").await, ask("HEAD").await);
+    let head = ask("HEAD").await;
     assert!(head.starts_with("HTTP/1.1 200") && head.ends_with("\r\n\r\n"), "{head}");
-    assert!(whole.starts_with(&head) && whole.len() > head.len());
+    // The length of /health changes from moment to moment, and that of this page does not.
+    let peers =
+        async |method| exchange(rig.address(), format!("{method} /peers HTTP/1.0\r\n\r\n").as_bytes()).await;
+    assert_eq!(peers("GET").await, [peers("HEAD").await, b"Peers".to_vec()].concat());
     assert!(ask("OPTIONS").await.starts_with("HTTP/1.1 200"));
     let refused = ask("POST").await;
     assert!(refused.starts_with("HTTP/1.1 405") && refused.contains("\r\nAllow: GET, HEAD, OPTIONS\r\n"));
