@@ -45,3 +45,9 @@ So a node keeps its own clock while it is within bounds that a third of the cler
 at most the 25 ms of grace, since beyond that its batches seem late.
 
 A node with posts keeps its own clock, because its posts send by theirs. Otherwise clerks with wrong clocks could spread its copies.
+
+## What is left
+
+- **Added delay misses its limit**, at 15.5 ms against 15 in the lab. The notice's lead is 10 ms of that, its slack 2, and the wait for a batch 3.
+- **Measured simulations do not hold yet.** One call of `agree_tape_terms` at the end of the warm-up turns it on. With it, at least 79 of the 84 tests of attacks passed, and one failed: `subnet-moves-home`, begun late, gained 5 ms on one publisher's orders.
+  We did not find out whether that is a real gain, or the measure's window, which goes by the time of submission. The test of slow planning also needs a cost above the 3 ms by which a held batch is booked early.

@@ -47,3 +47,10 @@ not run since the upgrade, in a venue where a third of the clerks have lost thei
    It now asks that peer for its latest.
 6. **That a member could go on asking for batches until it was level.** One that was 75 ms from its peers lacked a batch for a moment after a restart. It then fetched whole entries at one window for each round trip, or 500 KB/s, from a tape
    of 800 KB/s, and never caught up. It now goes back to briefs as soon as its stream has an entry's batches.
+
+## What is left
+
+- The log does not wait for the tape, so a long stop loses orders from it. Keeping a publisher's batches until they are final would make the stream stop with the tape. That belongs with the end of the witnesses.
+- A sync of the tape that fails, and later succeeds, is believed. Linux may have dropped the pages in between.
+- Hand-over at a clerk rose from about 1.0 to 1.7 ms at p99. We did not find how much of that is the core thread's part, and how much is threads that share cores.
+- On a machine with over 100 other threads waiting, four clerks in one city gave 227 ms at p50, and 20% of orders were late. On a quiet one it was 68 ms, and none.
