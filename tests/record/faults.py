@@ -27,6 +27,7 @@ from rig import (
 from run import KEEPER, OPTIONS, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
+named_clerks = []
 
 
 def fault(*row):
@@ -117,7 +118,14 @@ def join(n, away=None):
     members.append(n), bare.add(n), fault("join", n), up(n), serve(n, 0.005)
 
 
+def name_clerks(some, away=None):
+    named_clerks[:] = some
+    fault("clerks", some), change("clerks", *[f"n{it}" for it in some], away=away)
+
+
 def remove(n, away=None):
+    if [it for it in named_clerks if it in members] == [n]:  # a roster must keep a clerk
+        name_clerks(rest(n), away)
     members.remove(n), fault("leave", n), os.remove(f"member{n}"), change("remove", f"n{n}", away=away)
 
 
@@ -235,8 +243,7 @@ def play(kind):
         fault("move", n), change("move", f"n{n}", f"127.0.1.{n}:{rng.randint(7401, 7499)}", but=n)
         nap(0, 4), down(n), hand_out(n), up(n), nap(0, 3)
     elif kind == "clerks":
-        fault("clerks", some := rng.sample(members, rng.randint(1, len(members))))
-        change("clerks", *[f"n{it}" for it in some])
+        name_clerks(rng.sample(members, rng.randint(1, len(members))))
     elif kind == "reseed":
         change("reseed")
     elif kind == "wipe" and may_lose(n):
