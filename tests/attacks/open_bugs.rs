@@ -2,9 +2,11 @@
 
 use evencast_baselines::EstimatorKind::{Anchor, DirectPing};
 use evencast_colluders::Trick::{self, *};
+use evencast_colluders::cast;
 use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
 use evencast_measure::Variant;
 use evencast_proto::RoutePolicy;
+use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
 use evencast_world::{Flow, ProfileName, RunOptions, Vouch};
 
 use crate::duel::{duel, options, playing, run, twins};
@@ -93,4 +95,37 @@ fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
     };
     let (held, unheld) = (overtaken(Variant::Honest), overtaken(Variant::Attacked));
     assert!(unheld <= held + 0.05, "open bug 5.13: {held} of peers when held, and {unheld} when not");
+}
+
+fn rare_pulses() -> RunOptions {
+    let scenario =
+        Some(concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/rare-pulses.toml").into());
+    let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, scenario, ..RunOptions::default() };
+    RunOptions { nodes: 40, colluders: 0.0, rate: 100.0, seed: 9123, profile: ProfileName::Crowded, ..listed }
+}
+
+#[test]
+#[should_panic(expected = "open bug 39.3")]
+fn a_short_queue_that_keeps_returning_pays_only_at_first() {
+    const FOURTH_PULSE_NS: u64 = 37_000_000_000;
+    let venue = cast(&rare_pulses(), Variant::Honest).unwrap().0;
+    let (busiest, config) = (venue.busiest(), Config::new(&venue));
+    let mut simulation = Simulation::<StandIn>::new(venue, None, config);
+    simulation.warm_up(300, |_, _| ());
+    let mut margins = Vec::new();
+    simulation.play(false, TICK_NS, |simulation, elapsed_ns| {
+        let estimator = simulation.core(busiest).unwrap().estimator();
+        let widest = simulation.nodes().map(|peer| estimator.margin(peer)).max().unwrap();
+        margins.extend((elapsed_ns < FOURTH_PULSE_NS).then_some(widest.as_millis()));
+    });
+    assert!(margins.iter().any(|&ms| ms >= 29), "no pulse was seen");
+    let last_ms = margins.pop().unwrap();
+    assert!(last_ms >= 29, "open bug 39.3: the fourth pulse meets a margin of {last_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug 39.4")]
+fn a_short_queue_in_an_uplink_draws_no_storm_of_probes() {
+    let probes = run(&rare_pulses(), Variant::Honest, |_| ()).0.report.probes_per_s.router_max;
+    assert!(probes <= 350, "open bug 39.4: {probes} a second");
 }

@@ -1,0 +1,30 @@
+# 39.3: A short queue that returns every few seconds pays each time
+
+A fairness tester, a model, found it in the simulator. Its grade is Wrong, and it is open. It is a regression from 8dbe794.
+
+## The promise
+
+A queue gains its holder nothing once it has been seen.
+
+## How it shows
+
+The busiest publisher's uplink holds a queue of 30 ms for 250 ms in every 12 s. Its neighbours' copies do not pass that link, so they read early until each pulse is seen.
+The sender sees the pulses, but has no margin left when the fourth begins.
+
+These are the simulated shares of all copies that landed over 1 ms early in the minute after the first pulse, in listed venues with no colluders.
+
+| Venue | Seed | 8dbe794 | Since "Count a late reply only once it recurs" |
+|---|---|---|---|
+| `crowded`, 40 nodes | 9122 | 0.33% | 0.46% |
+| `crowded`, 40 nodes | 9123 | 0.04% | 0.15% |
+| `clean`, 100 nodes | 9122 | 0.20% | 0.20% |
+| `clean`, 100 nodes | 9123 | 0.06% | 0.09% |
+
+So 8dbe794 let such pulses pay too, though less. Why it did was not traced. The thirteen forms of `queue-at-sender` gave much the same figures on both builds, since none of them rests for so long.
+
+## The cause
+
+So that a stall is soon forgotten, a depth now counts for a second for each check that meets it, and for twenty times as long as it has stood ([odd-replies.md](../odd-replies.md)). A pulse of 250 ms is therefore forgotten before the next.
+That the same depth has come back is not remembered. No fix was tried.
+
+`a_short_queue_that_keeps_returning_pays_only_at_first` in tests/attacks/open_bugs.rs is expected to fail.
