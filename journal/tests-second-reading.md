@@ -62,7 +62,7 @@ For each it asked whether the promise is still guarded as strictly. Where a test
 
 ## The watchers
 
-These were read before they landed. At first no test replaced the 20 of the auditors, none played `false-watch`, and one form of `hide-address` was judged nowhere. Their author added all three.
+These were read on their branch, which had not landed when this was written. At first no test replaced the 20 of the auditors, none played `false-watch`, and one form of `hide-address` was judged nowhere. Their author added all three.
 The new tests are of another mechanism, and were matched to the old by their names alone. Three promises are weaker by design:
 
 - A member that answers nothing keeps a dead hop's credit for up to 10 s, not 3. The old form is an expected failure of 10.2.
