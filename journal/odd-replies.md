@@ -57,6 +57,7 @@ A stall does delay both. So a margin now lasts in proportion to its evidence: a 
 - **That a witness could be held to its station's floor.** The floor is that of the quickest ECMP branch, and the echo often takes another. The difference recurred at every held check, and became a margin of 1 to 4 ms. The witness now repeats the very echo that was quickest.
 - **That the venues which never started were my doing.** They were the frozen gauge, which the release has too.
 - **That the fifth deepest of sixteen readings would do for an uneven queue.** It left half of that queue unmet. Once a queue is believed, a check that its witness seconds counts in full.
+- **That a memory in proportion would do for every pulse.** A tester, a model, held 30 ms for 250 ms in every 12 s. Each pulse was forgotten before the next, and paid again, which the release had not allowed. A steady depth that comes back within a minute now counts for the whole of it.
 - **That a gateway's cap would age out soon enough.** One sample from a route that was shorter for 300 ms capped a site for 48 s. The test had passed by its dice. A level far above the cap now replaces it.
 
 ## On real routers

@@ -1,6 +1,6 @@
 # 39.3: A short queue that returns every few seconds pays each time
 
-A fairness tester, a model, found it in the simulator. Its grade is Wrong, and it is open. It is a regression from 8dbe794.
+A fairness tester, a model, found it in the simulator. Its grade is Wrong, and it is fixed. It was a regression from 8dbe794.
 
 ## The promise
 
@@ -25,6 +25,10 @@ So 8dbe794 let such pulses pay too, though less. Why it did was not traced. The 
 ## The cause
 
 So that a stall is soon forgotten, a depth now counts for a second for each check that meets it, and for twenty times as long as it has stood ([odd-replies.md](../odd-replies.md)). A pulse of 250 ms is therefore forgotten before the next.
-That the same depth has come back is not remembered. No fix was tried.
+That the same depth has come back was not remembered.
 
-`a_short_queue_that_keeps_returning_pays_only_at_first` in tests/attacks/open_bugs.rs is expected to fail.
+## The fix
+
+A stall drains, so its depth does not recur. A queue whose depth does recur, and that begins again within a minute, now counts for the whole minute. A pulse whose depth also changes from check to check is still forgotten.
+
+`a_short_queue_that_keeps_returning_pays_only_at_first` in tests/attacks/open_bugs.rs holds it, with `a_short_pulse_that_comes_back_counts_for_a_minute_whatever_its_depth` in the queue's own tests.

@@ -105,7 +105,6 @@ fn rare_pulses() -> RunOptions {
 }
 
 #[test]
-#[should_panic(expected = "open bug 39.3")]
 fn a_short_queue_that_keeps_returning_pays_only_at_first() {
     const FOURTH_PULSE_NS: u64 = 37_000_000_000;
     let venue = cast(&rare_pulses(), Variant::Honest).unwrap().0;

@@ -58,6 +58,8 @@ pub struct Queue {
     /// The depths that have been believed, each with the time until which it counts.
     depths: SmallVec<[(Micros, Instant); 2]>,
     shortest: (Micros, Instant),
+    /// Until then, a depth that recurs is the return of an earlier one.
+    returns_until: Instant,
 }
 
 /// What a check has shown.
@@ -135,6 +137,14 @@ impl Queue {
         let is_seconded = witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE);
         let shown = if is_seconded && self.longest_until(now) > SLIGHT { reading } else { shown };
         let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
+        // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
+        if believed > SLIGHT && level::recurs(believed, &readings) {
+            let has_begun = self.latest.0 + Micros::NOISE < believed;
+            if now < std::mem::replace(&mut self.returns_until, now + QUEUE_LASTS) && has_begun {
+                self.depths.retain(|it| it.0 > believed + Micros::NOISE);
+                self.depths.push((believed, now + QUEUE_LASTS));
+            }
+        }
         self.remember(now, sent, believed);
         let is_settled = self.longest_until(now + YOUNG) + Micros::NOISE >= reading;
         Some(Sight { reading, believed, is_settled })
@@ -275,6 +285,13 @@ mod tests {
             let third = (0..).filter(|nth| nth % period >= period - full).nth(2).unwrap() as usize;
             assert!(queues[third..].iter().all(|&us| us == 30_000), "{full} of {period}");
         }
+    }
+
+    #[test]
+    fn a_short_pulse_that_comes_back_counts_for_a_minute_whatever_its_depth() {
+        let queues =
+            queues(3000, |nth| [(30_000 + 1000 * (nth as i32 / 300 % 2)) * i32::from(nth % 300 >= 294); 2]);
+        assert!(queues[600..].iter().all(|&us| us >= 30_000));
     }
 
     #[test]
