@@ -58,8 +58,8 @@ pub struct Queue {
     /// The depths that have been believed, each with the time until which it counts.
     depths: SmallVec<[(Micros, Instant); 2]>,
     shortest: (Micros, Instant),
-    /// Until then, a depth that recurs is the return of an earlier one.
-    returns_until: Instant,
+    /// When a depth last recurred.
+    recurred_at: Option<Instant>,
 }
 
 /// What a check has shown.
@@ -139,8 +139,8 @@ impl Queue {
         let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
         // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
         if believed > SLIGHT && level::recurs(believed, &readings) {
-            let has_begun = self.latest.0 + Micros::NOISE < believed;
-            if now < std::mem::replace(&mut self.returns_until, now + QUEUE_LASTS) && has_begun {
+            let rest = self.recurred_at.replace(now).map(|at| now - at);
+            if rest.is_some_and(|rest| (EACH_SIGHT.0..QUEUE_LASTS).contains(&rest)) {
                 self.depths.retain(|it| it.0 > believed + Micros::NOISE);
                 self.depths.push((believed, now + QUEUE_LASTS));
             }

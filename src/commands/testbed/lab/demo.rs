@@ -19,10 +19,10 @@ const ESTIMATORS: [(EstimatorName, &str); 4] = [
     (EstimatorName::LastHop, "traceroute"),
     (EstimatorName::Anchor, "Evencast"),
 ];
-const SECONDS: f64 = 3.0;
+const SECONDS: f64 = 2.0;
 /// A busy machine can keep a node from saying `fair`, and the table then shows what that costs.
 const PATIENCE: Patience =
-    Patience { settle: Duration::from_millis(500), start_limit: Duration::from_secs(25), start_anyway: true };
+    Patience { settle: Duration::from_millis(500), start_limit: Duration::from_secs(12), start_anyway: true };
 /// Members whose sites are not listed must be surveyed, and liars drag that out.
 const SURVEY_LIMIT: Duration = Duration::from_secs(150);
 
@@ -53,7 +53,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let options = RunOptions {
-            nodes: self.nodes.unwrap_or((2 * cores).clamp(20, 40)),
+            nodes: self.nodes.unwrap_or((2 * cores).clamp(13, 26)),
             rate: (6 * cores).clamp(50, 200) as f64,
             seconds: SECONDS,
             seed: self.seed,
@@ -76,16 +76,12 @@ impl Args {
 
         let line = Line::new();
         let with = |estimator| RunOptions { estimator, ..options.clone() };
-        // All four start now, so that the slow surveys go on while the quick estimators are measured. The
-        // naive ones are out by milliseconds, and need no cores of their own to show it.
-        let mut runs = Vec::new();
-        for (estimator, _) in ESTIMATORS.into_iter().rev() {
-            let pace = if estimator == EstimatorName::Anchor { Pace::Exact } else { Pace::Relaxed };
-            let setup = Setup { pace, ..Setup::new(Script::single(with(estimator))) };
-            runs.extend(entered.map(|entered| Run::start(entered, setup)).transpose()?);
-        }
         let start_limit = if options.pin_subnets { PATIENCE.start_limit } else { SURVEY_LIMIT };
-        let finish = |run: Run| {
+        // One venue runs at a time, since the start of one would stall the wires of the others. The naive estimators are
+        // out by milliseconds, and need no cores of their own to show it.
+        let play = |entered, estimator| {
+            let pace = if estimator == EstimatorName::Anchor { Pace::Exact } else { Pace::Relaxed };
+            let run = Run::start(entered, Setup { pace, ..Setup::new(Script::single(with(estimator))) })?;
             let findings =
                 run.finish(Patience { start_limit, ..PATIENCE }, &|progress| line.show(progress))?;
             anyhow::Ok(findings.expect("this is the only machine").outcome.report)
@@ -93,8 +89,8 @@ impl Args {
         let (mut reports, mut page) = (Vec::new(), PathBuf::new());
         for (estimator, _) in ESTIMATORS {
             line.label(&estimator.to_string());
-            let report = match runs.pop() {
-                Some(run) => finish(run)?,
+            let report = match entered {
+                Some(entered) => play(entered, estimator)?,
                 None => simulate(&with(estimator), Some(&line))?,
             };
             page = evencast_report::write(&self.out.join(estimator.to_string()), &report)?;

@@ -14,7 +14,7 @@ const POSTS: u8 = 60;
 /// It is simulated, since a hundred more daemons would need a larger machine and a few minutes.
 pub fn show(demo: &RunOptions, out: &Path) -> anyhow::Result<()> {
     let without = RunOptions {
-        nodes: 60,
+        nodes: 30,
         profile: ProfileName::Internet,
         vouch: Vouch::All,
         pin_subnets: true,
