@@ -19,7 +19,11 @@ None of 717,276 deliveries was missing, and no order was refused. The nodes were
 | Hand-over | 815 us | 65 ms |
 
 The run does not count, because of its added delay. The attack includes queues beside publishers, and without those copies the delay was still 65 ms at p99. The nodes, 31 of them clerks, used 22.6 cores, and the lab
-handed packets over 561 us late at p99. Earlier single runs of the same command gave 4.2 and 6.2 ms with no tape, so the clerks may have made it worse. That was not measured in turn. One router got 3,748 probes a second.
+handed packets over 561 us late at p99. Earlier single runs of 100 daemons, perhaps under another attack, gave 4.2 and 6.2 ms with no tape, so the clerks may have made it worse. That was not measured in turn. One router got 3,748 probes a second.
+
+## The real-time trials
+
+`cargo test --bench real_time` passed 22 of 22 in 110 s, with the limits and seeds that it had as tests. That was its first run on a quiet machine.
 
 ## The demo
 
