@@ -15,6 +15,7 @@ mod admission;
 mod confirm;
 mod context;
 mod engine;
+mod finality;
 mod hooks;
 mod publish;
 mod relay;
@@ -30,6 +31,7 @@ pub use confirm::jury::print_of_witnesses;
 pub use confirm::witnesses::MAX_UNCONFIRMED;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked};
+pub use finality::{Closure, Final, Link};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;
 #[cfg(feature = "testbed")]

@@ -9,8 +9,10 @@ use evencast_types::{NodeId, Now};
 
 use super::Core;
 use crate::crypto::Suite;
+use crate::finality::Final;
 use crate::store::Store;
 use crate::wire::Frame;
+use crate::wire::batch::Batch;
 use crate::wire::notice::Notice;
 
 /// More than one turn of a driver can bring.
@@ -20,6 +22,8 @@ const MOST_WAITING: usize = 4096;
 pub enum TapeNews {
     /// It comes only to a clerk, and only from its own publisher.
     Notice(Box<Notice>),
+    /// A well-signed batch that is not final, from its publisher to a clerk. The clerk's log may never have it.
+    Offer(Batch),
     /// What a peer has sent with [`Core::send_tape_note`].
     Note { from: NodeId, note: Bytes },
     /// What another clerk has sent with [`Core::send_clerk_note`].
@@ -43,6 +47,20 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn set_tape_terms(&mut self, clerks: Vec<NodeId>, reach: Duration) {
         (self.publisher.hold.clerks, self.publisher.hold.venue_reach) = (clerks, Some(reach));
     }
+
+    /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
+    pub fn handle_final(&mut self, _now: Now, news: &Final) {
+        news.links.iter().for_each(|link| self.streams.settle(link));
+    }
+
+    /// The members of whose equivocation this node holds proof, under a key that its roster lists.
+    pub fn accused(&self) -> Vec<NodeId> {
+        self.streams.forks().keys().copied().filter(|&id| self.streams.is_barred(id)).collect()
+    }
+
+    /// For a simulation of a venue that has long been running. A node with no chain then opens with its first order.
+    #[cfg(feature = "testbed")]
+    pub fn skip_first_opening(&mut self) {}
 
     /// The part of the venue's reach that this node needs for its own copies.
     pub fn own_reach(&mut self) -> Duration {

@@ -76,6 +76,7 @@ pub(crate) struct Streams<L> {
     /// Since when this node has been running and in touch with the venue. None while it is not.
     pub present_since: Option<Instant>,
     streams: Vec<Stream>,
+    finals: FxHashMap<NodeId, Place>,
     /// Batches that came before the ones that they follow.
     waiting: Waiting,
     /// Batches under ended keys, which wait for a walk to come back to them.
@@ -118,6 +119,7 @@ impl<L: Store> Streams<L> {
             defences: Defences::default(),
             present_since: None,
             streams: Vec::new(),
+            finals: FxHashMap::default(),
             waiting: Waiting::default(),
             unproven: Waiting::default(),
             walks: FxHashMap::default(),
@@ -170,6 +172,17 @@ impl<L: Store> Streams<L> {
 
     pub fn head(&self, publisher: NodeId) -> Place {
         self.streams[publisher.index()].head
+    }
+
+    /// The last place in the chain that the tape has told of. The head may be before it or after it.
+    pub fn final_head(&self, publisher: NodeId) -> Place {
+        self.finals.get(&publisher).copied().unwrap_or_default()
+    }
+
+    pub fn settle(&mut self, link: &crate::Link) {
+        if link.place.end > self.final_head(link.publisher).end {
+            self.finals.insert(link.publisher, link.place);
+        }
     }
 
     pub fn named(&self, publisher: NodeId) -> Sequence {

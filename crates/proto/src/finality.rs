@@ -1,0 +1,32 @@
+//! What the tape tells the core. It alone decides what stands.
+
+use evencast_types::NodeId;
+
+use crate::wire::batch::{Batch, Place};
+
+/// Some blocks in a row, or the cut from which the next blocks go on. It may repeat what the core has been told.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Final {
+    /// Each publisher's are in sequence.
+    pub links: Vec<Link>,
+    /// The chains to which nothing is added after those.
+    pub closed: Vec<(NodeId, Closure)>,
+}
+
+/// A place in a publisher's final chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub publisher: NodeId,
+    pub place: Place,
+    /// The batch that ends there. A cut has none.
+    pub batch: Option<Batch>,
+}
+
+/// Why the tape takes no more of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Closure {
+    /// Its member has left the roster.
+    Left,
+    /// Its member gave one number two meanings.
+    Barred,
+}
