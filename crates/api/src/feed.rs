@@ -125,7 +125,7 @@ impl Feed {
 
     fn read(&mut self, record: &Record, label: Option<Arrival>, emit: impl FnMut(Event)) {
         match record {
-            Record::Signed(_) | Record::Word(_) => {}
+            Record::Signed(_) | Record::Word(_) | Record::Rewind { .. } => {}
             Record::Batch { batch, arrived, arrival } => {
                 self.read_batch(batch, *arrived, label.unwrap_or(*arrival), emit);
             }

@@ -38,16 +38,17 @@ impl Jumps {
                 self.add_opening(batch.receipt());
             }
             Record::Word(word) if word.missed != Jump::default() => self.add(word.publisher, word.missed),
-            Record::Fork { fork, rewind_to: Some(end) } => {
-                self.all.entry(fork.publisher()).and_modify(|jumps| jumps.retain(|it| it.to <= *end));
-                self.all.retain(|_, jumps| !jumps.is_empty());
-                self.openings
-                    .entry(fork.publisher())
-                    .and_modify(|all| all.retain(|it| it.header.end() <= *end));
-                self.openings.retain(|_, openings| !openings.is_empty());
-            }
+            Record::Fork { fork, rewind_to: Some(end) } => self.rewind(fork.publisher(), *end),
+            Record::Rewind { publisher, to, .. } => self.rewind(*publisher, to.end),
             _ => {}
         }
+    }
+
+    fn rewind(&mut self, publisher: NodeId, end: Sequence) {
+        self.all.entry(publisher).and_modify(|jumps| jumps.retain(|it| it.to <= end));
+        self.all.retain(|_, jumps| !jumps.is_empty());
+        self.openings.entry(publisher).and_modify(|all| all.retain(|it| it.header.end() <= end));
+        self.openings.retain(|_, openings| !openings.is_empty());
     }
 
     pub fn of(&self, publisher: NodeId) -> Vec<Jump> {

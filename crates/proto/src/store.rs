@@ -51,6 +51,8 @@ pub enum Record {
     Batch { batch: Batch, arrived: WallTime, arrival: Arrival },
     /// If `rewind_to` is set, the batches past that end drop out of `read`, and the publisher's next one here follows it.
     Fork { fork: Box<Fork>, rewind_to: Option<Sequence> },
+    /// The tape has withdrawn the batches past `to`. They drop out of `read`, and the publisher's next one here follows `to`.
+    Rewind { publisher: NodeId, to: Place, refused: Refused },
     /// It replaces the last word on its publisher. No subscriber is shown it.
     Word(Word),
 }
@@ -111,6 +113,15 @@ pub struct Refused {
 }
 
 impl Record {
+    /// The end that it takes its chain back to.
+    pub fn rewinds_to(&self) -> Option<Sequence> {
+        match *self {
+            Self::Fork { rewind_to, .. } => rewind_to,
+            Self::Rewind { to, .. } => Some(to.end),
+            _ => None,
+        }
+    }
+
     /// How the batch came, if this record hands over the one of `publisher` with this end.
     pub fn arrival_of(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
         let Self::Batch { batch, arrival, .. } = self else { return None };

@@ -17,6 +17,7 @@ const WORD_BYTES: usize = 53;
 const REFUSED_BYTES: usize = 24;
 /// And one whose chain has gone back.
 const PLACE_BYTES: usize = 40;
+const REWIND_BYTES: usize = size_of::<u16>() + REFUSED_BYTES + PLACE_BYTES;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -24,6 +25,7 @@ const BATCH: u8 = 2;
 const FORK: u8 = 3;
 const WORD: u8 = 4;
 const MEND: u8 = 5;
+const REWIND: u8 = 6;
 const NONE: u64 = u64::MAX;
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 
@@ -76,6 +78,7 @@ impl Entry {
         match &self.record {
             Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().publisher,
             Record::Fork { fork, .. } => fork.publisher(),
+            Record::Rewind { publisher, .. } => *publisher,
             Record::Word(word) => word.publisher,
         }
     }
@@ -84,7 +87,7 @@ impl Entry {
     pub fn batch(&self) -> Option<&Batch> {
         match &self.record {
             Record::Batch { batch, .. } => Some(batch),
-            Record::Signed(_) | Record::Fork { .. } | Record::Word(_) => None,
+            _ => None,
         }
     }
 
@@ -102,6 +105,7 @@ impl Entry {
                 fork.encode(&mut proof);
                 size_of::<u64>() + proof.len()
             }
+            Record::Rewind { .. } => REWIND_BYTES,
             Record::Word(word) => {
                 WORD_BYTES
                     + REFUSED_BYTES * usize::from(word.refused != Refused::default())
@@ -136,6 +140,14 @@ impl Entry {
                 out.put_u8(FORK);
                 out.put_u64_le(rewind_to.map_or(NONE, |it| it.0));
                 fork.encode(out);
+            }
+            Record::Rewind { publisher, to, refused } => {
+                out.put_u8(REWIND);
+                out.put_u16_le(publisher.0);
+                [refused.after, refused.first, refused.end, to.end]
+                    .iter()
+                    .for_each(|it| out.put_u64_le(it.0));
+                out.put_slice(&to.hash);
             }
             Record::Word(Word {
                 publisher,
@@ -196,6 +208,12 @@ impl Entry {
                 let rewind_to = optional(frame.try_get_u64_le().ok()?).map(Sequence);
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
+            }
+            REWIND if frame.len() == REWIND_BYTES => {
+                let publisher = NodeId(frame.get_u16_le());
+                let [after, first, end, to] = std::array::from_fn(|_| Sequence(frame.get_u64_le()));
+                let to = Place { end: to, hash: frame.try_into().ok()? };
+                Record::Rewind { publisher, to, refused: Refused { after, first, end } }
             }
             WORD if frame.len() >= WORD_BYTES => Record::Word(Word {
                 publisher: NodeId(frame.get_u16_le()),

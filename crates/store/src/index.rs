@@ -28,7 +28,7 @@ pub struct Chain {
     pub head: Entry,
     pub waypoints: VecDeque<Waypoint>,
     pub bytes_since_waypoint: u32,
-    /// The fork that has taken the chain back, while its next batch has yet to come.
+    /// The record that has taken the chain back, while its next batch has yet to come.
     pub rewind: Option<Box<Entry>>,
     /// The positions of the batches that peers gave back, or of their signed copies, by their ends.
     pub mends: BTreeMap<Sequence, u64>,
@@ -49,8 +49,7 @@ impl Chain {
     }
 
     pub fn rewound_to(&self) -> Option<Sequence> {
-        let Record::Fork { rewind_to, .. } = self.rewind.as_ref()?.record else { return None };
-        rewind_to
+        self.rewind.as_ref()?.record.rewinds_to()
     }
 
     /// The first waypoint past `end`, or the one that is `skipped` farther on.
@@ -120,6 +119,8 @@ pub struct Index {
     pub chains: FxHashMap<NodeId, Chain>,
     pub unsent: Vec<Entry>,
     pub forks: BTreeMap<NodeId, Entry>,
+    /// The last `Record::Rewind` of each chain.
+    pub rewinds: BTreeMap<NodeId, Entry>,
     pub words: FxHashMap<NodeId, Entry>,
     pub jumps: Jumps,
 }
@@ -132,6 +133,7 @@ impl Index {
             chains: FxHashMap::default(),
             unsent: Vec::new(),
             forks: BTreeMap::new(),
+            rewinds: BTreeMap::new(),
             words: FxHashMap::default(),
             jumps: Jumps::default(),
         }
@@ -148,16 +150,21 @@ impl Index {
         if !entry.is_mend {
             self.jumps.apply(&entry.record);
         }
+        // Damage may have left the chain shorter than that.
+        if let Some(end) = entry.record.rewinds_to()
+            && let Some(chain) = self.chains.get_mut(&entry.publisher()).filter(|it| end < it.standing_end())
+        {
+            chain.rewind = Some(Box::new(entry.clone()));
+        }
         match &entry.record {
             Record::Signed(_) => self.unsent.push(entry),
-            &Record::Fork { rewind_to, .. } => {
-                // Damage may have left the chain shorter than that.
-                if let Some(chain) = self.chains.get_mut(&entry.publisher())
-                    && rewind_to.is_some_and(|end| end < chain.standing_end())
-                {
-                    chain.rewind = Some(Box::new(entry.clone()));
+            Record::Fork { .. } => drop(self.forks.insert(entry.publisher(), entry)),
+            &Record::Rewind { publisher, to, .. } => {
+                if publisher == self.own.me {
+                    self.own.rewind(to.end);
+                    self.unsent.clear();
                 }
-                self.forks.insert(entry.publisher(), entry);
+                self.rewinds.insert(publisher, entry);
             }
             Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
             Record::Batch { batch, .. } if entry.is_mend => {
@@ -235,6 +242,9 @@ impl Index {
     /// The records that outlive retention, in no order.
     pub fn kept(&self) -> impl Iterator<Item = &Entry> {
         let own_head = self.chains.get(&self.own.me).map(|chain| chain.head.position);
+        let is_in = |last: &BTreeMap<NodeId, Entry>, entry: &Entry| {
+            last.get(&entry.publisher()).is_some_and(|it| it.position == entry.position)
+        };
         let rewinds = self.chains.values().filter_map(|chain| chain.rewind.as_deref());
         self.chains
             .values()
@@ -242,7 +252,8 @@ impl Index {
             .chain(self.own.iter().filter(move |entry| Some(entry.position) != own_head))
             .chain(&self.unsent)
             .chain(self.forks.values())
-            .chain(rewinds.filter(|rewind| self.forks[&rewind.publisher()].position != rewind.position))
+            .chain(self.rewinds.values())
+            .chain(rewinds.filter(move |it| !is_in(&self.forks, it) && !is_in(&self.rewinds, it)))
             .chain(self.words.values())
     }
 }

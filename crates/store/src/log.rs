@@ -19,7 +19,6 @@ use crate::ahead::{Ahead, Start, Way};
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
-use crate::index::Chain;
 use crate::reader::Reader;
 use crate::recover::{Recovered, recover};
 use crate::retention::Retention;
@@ -267,11 +266,14 @@ impl Store for Log {
 
     fn head(&self, publisher: NodeId) -> Place {
         let state = self.shared().state.lock();
-        let rewound_to = state.index.chains.get(&publisher).and_then(Chain::rewound_to);
-        if let Some(Record::Word(word)) = state.index.words.get(&publisher).map(|entry| &entry.record)
-            && rewound_to == Some(word.rewound_to.end)
-        {
-            return word.rewound_to;
+        let rewind = state.index.chains.get(&publisher).and_then(|chain| chain.rewind.as_ref());
+        let word = state.index.words.get(&publisher);
+        match (rewind.map(|it| &it.record), word.map(|it| &it.record)) {
+            (Some(Record::Rewind { to, .. }), _) => return *to,
+            (Some(fork), Some(Record::Word(word))) if fork.rewinds_to() == Some(word.rewound_to.end) => {
+                return word.rewound_to;
+            }
+            _ => {}
         }
         drop(state);
         self.last(publisher).map_or(Place::default(), |batch| batch.receipt().place())

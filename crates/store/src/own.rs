@@ -61,11 +61,15 @@ impl Own {
 
     pub fn add(&mut self, entry: Entry) {
         let header = entry.header();
-        self.unconfirmed.rewind(header.previous.end);
-        self.lingering.rewind(header.previous.end);
+        self.rewind(header.previous.end);
         if header.end() > self.confirmed {
             self.unconfirmed.push(entry);
         }
+    }
+
+    pub fn rewind(&mut self, end: Sequence) {
+        self.unconfirmed.rewind(end);
+        self.lingering.rewind(end);
     }
 
     /// Those that lie before the position `overdue_before` linger.

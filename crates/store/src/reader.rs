@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use evencast_proto::batch::{Batch, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Refused, Unreadable, Visit};
+use evencast_proto::store::{Record, Refused, Unreadable, Visit, Word};
 use evencast_types::{NodeId, Sequence};
 use serde::{Deserialize, Serialize};
 
@@ -88,12 +88,12 @@ impl Reader {
     /// The branch that `publisher`'s chain has last gone back from, and where the chain ends now.
     pub fn refused(&self, publisher: NodeId) -> Option<(Refused, Sequence)> {
         let index = &self.shared.state.lock().index;
-        let (Record::Word(word), chain) =
-            (&index.words.get(&publisher)?.record, index.chains.get(&publisher)?)
-        else {
-            return None;
+        let refused = match index.rewinds.get(&publisher).or(index.words.get(&publisher))?.record {
+            Record::Rewind { refused, .. } | Record::Word(Word { refused, .. }) => refused,
+            _ => return None,
         };
-        (word.refused != Refused::default()).then(|| (word.refused, chain.standing_end()))
+        let chain = index.chains.get(&publisher)?;
+        (refused != Refused::default()).then(|| (refused, chain.standing_end()))
     }
 
     /// The last fork recorded for each publisher.

@@ -48,6 +48,10 @@ impl Shelves {
         self.by_end.get(&(publisher, end)).map(|&id| (id, self.get(id).batch.clone()))
     }
 
+    pub fn find(&self, hash: &Hash) -> Option<BatchId> {
+        self.by_hash.get(hash).copied()
+    }
+
     pub fn parent(&self, of: &Filed) -> Option<&Filed> {
         let id = of.parent.or_else(|| self.by_hash.get(&of.batch.header().previous.hash).copied())?;
         Some(self.get(id))

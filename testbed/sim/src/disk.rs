@@ -18,6 +18,9 @@ const MOST_DAMAGED: usize = 8;
 /// In records: the longest stretch that a copy lacks, and how far before the log's end that may lie.
 const MOST_UNCOPIED: usize = 2048;
 
+/// The end and the size of each own batch that is not confirmed.
+type Unconfirmed = VecDeque<(Sequence, u64)>;
+
 /// How to take one record back.
 enum Undo {
     Signed,
@@ -30,6 +33,13 @@ enum Undo {
         publisher: NodeId,
         tip: Option<BatchId>,
         start: Sequence,
+    },
+    /// As `Afresh`. For the node's own chain it also has what was signed, and what was unconfirmed.
+    Rewind {
+        publisher: NodeId,
+        tip: Option<BatchId>,
+        start: Sequence,
+        own: Option<Box<(Vec<BatchId>, Unconfirmed)>>,
     },
     Fork,
     /// With the word that it replaced.
@@ -51,8 +61,7 @@ pub struct Disk {
     /// Where a chain starts, if not at the beginning.
     starts: FxHashMap<NodeId, Sequence>,
     signed: Vec<BatchId>,
-    /// The end and the size of each own batch that is not confirmed.
-    unconfirmed: VecDeque<(Sequence, u64)>,
+    unconfirmed: Unconfirmed,
     unconfirmed_bytes: u64,
     /// When own orders were confirmed, and up to where. Their retention counts from then.
     confirmations: VecDeque<(u64, Sequence)>,
@@ -202,6 +211,14 @@ impl Disk {
                 self.tips[publisher.index()] = tip;
                 self.damage.forget_after(publisher, self.end(publisher) - 1);
             }
+            Undo::Rewind { publisher, tip, start, own } => {
+                self.tips[publisher.index()] = tip;
+                self.starts.insert(publisher, start);
+                if let Some(own) = own {
+                    (self.signed, self.unconfirmed) = *own;
+                    self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
+                }
+            }
             Undo::Afresh { publisher, tip, start } => {
                 self.tips[publisher.index()] = tip;
                 self.starts.insert(publisher, start);
@@ -282,6 +299,22 @@ impl Disk {
         undo
     }
 
+    fn rewind(&mut self, publisher: NodeId, to: Place) -> Undo {
+        let (tip, start) = (self.tip(publisher), self.start(publisher));
+        self.tips[publisher.index()] = self.desk.archive.shelves().find(&to.hash);
+        self.starts.entry(publisher).and_modify(|start| *start = to.end.min(*start));
+        self.damage.forget_after(publisher, to.end - 1);
+        let mut own = None;
+        if publisher == self.me {
+            own = Some(Box::new((self.signed.clone(), self.unconfirmed.clone())));
+            let shelves = self.desk.archive.shelves();
+            self.signed.retain(|&id| shelves.get(id).batch.header().end() <= to.end);
+            self.unconfirmed.retain(|it| it.0 <= to.end);
+            self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
+        }
+        Undo::Rewind { publisher, tip, start, own }
+    }
+
     /// A disk that keeps no records knows of none.
     fn all_jumps(&self) -> Jumps {
         let mut jumps = Jumps::default();
@@ -304,6 +337,7 @@ impl Store for Disk {
                 self.forks.push(Fork::clone(fork));
                 Undo::Fork
             }
+            &Record::Rewind { publisher, to, .. } => self.rewind(publisher, to),
             Record::Word(word) => {
                 let none = Word { publisher: word.publisher, ..Word::default() };
                 Undo::Word(self.words.insert(word.publisher, *word).unwrap_or(none))
