@@ -1,0 +1,138 @@
+//! How much of the tape each node has. It stands in for the replica, and is as slow where the node's stream lacks batches.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_proto::Store;
+use evencast_proto::finality::Final;
+use evencast_types::{Instant, NodeId};
+
+use crate::reel::Reel;
+use crate::{Venue, reaches};
+
+/// How fast a replica fetches the batches that its stream lacks.
+const FETCHED_BYTES_PER_S: f64 = 500_000.0;
+/// It waits so long for the stream first.
+const STREAM_PATIENCE: Duration = Duration::from_millis(100);
+/// A node that gets a stretch this soon is taken to have its batches. A look in 4,000 logs would cost too much.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// Besides the clerks, a node asks so many members in one step.
+const OTHERS_ASKED: usize = 8;
+
+#[derive(Clone, Default)]
+struct Copy {
+    /// The checkpoint that it has started from, and how many stretches it has reached.
+    base: usize,
+    length: usize,
+    /// Its process has been told what its disk held.
+    has_replayed: bool,
+    lacking_since: Option<Instant>,
+    /// The checkpoint and the stretches that it was told in the last step.
+    told: (Option<usize>, Range<usize>),
+}
+
+#[derive(Default)]
+pub struct Copies {
+    by_node: Vec<Copy>,
+    steps: usize,
+}
+
+impl Copies {
+    fn of(&mut self, node: NodeId) -> &mut Copy {
+        self.by_node.resize(self.by_node.len().max(node.index() + 1), Copy::default());
+        &mut self.by_node[node.index()]
+    }
+
+    pub fn length(&self, node: NodeId) -> usize {
+        self.by_node.get(node.index()).map_or(0, |it| it.length)
+    }
+
+    pub fn are_empty(&self) -> bool {
+        self.by_node.iter().all(|it| it.length == 0)
+    }
+
+    pub fn handle_start(&mut self, node: NodeId) {
+        let copy = self.of(node);
+        (copy.has_replayed, copy.lacking_since) = (false, None);
+    }
+
+    pub fn cut(&mut self, node: NodeId, length: usize) {
+        let copy = self.of(node);
+        copy.length = copy.length.min(length);
+    }
+
+    /// `voters` have just made the last stretch final. True if any node has news.
+    pub fn step(&mut self, now: Instant, venue: &impl Venue, reel: &Reel, voters: &[NodeId]) -> bool {
+        self.steps += 1;
+        self.by_node.iter_mut().for_each(|copy| copy.told = (None, 0..0));
+        let longest = self.by_node.iter().map(|it| it.length).max().unwrap_or(0);
+        for &node in voters.iter().chain(venue.roster().ids().iter().filter(|it| !voters.contains(it))) {
+            let Some(store) = venue.core(node).map(|it| it.store()).filter(|it| it.has_room()) else { continue };
+            if !self.of(node).has_replayed {
+                self.of(node).replay(store, reel);
+            } else if voters.contains(&node) || voters.is_empty() && self.length(node) == longest {
+                // What is final stays so, even if every disk that held it is lost.
+                self.of(node).follow(now, store, reel, 0, reel.len());
+            } else if let Some(source) = self.source_for(node, venue) {
+                let oldest = source.base.max(reel.oldest_kept(source.length));
+                self.of(node).follow(now, store, reel, oldest, source.length);
+            }
+        }
+        self.by_node.iter().any(|it| it.told.0.is_some() || !it.told.1.is_empty())
+    }
+
+    fn source_for(&self, node: NodeId, venue: &impl Venue) -> Option<Copy> {
+        let (roster, first) = (venue.roster(), node.index() + self.steps * OTHERS_ASKED);
+        let others = (first..first + OTHERS_ASKED).map(|at| roster.ids()[at % roster.ids().len()]);
+        let has_more = |&peer: &NodeId| {
+            self.length(peer) > self.length(node) && venue.core(peer).is_some() && reaches(venue, node, peer)
+        };
+        let peer = roster.clerks().iter().copied().chain(others).find(has_more)?;
+        Some(self.by_node[peer.index()].clone()).filter(|it| it.has_replayed)
+    }
+
+    pub fn news_for<'a>(&self, node: NodeId, reel: &'a Reel) -> impl Iterator<Item = &'a Final> + use<'a> {
+        let (checkpoint, stretches) = self.by_node.get(node.index()).map_or((None, 0..0), |it| it.told.clone());
+        let cut = checkpoint.map(|at| &reel.checkpoints[at].cut);
+        cut.into_iter().chain(reel.stretches[stretches].iter().map(|it| &it.news))
+    }
+}
+
+impl Copy {
+    /// A start tells the core all that follows the last checkpoint which its log has reached.
+    fn replay(&mut self, store: &impl Store, reel: &Reel) {
+        if reel.checkpoints[self.base].next > self.length {
+            (self.base, self.length) = (0, 0);
+        }
+        let oldest = self.base.max(reel.oldest_kept(self.length));
+        let mut later = oldest + 1..reel.checkpoints.partition_point(|it| it.next <= self.length);
+        let from = later.rfind(|&at| holds(store, &reel.checkpoints[at].cut)).unwrap_or(oldest);
+        (self.told, self.has_replayed) = ((Some(from), reel.checkpoints[from].next..self.length), true);
+    }
+
+    /// Its source has the stretches from checkpoint `oldest` until `until`.
+    fn follow(&mut self, now: Instant, store: &impl Store, reel: &Reel, oldest: usize, until: usize) {
+        if self.length < reel.checkpoints[oldest].next {
+            (self.base, self.length, self.told.0) = (oldest, reel.checkpoints[oldest].next, Some(oldest));
+        }
+        let first = self.length;
+        for stretch in &reel.stretches[first..until] {
+            if now > stretch.at + FRESH_FOR && !holds(store, &stretch.news) {
+                let began = self.lacking_since.get_or_insert(now + STREAM_PATIENCE);
+                let fetched_at = *began + Duration::from_secs_f64(stretch.bytes as f64 / FETCHED_BYTES_PER_S);
+                if now < fetched_at {
+                    break;
+                }
+                *began = fetched_at;
+            }
+            self.length += 1;
+        }
+        self.lacking_since.take_if(|_| self.length == until);
+        self.told.1 = first..self.length;
+    }
+}
+
+fn holds(store: &impl Store, news: &Final) -> bool {
+    let end = |publisher| store.last(publisher).map(|it| it.header().end());
+    news.links.iter().all(|it| end(it.publisher) >= Some(it.place.end))
+}
