@@ -55,7 +55,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Too few witnesses store the orders of {{ $labels.instance }}"
+          summary: "The tape does not confirm the orders of {{ $labels.instance }}"
       - alert: EvencastGap
         expr: increase(evencast_gaps_total[10m]) > 0 or (evencast_gaps_total > 0 and evencast_uptime_seconds < 600)
         labels: { severity: page }

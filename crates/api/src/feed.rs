@@ -125,7 +125,10 @@ impl Feed {
 
     fn read(&mut self, record: &Record, label: Option<Arrival>, emit: impl FnMut(Event)) {
         match record {
-            Record::Signed(_) | Record::Word(_) | Record::Rewind { .. } => {}
+            Record::Signed(_) | Record::Word(_) => {}
+            &Record::Rewind { publisher, to, refused } => {
+                self.check_refused(publisher, (refused, to.end), emit);
+            }
             Record::Batch { batch, arrived, arrival } => {
                 self.read_batch(batch, *arrived, label.unwrap_or(*arrival), emit);
             }
@@ -180,7 +183,7 @@ impl Feed {
         // a position that has followed the lost epoch, and that the surviving chain jumps over, goes back.
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
         let is_stranded = if rewind_to == Some(survivor.previous.end) {
-            // The witnesses have refused the branch that this node followed, so the chain goes back to lower numbers.
+            // Release 0.3.0 wrote this when it left the branch that it had followed, for one with lower numbers.
             // A position that is far past it may be in a later epoch of the true chain, unless this feed led there.
             let has_followed = self.epochs.remove(&publisher).is_some_and(|first| first >= survivor.first.0);
             next >= survivor.first.0

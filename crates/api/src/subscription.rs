@@ -118,7 +118,7 @@ impl Subscription {
         self.level_at.is_some() && self.tail.behind_bytes() <= most_bytes && self.tail.is_in_memory()
     }
 
-    /// A subscriber that has read a branch which the witnesses refused goes back to where that began. Of any other
+    /// A subscriber that has read a branch which the tape has ruled out goes back to where that began. Of any other
     /// version this node knows neither where it parts from its own, nor which is the true one.
     fn check(&mut self, wire: &mut Wire) -> Result<(), Halt> {
         let Some((publisher, sequence)) = self.checks.look_up(&self.log, &self.feed)? else { return Ok(()) };

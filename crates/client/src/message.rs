@@ -233,7 +233,7 @@ pub struct Health {
     pub caught_up: bool,
     /// The node hears too little of the venue, so orders may be missing for now.
     pub cut_off: bool,
-    /// Enough witnesses answer for the node's orders to be confirmed.
+    /// The tape moves, and keeps up with the node's orders.
     pub confirming: bool,
     pub disk_ok: bool,
 }

@@ -178,8 +178,6 @@ impl Driver {
 
     fn receive_datagrams(&mut self) {
         self.read_socket();
-        // Only an accepted batch's acknowledgements count, and it may have left without this thread.
-        self.take_durable();
         if !self.pieces.core.has_queued() && !self.inbox.is_full() {
             let turn = self
                 .inbox
@@ -313,9 +311,9 @@ impl Driver {
         }
         self.pieces.link.set_health(client_health(health));
         log_change(before, health);
-        if self.pieces.core.is_opening_refused() {
+        if self.pieces.core.is_superseded() {
             tracing::error!(
-                "its witnesses hold orders that this node has passed over; restart it to fetch them"
+                "another process has published with this node's key; stop that one, and restart this"
             );
         }
         // A crash soon after the first survey should not cost another.
@@ -374,9 +372,7 @@ fn log_change(before: Option<Health>, health: Health) {
         Health { fairness: Readiness::Degraded, .. } => {
             (true, "taking orders, but some peers may be served late; `evencast status` says why".into())
         }
-        Health { confirming: false, .. } => {
-            (true, "taking orders, but their witnesses are not keeping up".into())
-        }
+        Health { confirming: false, .. } => (true, "taking orders, but the tape is not keeping up".into()),
         Health { roster_agreed: false, .. } => {
             (true, "taking orders, but many peers hold another roster".into())
         }

@@ -31,7 +31,7 @@ pub fn render(status: &Status) -> String {
         ),
         ("roster_agreed", "0 while a third of its peers hold another roster", health.roster_agreed),
         ("cut_off", "1 while the node cannot reach enough of the venue", health.cut_off),
-        ("confirming", "1 while its witnesses keep up with its orders", health.confirming),
+        ("confirming", "1 while the tape moves, and keeps up with its orders", health.confirming),
         ("disk_ok", "1 while the log takes records", health.disk_ok),
         (
             "served_late",

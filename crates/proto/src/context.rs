@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, Member, NodeId, Roster};
+use evencast_types::{Instant, NodeId, Roster};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +22,7 @@ use crate::wire::{Frame, RosterPrint};
 
 const UNKNOWN_RTT: Duration = Duration::from_millis(400);
 const LONGEST_REST: Duration = Duration::from_millis(500);
-const MOST_REST_PER_ACK: Duration = Duration::from_millis(15);
+const MOST_REST_PER_RATION: Duration = Duration::from_millis(15);
 const STAMP_TIME_BITS: u32 = 32;
 const STAMP_LIFE: Duration = Duration::from_secs(5);
 
@@ -37,8 +37,6 @@ pub(crate) struct Guest {
 pub(crate) struct Peer {
     /// It has shown that it receives at its address.
     pub up: bool,
-    /// It wants this node's acknowledgements.
-    pub witnessed: bool,
     /// As in [`crate::PeerInfo`].
     pub other_wire: Option<u8>,
     pub locality: Option<NodeId>,
@@ -77,8 +75,6 @@ pub(crate) struct Context {
     pub serving_posts: u32,
     /// As of the last booking.
     pub link_use: LinkUse,
-    /// Members that have just left the roster, and until when their keys hold for their last batches.
-    pub leavers: Vec<(Member, Instant)>,
     pub outbox: VecDeque<(NodeId, Bytes)>,
     secret: [u8; 32],
 }
@@ -103,7 +99,6 @@ impl Context {
             most_credit_us: Vec::new(),
             serving_posts: 0,
             link_use: LinkUse::default(),
-            leavers: Vec::new(),
             outbox: VecDeque::new(),
         }
     }
@@ -126,10 +121,6 @@ impl Context {
         }
     }
 
-    pub fn leaver(&self, id: NodeId) -> Option<&Member> {
-        self.leavers.iter().map(|(member, _)| member).find(|member| member.id == id)
-    }
-
     /// Whether `id` is a member, or may once have been.
     pub fn has_chain(&self, id: NodeId) -> bool {
         id.index() < self.peers.len()
@@ -149,17 +140,17 @@ impl Context {
         self.patience.extra().max(4 * self.lag)
     }
 
-    /// The least that a node that is behind rests between rounds of acknowledgements. Digests follow it too. It rises
+    /// The least that a node that is behind rests between rounds of rations. Digests follow it too. It rises
     /// steeply, so that these yield before orders are late. It then goes on rising, so that the nodes that are farthest
     /// behind have the least to do.
     pub fn rest(&self) -> Duration {
         (8 * self.lag).min(Duration::from_millis(100) + 2 * self.lag).min(LONGEST_REST)
     }
 
-    /// The rest after a round of so many acknowledgements. Where many members publish, those are half of all datagrams,
+    /// The rest after a round of so many rations. Where many members publish, those are half of all datagrams,
     /// and only a rest that spans several of each one's batches saves any.
-    pub fn rest_after(&self, acks: usize) -> Duration {
-        ((2 * self.lag).min(MOST_REST_PER_ACK) * acks as u32).clamp(self.rest(), LONGEST_REST)
+    pub fn rest_after(&self, rations: usize) -> Duration {
+        ((2 * self.lag).min(MOST_REST_PER_RATION) * rations as u32).clamp(self.rest(), LONGEST_REST)
     }
 
     /// How long `id` should take to answer and be read, as the venue and this node now are.

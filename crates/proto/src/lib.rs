@@ -2,7 +2,7 @@
 //!
 //! An order leaves through `publish`, and `relay` if its batch is large. It crosses the `wire` in a
 //! `session`, passes `admission`, and joins its publisher's `stream`. What is lost comes by `repair`,
-//! and witnesses `confirm` it. [`Core`] joins them. A publisher may have a `post` near each peer send for it.
+//! and the tape makes it [`Final`]. [`Core`] joins them. A publisher may have a `post` near each peer send for it.
 
 pub mod crypto;
 pub mod fairness;
@@ -26,9 +26,6 @@ mod stream;
 
 pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
-#[cfg(feature = "testbed")]
-pub use confirm::jury::print_of_witnesses;
-pub use confirm::witnesses::MAX_UNCONFIRMED;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked};
 pub use finality::{Closure, Final, Link};
@@ -43,6 +40,7 @@ pub use publish::burst::{Burst, BurstId, Departure, Payload, postpone};
 pub use publish::calendar::WireCosts;
 pub use publish::order_ids::{ID_MEMORY, RETRY_MEMORY};
 pub use publish::planner::{BATCH_EVERY, RoutePolicy};
+pub use publish::publisher::MAX_UNCONFIRMED;
 pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
 pub use store::{Mark, Record, Store, Word};

@@ -14,7 +14,7 @@ pub struct Health {
     /// Under a third of the peers that it has lately heard from hold another roster.
     pub roster_agreed: bool,
     pub cut_off: bool,
-    /// Its witnesses keep up with its orders.
+    /// The tape moves, and keeps up with its orders.
     pub confirming: bool,
     pub disk_ok: bool,
 }
@@ -27,7 +27,7 @@ pub struct PeerInfo {
     pub rtt_us: Option<u64>,
     pub locality: Option<NodeId>,
     pub feeder: bool,
-    pub witness: bool,
+    pub assessor: bool,
     /// It signed two versions of a batch.
     pub barred: bool,
     /// The version of the wire that has come in its name since its last handshake, if it is not this node's.
@@ -57,10 +57,8 @@ pub struct Counters {
     pub copies_repeated: u64,
     pub gaps: u64,
     pub forks: u64,
-    /// Proven by their hashes, since the key that signed them has ended.
+    /// Proven by their hashes from a final batch, since their signatures showed nothing.
     pub batches_testified: u64,
-    /// Openings that would have withdrawn orders which their witnesses stand by.
-    pub openings_refused: u64,
     pub sessions: u64,
     pub fetches_sent: u64,
     pub fetches_served: u64,

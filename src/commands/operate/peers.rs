@@ -72,7 +72,7 @@ fn row(
         (*narrow, "mtu-too-small"),
         (info.barred, "barred"),
         (info.feeder, "feeder"),
-        (info.witness, "witness"),
+        (info.assessor, "assessor"),
     ];
     let state: Vec<_> = flags
         .into_iter()

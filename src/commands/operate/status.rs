@@ -100,7 +100,7 @@ fn troubles(Status { health, name, claim, degraded_because, moved_to, .. }: &Sta
         (!health.caught_up, "catching up"),
         (!health.roster_agreed, "its roster differs from its peers', so compare their fingerprints"),
         (health.cut_off, "cut off, by the network or by a roster that it or its peers have not heard of"),
-        (!health.confirming, "its witnesses are not keeping up"),
+        (!health.confirming, "the tape is not confirming its orders"),
         (!health.disk_ok, "its disk is full, failing, slow or damaged"),
     ];
     let holding = conditions.into_iter().filter(|&(holds, _)| holds).map(|(_, trouble)| trouble.to_owned());

@@ -33,14 +33,16 @@ pub(crate) const HANDSHAKE: Cost = Account::Handshake.pays(300_000);
 pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
     use Account::{Proofs, Relaying, Requests};
     match frame {
-        Frame::Copy { .. } | Frame::Repair { .. } | Frame::Shard { .. } => Requests.pays(450),
+        Frame::Copy { .. } | Frame::Offer { .. } | Frame::Repair { .. } | Frame::Shard { .. } => {
+            Requests.pays(450)
+        }
         Frame::Sealed { .. } | Frame::Hold { .. } | Frame::Borrow {} => Requests.pays(2_000),
         Frame::Audit { .. } | Frame::Audited { .. } => Requests.pays(2_000),
         Frame::Shares { shares } => Requests.pays(shares.len() * 70),
         Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
         Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(6_000),
-        Frame::Ack { .. }
+        Frame::Ration { .. }
         | Frame::Echo { .. }
         | Frame::Fetch { .. }
         | Frame::FetchBack { .. }
@@ -65,13 +67,9 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Fairness { note } => Requests.pays(4_000 + note.len() * 60),
         Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
-        Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
-        Frame::Closing { .. } | Frame::Stance { .. } | Frame::Objection { .. } => Requests.pays(2_000),
-        Frame::Settle { .. } | Frame::Canvass { .. } | Frame::Canvassed { .. } => Requests.pays(30_000),
-        Frame::AskBar { .. } | Frame::Bar { .. } => Requests.pays(2_000),
+        Frame::Closing { .. } => Requests.pays(2_000),
         Frame::AskAged {} | Frame::Aged { .. } => Requests.pays(6_000),
-        Frame::Compare { .. } | Frame::Compared { .. } => Requests.pays(60_000),
-        Frame::Contest { .. } | Frame::Inquire { .. } | Frame::Refill { .. } => Requests.pays(60_000),
+        Frame::Inquire { .. } | Frame::Refill { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Proofs.pays(6_000),
     }
 }

@@ -30,7 +30,7 @@ const FEWEST_DATAGRAMS: usize = 8;
 const FEWEST_RELAYS: usize = 8;
 /// Those who take turns get one read in this many, however busy the rest are.
 const TURN_EVERY: u64 = 8;
-const LONGEST_ACK_BYTES: usize = 24;
+const RATION_BYTES: usize = 5;
 
 /// Whose datagram it is. Only its seal can tell, since anyone can write any name on it. A peer's kinds of datagram
 /// are kept apart, so that what others make it send costs its own batches nothing.
@@ -74,11 +74,11 @@ impl Source {
 
 fn is_one_signal(mut frames: &[u8]) -> bool {
     // No other length is worth decoding.
-    if frames.len() > LONGEST_ACK_BYTES && frames.len() < MAX_FRAMES_BYTES {
+    if frames.len() > RATION_BYTES && frames.len() < MAX_FRAMES_BYTES {
         return false;
     }
     let is_signal = match Frame::decode(&mut frames) {
-        Some(Frame::Ack { .. }) => true,
+        Some(Frame::Ration { .. }) => true,
         Some(Frame::Ping { ping } | Frame::Pong { ping, .. }) => ping.page == NO_PAGE,
         _ => false,
     };

@@ -8,6 +8,7 @@
 //! in [`pace`], and to a [`ration`] while the venue is overloaded. Answers to fetches are never refused, and take turns in a [`fair_queue`].
 //! When datagrams come faster than they can be read, the [`intake`] decides whose wait.
 
+pub(crate) mod assessors;
 pub(crate) mod cost;
 pub(crate) mod fair_queue;
 pub(crate) mod intake;

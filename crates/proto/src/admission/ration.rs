@@ -1,4 +1,4 @@
-//! What this node, as a witness, can take from each publisher. It says so in every acknowledgement.
+//! What this node, as an assessor, can take from each publisher.
 //!
 //! While batches wait here, the flow that gets through is all that this host can take. The ration is the
 //! level at which the busiest publishers must be cut for the whole flow to fall a little below that. It is the

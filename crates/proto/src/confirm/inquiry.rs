@@ -352,7 +352,7 @@ fn newest_roster(context: &Context, publisher: NodeId) -> u32 {
 
 /// Its id is retired, and its last keys no longer hold here.
 fn has_left(context: &Context, publisher: NodeId) -> bool {
-    context.roster.retired_ids().contains(&publisher) && context.leaver(publisher).is_none()
+    context.roster.retired_ids().contains(&publisher) && true
 }
 
 fn print_of_keys(context: &Context, publisher: NodeId) -> u64 {

@@ -7,6 +7,7 @@ mod chains;
 mod conducted;
 mod echo;
 mod meter;
+mod opening;
 mod planning;
 mod posts;
 mod queueing;
@@ -30,13 +31,7 @@ use evencast_distance::{Estimator, Probe};
 use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
 use rand::Rng;
 
-use crate::confirm::appeal::Appeals;
-use crate::confirm::attest::Attester;
-use crate::confirm::bars::{BarChecks, Hearsay};
-use crate::confirm::contest::Contests;
-use crate::confirm::dispute::Disputes;
-use crate::confirm::review::Reviews;
-use crate::confirm::witnesses::Witnesses;
+use crate::admission::assessors::{Assessor, assessors_of};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
 use crate::fairness::Fairness;
@@ -49,6 +44,7 @@ use crate::post::split::desk::Desk;
 use crate::post::split::gather::Gathering;
 use crate::publish::burst::{Burst, BurstId};
 use crate::publish::calendar::WireCosts;
+use crate::publish::offers::Offers;
 use crate::publish::planner::{Planner, RoutePolicy};
 use crate::publish::publisher::{Publisher, Signing};
 use crate::relay::locality::Locality;
@@ -59,17 +55,14 @@ use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
 use crate::session::Sessions;
 use crate::status::{Counters, Health, PeerInfo};
-use crate::store::{Mark, Store, Word};
+use crate::store::{Mark, Store};
 use crate::stream::Streams;
 use crate::stream::assembly::Assembly;
 use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
 
 /// A publisher can drip an endless past to a node that starts, so past this the node goes ahead,
-/// unless most peers hold what it lacks. It still attests to no chain that it is behind on.
+/// unless most peers hold what it lacks.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(45);
-
-/// A leaver's last batches may have reached only a few peers. Repair spreads them in this time, and its chain then closes.
-const LEAVER_GRACE: Duration = Duration::from_secs(3);
 
 pub struct Setup<L> {
     pub me: NodeId,
@@ -102,7 +95,7 @@ pub enum Output<S: Suite> {
     Sync(Mark),
     /// Every own order numbered below this is on this node's disk.
     Accepted(Sequence),
-    /// Every own order numbered below this is on the disks of a quorum of witnesses.
+    /// Every own order numbered below this is final.
     Confirmed(Sequence),
     Health(Health),
 }
@@ -127,14 +120,15 @@ pub struct Core<S: Suite, L> {
     repair: Repair,
     server: Server,
     anti_entropy: AntiEntropy,
-    attester: Attester,
-    contests: Contests,
-    appeals: Appeals,
-    reviews: Reviews,
-    hearsay: Hearsay,
-    bar_checks: BarChecks,
-    disputes: Disputes,
-    witnesses: Witnesses,
+    assessor: Assessor,
+    /// This node's own, in order of id.
+    assessors: Vec<NodeId>,
+    start: opening::Start,
+    offers: Offers,
+    confirmed: Sequence,
+    is_confirming: bool,
+    /// Only a test network can set it.
+    skips_first_opening: bool,
     publisher: Publisher,
     fleet: Fleet<S>,
     leases: Leases<S>,
@@ -150,10 +144,8 @@ pub struct Core<S: Suite, L> {
     public: PublicKey,
     listed: bool,
     started: Instant,
-    /// It has compared every chain with its peers, and fetched what it could. From then on it attests and publishes.
+    /// It has compared every chain with its peers, and fetched what it could. From then on it may publish.
     has_started: bool,
-    /// A peer has said that it holds some of this node's own chain.
-    is_chain_reported: bool,
     wanted: Mark,
     durable: Mark,
     told: Told,
@@ -192,14 +184,13 @@ impl<S: Suite, L: Store> Core<S, L> {
             repair: Repair::default(),
             server: Server::new(costs.link_mbit_s),
             anti_entropy: AntiEntropy::new(now.mono, &mut context, is_blank),
-            attester: Attester::default(),
-            contests: Contests::default(),
-            appeals: Appeals::default(),
-            reviews: Reviews::new(is_blank),
-            hearsay: Hearsay::default(),
-            bar_checks: BarChecks::default(),
-            disputes: Disputes::default(),
-            witnesses: Witnesses::new(now.mono),
+            assessor: Assessor::default(),
+            assessors: Vec::new(),
+            start: Default::default(),
+            offers: Offers::default(),
+            confirmed: Sequence::ZERO,
+            is_confirming: true,
+            skips_first_opening: false,
             supplies: Supplies::default(),
             spares: Spares::default(),
             fairness: Fairness::new(&context),
@@ -209,7 +200,6 @@ impl<S: Suite, L: Store> Core<S, L> {
             listed: false,
             started: now.mono,
             has_started: false,
-            is_chain_reported: false,
             wanted: Mark::default(),
             durable: Mark::default(),
             told: Told::default(),
@@ -222,7 +212,6 @@ impl<S: Suite, L: Store> Core<S, L> {
             context,
         };
         core.follow_roster(now.mono, None);
-        core.reviews.follow_roster(now.mono, &core.context, None);
         core
     }
 
@@ -235,27 +224,20 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.estimator.set_roster(now.mono, Arc::clone(&roster));
         let old = std::mem::replace(&mut self.context.roster, roster);
         self.follow_roster(now.mono, Some(&old));
-        self.reviews.follow_roster(now.mono, &self.context, Some(old));
     }
 
     fn follow_roster(&mut self, now: Instant, old: Option<&Roster>) {
         let context = &mut self.context;
         context.peers.resize(context.peers.len().max(context.roster.id_limit()), Default::default());
-        let roster = &context.roster;
-        context.leavers.retain(|(member, _)| roster.member(member.id).is_none());
-        let gone =
-            old.into_iter().flat_map(Roster::members).filter(|member| roster.member(member.id).is_none());
-        context.leavers.extend(gone.map(|member| (member.clone(), now + LEAVER_GRACE)));
         self.listed = context.roster.member(context.me).is_some_and(|me| me.keys.contains(&self.public));
         self.sessions.follow_roster(now, context, old);
         self.streams.follow_roster::<S>(context, old);
-        self.bar_checks.follow_roster::<S, L>(context, &self.streams);
         if let Some(before) = old.map(Roster::rules).filter(|&before| before != context.roster.rules()) {
             self.streams.follow_rules(now, before);
             self.publisher.forgive_rate();
         }
-        self.attester.follow_roster();
-        self.witnesses.follow_roster(now, context, self.streams.head(context.me).end);
+        self.assessor.follow_roster();
+        self.assessors = assessors_of(&context.roster, context.me);
         self.anti_entropy.follow_roster(context, self.has_started);
     }
 
@@ -265,7 +247,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.judge_waits(now.mono);
         let outcome = self.publisher.ids.find(now.mono, id, order).unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
-            let (confirmed, durable) = (self.witnesses.confirmed(), self.durable);
+            let (confirmed, durable) = (self.confirmed, self.durable);
             let (publisher, mut signing) = self.signing(now);
             publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order)
         });
@@ -287,7 +269,6 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn handle_durable(&mut self, _now: Now, mark: Mark) {
         self.durable = self.durable.max(mark);
         self.publisher.handle_durable(self.durable);
-        self.attester.handle_durable(&mut self.context, self.durable);
     }
 
     pub fn handle_burst_sent(&mut self, now: Now, id: BurstId) {
@@ -307,19 +288,13 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.backlog.defer(self.repair.timeout()),
             self.server.timeout(),
             self.anti_entropy.timeout(),
-            self.witnesses.timeout(),
-            self.contests.timeout(),
             self.publisher.timeout(),
             self.publisher.past_timeout(),
             self.publisher.booking_timeout(),
             self.fleet.timeout(),
             self.borrower.timeout(),
             self.shares_timeout(),
-            if self.has_started {
-                self.attester.timeout().min(self.reviews.timeout()).min(self.bar_checks.timeout())
-            } else {
-                Instant::NEVER
-            },
+            self.assessor.timeout(),
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
     }
@@ -342,7 +317,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.publisher.planner.posts_lead = self.fleet.lead();
         self.tend_loans(now);
         let Self { context, streams, neighbours, .. } = self;
-        context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
         if self.backlog.take_turn(now.mono) {
             self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
@@ -351,69 +325,13 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.server.handle_timeout(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
         self.anti_entropy.handle_timeout(now.mono, self.backlog.wait(now.mono), context, streams);
-        if context.roster_print.is_sure {
-            streams.enforce_inherited_proofs();
-        }
-        let head = streams.head(context.me).end;
-        self.witnesses.review_holes(now.mono, || streams.store.unconfirmed_from(context.me));
-        self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
-        self.advance_contests(now);
         self.has_started |= !self.anti_entropy.is_sweeping()
             && (!self.repair.holds_up_start()
                 || (now.mono > self.started + LONGEST_CATCH_UP
                     && !self.repair.may_have_lagged(now.mono, self.streams.present_since)));
-        if self.has_started
-            && let Some(mark) = self.attester.handle_timeout(
-                now,
-                &self.context,
-                &mut self.streams,
-                &self.repair.backfill.refills,
-            )
-        {
-            self.wanted = self.wanted.max(mark);
-            self.attester.handle_durable(&mut self.context, self.durable);
-        }
-        if self.has_started {
-            self.reviews.handle_timeout(now.mono, &mut self.context, &mut self.streams);
-            self.bar_checks.handle_timeout(now.mono, &mut self.context);
-            self.witnesses.call_the_roll(now.mono, &mut self.context, self.anti_entropy.has_doubts());
-        }
-        self.try_to_open(now);
-        if self.is_chain_reported && self.publisher.is_unannounced() {
-            let (publisher, mut signing) = self.signing(now);
-            publisher.close::<S, L>(&mut signing);
-        }
-    }
-
-    fn try_to_open(&mut self, now: Now) {
-        self.publisher.end_rest();
-        if !self.publisher.is_open() {
-            self.publisher.aged_at_peers.ask(now.mono, &mut self.context);
-        }
-        let may_open = !self.publisher.is_open()
-            && self.has_started
-            && self.listed
-            && self.streams.store.has_room()
-            && !self.is_surveying();
-        let me = self.context.me;
-        let head = self.streams.head(me).end;
-        if may_open
-            && !self.appeals.holds_up_start(
-                now.mono,
-                &mut self.context,
-                &self.streams,
-                self.witnesses.usual_head(),
-            )
-            && let Some(tip) = self.publisher.read_past(now, me, &self.streams)
-            && let Some(first) =
-                self.witnesses.finish_recovery(now.mono, head, head.max(self.publisher.unsent_end()))
-        {
-            self.repair.forget(me);
-            self.streams.forget_rivals(me);
-            let (publisher, mut signing) = self.signing(now);
-            publisher.open::<S, L>(&mut signing, tip, first);
-        }
+        self.assessor.handle_timeout(now.mono, &mut self.context);
+        self.tend_own_chain(now);
     }
 
     fn advance_publisher(&mut self, now: Now) {
@@ -438,7 +356,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.backlog.judge(now);
         self.context.rationer.judge(now);
         self.context.lag = self.backlog.lag(now);
-        self.attester.handle_pressure(self.context.rationer.pressure());
+        self.assessor.handle_pressure(self.context.rationer.pressure());
     }
 
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
@@ -458,13 +376,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if rise(&mut self.told.accepted, self.publisher.accepted()) {
             return Some(Output::Accepted(self.told.accepted));
         }
-        if rise(&mut self.told.confirmed, self.witnesses.confirmed()) {
-            self.appeals.is_own_refused = false;
-            let word = self.streams.word(self.context.me);
-            if let Some(settled) = self.witnesses.settled().filter(|&end| end > word.settled) {
-                self.streams.give_word(Word { settled, ..word });
-                self.wanted = self.streams.appended;
-            }
+        if rise(&mut self.told.confirmed, self.confirmed) {
             self.streams.store.confirm(self.told.confirmed);
             return Some(Output::Confirmed(self.told.confirmed));
         }
@@ -519,14 +431,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Refusal::CatchingUp,
             ),
             (self.is_surveying(), Refusal::Surveying),
-            (!self.publisher.is_open() || self.is_opening_refused(), Refusal::CatchingUp),
+            (!self.publisher.is_open() || self.is_superseded(), Refusal::CatchingUp),
         ];
         causes.into_iter().find_map(|(holds, refusal)| holds.then_some(refusal))
-    }
-
-    /// Its witnesses stand by orders that its chain has passed over. It goes back for them at its next start.
-    pub fn is_opening_refused(&self) -> bool {
-        self.appeals.is_own_refused && !self.witnesses.is_confirming()
     }
 
     pub fn health(&self) -> Health {
@@ -539,7 +446,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),
             roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),
-            confirming: self.witnesses.is_confirming() && !self.anti_entropy.is_cut_off(),
+            confirming: self.is_confirming && !self.anti_entropy.is_cut_off(),
             disk_ok: self.streams.store.has_room() && self.streams.store.is_whole(),
         }
     }
@@ -552,7 +459,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             rtt_us: peer.rtt().map(|rtt| rtt.as_micros() as u64),
             locality: peer.locality,
             feeder: self.neighbours.feeders().any(|feeder| feeder == id),
-            witness: self.witnesses.contains(id),
+            assessor: self.assessors.contains(&id),
             barred: self.streams.is_barred(id),
         })
     }
@@ -566,7 +473,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub fn confirmed(&self) -> Sequence {
-        self.witnesses.confirmed()
+        self.confirmed
     }
 
     pub fn counters(&self) -> &Counters {

@@ -5,7 +5,6 @@ use evencast_types::{Instant, NodeId, Now};
 use super::Core;
 use crate::admission::intake::Source;
 use crate::admission::{Account, Asker, cost};
-use crate::confirm::ceiling::is_under_ceiling;
 use crate::context::Guest;
 use crate::crypto::{Hash, Suite};
 use crate::post::PostNumber;
@@ -15,9 +14,10 @@ use crate::repair::{Grounds, Way};
 use crate::session::HELLO_STAMP;
 use crate::store::Store;
 use crate::stream::Checked;
+use crate::stream::ceiling::is_under_ceiling;
 use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::Fork;
-use crate::wire::{Datagram, Frame, Head};
+use crate::wire::{Datagram, Frame};
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
@@ -66,8 +66,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.locality.is_announced() {
             self.locality.tell(&mut self.context, [peer]);
         }
-        let head = self.streams.head(self.context.me).end;
-        self.witnesses.handle_session(&mut self.context, peer, head);
         self.estimator.handle_peer_up(now, peer);
         self.renew_bypass(peer);
         self.leases.forget(peer);
@@ -105,6 +103,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.handle_shard(arrived, &shard);
             }
             Frame::Notice { notice } if notice.publisher == from => self.handle_notice(arrived, notice),
+            Frame::Offer { piece } if piece.publisher == from => self.handle_offer(arrived, &piece),
             Frame::Tape { note } => self.handle_tape_note(arrived, from, note),
             Frame::Clerk { note } => self.handle_clerk_note(arrived, from, note),
             Frame::Roster { note } => self.handle_roster_note(from, note),
@@ -178,70 +177,17 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
             Frame::Fork { fork } => self.handle_fork(now, from, &fork),
-            Frame::Solicit { end } => {
-                if end > self.streams.head(from).end {
-                    self.charge(now, from, cost::of_chase(Account::Requests));
-                }
-                self.handle_solicit(now, from, end);
-            }
-            Frame::Ack { end, whole_from, ration, jury } if self.witnesses.contains(from) => {
+            Frame::Ration { ration } if self.assessors.binary_search(&from).is_ok() => {
                 #[cfg(feature = "testbed")]
                 let ration = self.ration_heeded(ration);
-                self.publisher.throttle.handle_ration(now, from, ration, self.witnesses.count());
-                let head = self.streams.head(self.context.me).end;
-                self.witnesses.handle_ack(
-                    now,
-                    from,
-                    (whole_from..end, jury),
-                    head,
-                    self.publisher.accepted(),
-                );
-                self.witnesses.ask_to_settle(now, &mut self.context);
+                self.publisher.throttle.handle_ration(now, from, ration, self.assessors.len());
             }
             Frame::Refill { after } => {
                 self.repair.backfill.refills.handle_request(&mut self.streams, from, after)
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
             Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
-            Frame::Inquire { question } => self.handle_inquire(now, from, question),
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
-            Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
-            Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
-            Frame::Objection { end, passed } => {
-                let may_go_back = self.follows(passed.header.publisher);
-                let Self { appeals, context, streams, .. } = self;
-                if appeals.handle_objection(context, streams, from, end, *passed, may_go_back).is_some() {
-                    self.attester.handle_rewind(passed.header.publisher);
-                }
-            }
-            Frame::Settle { end } => {
-                self.reviews.handle_request(now, &self.context, from, end, self.streams.word(from))
-            }
-            Frame::Canvass { publisher, until } if self.context.has_chain(publisher) => {
-                self.handle_canvass(now, from, publisher, until)
-            }
-            Frame::Canvassed { answer } => self.handle_canvassed(from, answer),
-            Frame::AskBar { publisher } if self.has_started && self.context.has_chain(publisher) => {
-                self.context.send(from, &Frame::Bar { publisher, bars: self.streams.is_barred(publisher) })
-            }
-            Frame::Bar { publisher, bars } => {
-                self.bar_checks.handle_answer(&mut self.streams, from, publisher, bars)
-            }
-            Frame::Compare { publisher, after } if self.context.has_chain(publisher) => {
-                self.handle_compare(now, from, publisher, after)
-            }
-            Frame::Compared { after, receipt, is_acknowledged } => {
-                self.handle_compared(now, from, after, *receipt, is_acknowledged)
-            }
-            Frame::Recover { proposal, head } => self.handle_recover(arrived, from, proposal, head),
-            Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
-                self.handle_claim(
-                    now,
-                    from,
-                    Head { publisher: self.context.me, end: answer.head },
-                    Grounds::Hearsay,
-                );
-            }
             Frame::Echo { echo } => self.handle_echo(now, from, echo),
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,
@@ -293,7 +239,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if !timed && self.repair.backfill.take(arrived, &mut self.streams, from, &batch) {
             return;
         }
-        // A barred member's signature shows nothing, as if its key had ended. Its witnesses say what stands.
+        // A barred member's signature shows nothing, as if its key had ended. The tape says what stands.
         let is_barred = self.follows(publisher) && self.streams.is_barred(publisher);
         if !self.follows(publisher) || (is_barred && timed) {
             return self.context.counters.dropped_unasked += 1;
@@ -301,7 +247,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let (batch_bytes, late_ns) = (batch.bytes().len(), arrived.wall.nanos_after(header.instant));
         let fine = cost::of_bad_signature(timed, batch_bytes);
         let may_check = self.allows(arrived.mono, from, fine.account);
-        let is_closed = !timed && self.streams.is_closed(&header);
+        let is_walked = !timed && self.streams.is_walked(&header);
         let counters = &mut self.context.counters;
         if self.streams.has(publisher, header.end()) {
             counters.batches_repeated += 1;
@@ -310,24 +256,22 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.estimator.handle_arrival(arrived.mono, publisher, 0, late_ns);
                 self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
             }
-        } else if !timed && !is_closed && self.repair.suspects(publisher, from) {
+        } else if !timed && !is_walked && self.repair.suspects(publisher, from) {
             counters.dropped_unasked += 1;
-        } else if !(may_check || is_closed) || !self.streams.is_within_rate(arrived.mono, publisher) {
+        } else if !(may_check || is_walked) || !self.streams.is_within_rate(arrived.mono, publisher) {
             counters.dropped_over_rate += 1;
         } else if !self.streams.store.has_room() {
             counters.dropped_no_room += 1;
-        } else if is_closed {
-            self.streams.take_closed::<S>(arrived, &mut self.context, batch);
+        } else if is_walked {
+            self.streams.take_walked::<S>(arrived, &mut self.context, batch);
             self.follow_changes(arrived.mono);
         } else if is_barred {
             self.handle_unsigned(arrived, from, &batch);
         } else if !(timed && self.leave_unchecked(arrived, &batch)) {
             let roster = &self.context.roster;
             let signed = proven.or_else(|| {
-                let (receipt, leaver) = (batch.receipt(), self.context.leaver(publisher));
-                let is_signed = receipt.is_signed::<S>(roster)
-                    || leaver.is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
-                is_signed.then(|| receipt.hash())
+                let receipt = batch.receipt();
+                receipt.is_signed::<S>(roster).then(|| receipt.hash())
             });
             // Above its ceiling a key has no authority.
             let signed = signed.filter(|_| is_under_ceiling(roster, publisher, header.end()));
@@ -347,7 +291,11 @@ impl<S: Suite, L: Store> Core<S, L> {
                 if publisher == self.context.me && header.previous.end > self.streams.head(publisher).end {
                     self.take_unsent_up_to(arrived, &batch);
                 }
-                self.streams.accept::<S>(arrived, &mut self.context, Checked { hash, batch, timed });
+                self.streams.accept::<S>(
+                    arrived,
+                    &mut self.context,
+                    Checked { hash, batch, timed, is_final: false },
+                );
                 self.follow_changes(arrived.mono);
             } else {
                 self.handle_unsigned(arrived, from, &batch);

@@ -1,5 +1,5 @@
-//! The core's part in the tape. It sends notices ahead and holds its batches for them. The rest it only carries,
-//! since clerking and checking certificates are slow work, for other threads.
+//! The core's part in the tape. It sends notices and offers to the clerks, and holds its chains to what is final. The
+//! rest it only carries, since clerking and checking certificates are slow work, for other threads.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,12 +8,16 @@ use bytes::Bytes;
 use evencast_types::{NodeId, Now};
 
 use super::Core;
+use crate::admission::cost;
 use crate::crypto::Suite;
 use crate::finality::Final;
+use crate::publish::offers;
 use crate::store::Store;
-use crate::wire::Frame;
+use crate::stream::Checked;
+use crate::stream::ceiling::is_under_ceiling;
 use crate::wire::batch::Batch;
 use crate::wire::notice::Notice;
+use crate::wire::{Frame, Piece};
 
 /// More than one turn of a driver can bring.
 const MOST_WAITING: usize = 4096;
@@ -49,18 +53,27 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
-    pub fn handle_final(&mut self, _now: Now, news: &Final) {
-        news.links.iter().for_each(|link| self.streams.settle(link));
+    pub fn handle_final(&mut self, now: Now, news: &Final) {
+        self.offers.handle_blocks(now.mono);
+        for link in &news.links {
+            if link.publisher == self.context.me {
+                self.settle_own(now, link);
+            } else {
+                self.streams.settle::<S>(now, &mut self.context, link);
+            }
+        }
+        news.closed.iter().for_each(|&(publisher, closure)| self.streams.close(publisher, closure));
+        self.streams.review::<S>(now, &mut self.context);
+        self.follow_changes(now.mono);
+        self.tend_own_chain(now);
     }
 
     /// The members of whose equivocation this node holds proof, under a key that its roster lists.
     pub fn accused(&self) -> Vec<NodeId> {
-        self.streams.forks().keys().copied().filter(|&id| self.streams.is_barred(id)).collect()
+        let is_accused =
+            |id: &NodeId| self.has_started && self.context.has_chain(*id) && self.streams.is_barred(*id);
+        self.streams.forks().keys().copied().filter(is_accused).collect()
     }
-
-    /// For a simulation of a venue that has long been running. A node with no chain then opens with its first order.
-    #[cfg(feature = "testbed")]
-    pub fn skip_first_opening(&mut self) {}
 
     /// The part of the venue's reach that this node needs for its own copies.
     pub fn own_reach(&mut self) -> Duration {
@@ -98,8 +111,46 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.send(to, &Frame::Clerk { note });
     }
 
+    pub(super) fn clerks(&self) -> &[NodeId] {
+        let hold = &self.publisher.hold;
+        if hold.venue_reach.is_some() { &hold.clerks } else { self.context.roster.clerks() }
+    }
+
     fn is_clerk(&self, id: NodeId) -> bool {
-        self.publisher.hold.clerks.contains(&id)
+        self.clerks().contains(&id)
+    }
+
+    pub(super) fn send_offer(&mut self, now: Now, batches: Vec<Batch>) {
+        let clerks = self.clerks().to_vec();
+        for frames in offers::pack(&batches) {
+            self.context.send_frames(clerks.iter().copied(), &frames);
+        }
+        if clerks.contains(&self.context.me) {
+            batches.into_iter().for_each(|batch| self.tape.push(now, TapeNews::Offer(batch)));
+        }
+    }
+
+    /// An offer counts against its publisher's rate, as a timed copy does.
+    pub(super) fn handle_offer(&mut self, arrived: Now, piece: &Piece<'_>) {
+        let (now, from) = (arrived.mono, piece.publisher);
+        let fine = cost::of_bad_signature(true, piece.batch_bytes.into());
+        if !self.is_clerk(self.context.me) || self.streams.is_barred(from) {
+            return self.context.counters.dropped_unasked += 1;
+        }
+        if !(self.allows(now, from, fine.account) && self.streams.is_within_rate(now, from)) {
+            return self.context.counters.dropped_over_rate += 1;
+        }
+        let last = self.streams.final_head(from).end;
+        let batch = self.assembly.handle_piece(now, from, piece);
+        let Some(batch) = batch.filter(|it| it.header().previous.end >= last) else { return };
+        let (receipt, roster) = (batch.receipt(), &self.context.roster);
+        if !(receipt.is_signed::<S>(roster) && is_under_ceiling(roster, from, piece.end)) {
+            self.context.counters.dropped_bad_signature += 1;
+            return self.charge(now, from, fine);
+        }
+        let checked = Checked { hash: receipt.hash(), batch, timed: true, is_final: false };
+        self.streams.charge(arrived, &self.context, &checked);
+        self.tape.push(arrived, TapeNews::Offer(checked.batch));
     }
 
     pub(super) fn handle_clerk_note(&mut self, arrived: Now, from: NodeId, note: &[u8]) {

@@ -1,11 +1,11 @@
 //! How much of this node's chain is too old for any retry. A new disk has had all of it for only a moment, and the
-//! instants in it rest on a wall clock, so a starting node asks its witnesses how long they have had it.
+//! instants in it rest on a wall clock, so a starting node asks its assessors how long they have had it.
 
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
-use crate::confirm::jury::witnesses_of;
+use crate::admission::assessors::assessors_of;
 use crate::context::{Context, quorum};
 use crate::wire::Frame;
 
@@ -25,7 +25,7 @@ impl AgedAtPeers {
     pub fn ask(&mut self, now: Instant, context: &mut Context) {
         if self.0.is_empty() {
             let asked = |peer| Asked { peer, due: now, aged: Sequence::ZERO };
-            self.0 = witnesses_of(&context.roster, context.me).into_iter().map(asked).collect();
+            self.0 = assessors_of(&context.roster, context.me).into_iter().map(asked).collect();
         }
         for Asked { peer, due, .. } in &mut self.0 {
             if *due <= now && context.is_up(*peer) {

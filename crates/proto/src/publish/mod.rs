@@ -9,6 +9,7 @@ mod earlier_ids;
 pub(crate) mod filling;
 pub(crate) mod hold;
 pub(crate) mod link_use;
+pub(crate) mod offers;
 pub(crate) mod order_ids;
 mod past;
 pub(crate) mod planner;

@@ -8,7 +8,6 @@ use evencast_types::{Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Se
 
 use crate::admission::cost;
 use crate::admission::pace::{Pace, rate_cost};
-use crate::confirm::witnesses::MAX_UNCONFIRMED;
 use crate::context::Context;
 use crate::crypto::{Hash, SecretKey, Suite};
 use crate::publish::aged::AgedAtPeers;
@@ -25,6 +24,8 @@ use crate::store::{Mark, Record, Store};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
+/// The most orders that a publisher has out that are not final.
+pub const MAX_UNCONFIRMED: u64 = 1 << 18;
 const RATE_BURST: Duration = Duration::from_millis(250);
 /// Orders are refused while a batch has waited this long for the disk.
 const SLOW_DISK: Duration = Duration::from_millis(100);
@@ -65,7 +66,7 @@ pub(crate) struct Publisher {
     secret: SecretKey,
     /// Batches that were signed before this start, and that no peer may have.
     unsent: Vec<Batch>,
-    /// The number of the draft's first order. None until the node has recovered its chain.
+    /// The number of the draft's first order. None until its opening is final.
     first: Option<Sequence>,
     opening: Sequence,
     /// The last batch signed.
@@ -145,9 +146,23 @@ impl Publisher {
         self.first.is_some()
     }
 
-    /// It had no chain at its start, and has signed nothing since. So no opening settles what peers may hold from a lost disk.
-    pub fn is_unannounced(&self) -> bool {
-        self.is_open() && self.tip.end == Sequence::ZERO
+    /// The batches that are signed and not yet shown, with their hashes.
+    fn unshown(&self) -> impl Iterator<Item = (&Header, Hash)> {
+        let waiting = self.booking.iter().chain(&self.syncing).map(|it| (it.batch.header(), it.hash));
+        self.flying.iter().map(|it| (it.batch.header(), it.hash)).chain(waiting)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unshown().next().is_none()
+    }
+
+    pub fn is_sending(&self, place: Place) -> bool {
+        self.unshown().any(|(_, hash)| hash == place.hash)
+    }
+
+    /// Whether what it has yet to show or sign goes on from `head`.
+    pub fn builds_on(&self, head: Place) -> bool {
+        self.tip == head || self.unshown().any(|(header, _)| header.previous == head)
     }
 
     /// What is owed was reckoned at a rate that no longer holds.
@@ -164,9 +179,10 @@ impl Publisher {
         self.unsent.last().map_or(Sequence::ZERO, |batch| batch.header().end())
     }
 
-    /// The batches that the log holds back, up to `batch`, if it is one of them. A peer that has it shows that they all left.
-    pub fn unsent_up_to(&self, batch: &Batch) -> Option<Vec<Batch>> {
-        self.unsent.iter().position(|own| own == batch).map(|last| self.unsent[..=last].to_vec())
+    /// The batches that the log holds back, up to `place`, if that is one of theirs. They have all left after all.
+    pub fn unsent_up_to(&mut self, place: Place) -> Vec<Batch> {
+        let is_it = |own: &Batch| own.header().end() == place.end && own.receipt().hash() == place.hash;
+        self.unsent.drain(..self.unsent.iter().position(is_it).map_or(0, |last| last + 1)).collect()
     }
 
     /// The mark that the newest batch waits for.
@@ -190,19 +206,16 @@ impl Publisher {
         self.planner.audience.farthest().max(self.planner.posts_lead.saturating_sub(Hold::margin(context)))
     }
 
-    /// Reads the ids of the recovered chain, a turn at a time. Once it has them all, it returns the batch to build on.
-    pub fn read_past<L: Store>(&mut self, now: Now, me: NodeId, streams: &Streams<L>) -> Option<Place> {
-        // This start may have fetched a stray that an opening in the log had passed over. That opening's orders
-        // were accepted on this disk, and the stray was lost with an earlier one, so the stray goes.
-        let mut tip = streams.head(me);
-        for opening in self.unsent.iter().map(Batch::header) {
-            if opening.passes_over(tip.end) && streams.is_in_chain(me, opening.previous).ok()? {
-                tip = opening.previous;
-                break;
-            }
-        }
+    /// Reads the ids of the recovered chain, a turn at a time, and says whether it has them all.
+    pub fn read_past<L: Store>(&mut self, now: Now, me: NodeId, streams: &Streams<L>) -> bool {
         let aged = streams.store.aged(me).max(self.aged_at_peers.end());
-        self.past.read_to(now, me, streams, tip, aged).ok()?.then_some(tip)
+        self.past.read_to(now, me, streams, streams.head(me), aged) == Ok(true)
+    }
+
+    /// Asks for a turn at `at`, unless that has come. True if it has.
+    pub fn rest_until(&mut self, now: Instant, at: Instant) -> bool {
+        self.past.due = (now < at).then_some(at);
+        now >= at
     }
 
     /// The turn that `read_past` asked for has come, whether or not it gets it.
@@ -215,40 +228,54 @@ impl Publisher {
         self.past.due.unwrap_or(Instant::NEVER)
     }
 
-    /// Opens this epoch at `first`, after the `tip` that `read_past` gave and whatever the log held back from it.
-    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, tip: Place, first: Sequence) {
-        let (now, mut past) = (signing.now.mono, std::mem::take(&mut self.past));
-        self.tip = tip;
-        let mut held_back = Vec::new();
-        for batch in std::mem::take(&mut self.unsent) {
-            if batch.header().previous == self.tip {
-                past.remember(now, &batch, Sequence::ZERO);
-                self.tip = batch.receipt().place();
-                // The key may have been replaced since, and peers take a timed copy under no other.
-                let signature = S::sign(&self.secret, &batch.receipt().digest(signing.context.roster.name()));
-                held_back.push((batch.with_signature(&signature), self.tip.hash));
-            }
-        }
-        self.ids = past.ids;
+    pub fn holds_back_after(&self, head: Place) -> bool {
+        self.unsent.iter().any(|batch| batch.header().previous == head)
+    }
+
+    /// The key may have been replaced since `batch` was signed, and peers take it under no other.
+    pub fn sign_again<S: Suite>(&self, context: &Context, batch: &Batch) -> Batch {
+        batch.with_signature(&S::sign(&self.secret, &batch.receipt().digest(context.roster.name())))
+    }
+
+    /// Sends what the log has held back, as far as that follows `tip`.
+    pub fn send_held_back<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, mut tip: Place) {
+        let now = signing.now.mono;
         self.planner.refresh(signing.context, signing.estimator);
-        for (batch, hash) in held_back {
+        for batch in std::mem::take(&mut self.unsent) {
+            if batch.header().previous != tip {
+                continue;
+            }
+            tip = batch.receipt().place();
             let route = self.planner.choose_route(now, batch.bytes().len());
             self.syncing.push_back(Syncing {
                 on_link: self.planner.least_on_link(batch.bytes().len(), route),
-                batch,
-                hash,
-                mark: signing.streams.appended,
+                batch: self.sign_again::<S>(signing.context, &batch),
+                hash: tip.hash,
+                mark: Mark::default(),
                 route,
                 signed_at: now,
                 book_at: now,
                 instant: now,
             });
         }
-        (self.first, self.opening) = (Some(first), first);
-        // An empty batch gives the witnesses something of this epoch to acknowledge, which confirms all before it.
-        if self.tip.end > Sequence::ZERO {
-            self.close::<S, L>(signing);
-        }
+    }
+
+    pub fn sign_opening<S: Suite>(
+        &self,
+        now: Now,
+        context: &Context,
+        previous: Place,
+        first: Sequence,
+    ) -> Batch {
+        let header = Header { publisher: context.me, previous, first, count: 0, instant: now.wall };
+        Draft::default().sign::<S>(header, &self.secret, context.roster.name())
+    }
+
+    /// Takes orders from now on, which follow `tip` and are numbered from `first`.
+    pub fn open(&mut self, tip: Place, first: Sequence) {
+        (self.ids, self.unsent) = (std::mem::take(&mut self.past).ids, Vec::new());
+        (self.tip, self.first, self.opening) = (tip, Some(first), first);
+        self.accepted = self.accepted.max(tip.end);
     }
 
     pub fn submit<S: Suite, L: Store>(
@@ -353,7 +380,11 @@ impl Publisher {
             // It is stamped with the instant that it was sent for, as it would be at a peer.
             let arrived =
                 Now { mono: now.mono, wall: now.wall_at((instant + self.uplink_lag).min(now.mono)) };
-            signing.streams.hand_over(arrived, signing.context, Checked { batch, hash, timed: true });
+            // The tape may have brought it first.
+            if signing.streams.takes_next(batch.header(), hash) {
+                let checked = Checked { batch, hash, timed: true, is_final: false };
+                signing.streams.hand_over(arrived, signing.context, checked);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Holds this node's own batches to the ration that its witnesses give it.
+//! Holds this node's own batches to the ration that its assessors give it.
 //!
 //! It takes more than a third of them to set a ration. So neither colluders nor a slow minority can make
 //! this node refuse an order, and whenever confirmations are slow for overload, there are enough who say so.
@@ -11,9 +11,9 @@ use evencast_types::{Instant, NodeId, Sequence};
 use crate::admission::cost;
 use crate::admission::ration::Ration;
 
-/// A witness's word lasts this long, so a node that has been refusing tries again.
+/// An assessor's word lasts this long, so a node that has been refusing tries again.
 const RATION_LIFE: Duration = Duration::from_secs(2);
-/// Longer than a confirmation takes from the farthest witness that is slow but keeps up.
+/// Longer than a confirmation takes from clerks that are slow but keep up.
 const LATE_CONFIRMATION: Duration = Duration::from_secs(2);
 /// An order waits this long at most for its batch's turn, and others join it meanwhile. Otherwise it is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -23,16 +23,16 @@ const BURST: Duration = cost::of_batch(0).saturating_mul(BURST_BATCHES);
 /// But no more than its ration gives in this time, or many small publishers would be seconds in feeling it.
 const BURST_SPAN: Duration = Duration::from_millis(750);
 const LEAST_BURST: Duration = cost::of_batch(0);
-/// Witnesses' words swing, and every publisher's flow would swing with them. So the ration in force follows them in this
+/// Assessors' words swing, and every publisher's flow would swing with them. So the ration in force follows them in this
 /// time, but is never more than so many times what they say.
 const FOLLOWS_IN: Duration = Duration::from_millis(700);
 const MOST_ABOVE: f32 = 1.3;
 /// It rises by at most the first part in a second, or by up to the second if they allow several times as much.
 const MOST_RISE: [f32; 2] = [0.35, 1.0];
-/// A witness that is far behind counts as if it gave at least this part of what the deciding one does.
+/// An assessor that is far behind counts as if it gave at least this part of what the deciding one does.
 const LEAST_PART: f32 = 0.5;
 /// A node that has had to refuse, and is itself farther behind than this, keeps to that much less of its ration. Its orders
-/// would be the stalest, and their acknowledgements would keep it behind.
+/// would be the stalest.
 const MOST_LAG: Duration = Duration::from_millis(40);
 const LEAST_OWN_PART: f32 = 0.3;
 /// With no ration, what was sent fades in this time. So a busy node meets its first ration with no burst to spend.
@@ -40,9 +40,9 @@ const FADES_IN: Duration = Duration::from_millis(125);
 
 #[derive(Default)]
 pub(crate) struct Throttle {
-    /// The witnesses whose last word was a limit, and until when it holds.
+    /// The assessors whose last word was a limit, and until when it holds.
     limits: Vec<(Ration, NodeId, Instant)>,
-    witnesses: usize,
+    assessors: usize,
     /// The end of the orders that had been taken at some time, and that time, until they are confirmed.
     awaited: (Sequence, Instant),
     /// Until then, confirmations count as falling behind.
@@ -61,12 +61,12 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    /// `from` is one of so many `witnesses`.
-    pub fn handle_ration(&mut self, now: Instant, from: NodeId, ration: Ration, witnesses: usize) {
+    /// `from` is one of so many `assessors`.
+    pub fn handle_ration(&mut self, now: Instant, from: NodeId, ration: Ration, assessors: usize) {
         if ration != Ration::UNLIMITED || !self.limits.is_empty() {
             self.limits.retain(|&(_, id, until)| id != from && now < until);
             self.limits.extend((ration != Ration::UNLIMITED).then_some((ration, from, now + RATION_LIFE)));
-            (self.witnesses, self.review_at) = (witnesses, Instant::ZERO);
+            (self.assessors, self.review_at) = (assessors, Instant::ZERO);
         }
     }
 
@@ -113,7 +113,7 @@ impl Throttle {
         if now >= self.review_at {
             self.limits.retain(|&(.., until)| now < until);
             self.limits.sort_unstable();
-            let needed = (self.witnesses + usize::from(now >= self.late_until)) / 3 + 1;
+            let needed = (self.assessors + usize::from(now >= self.late_until)) / 3 + 1;
             self.set = self.limits.get(..needed).and_then(mean_of_slowest);
             self.review_at = self.limits.iter().map(|&(.., until)| until).min().unwrap_or(Instant::NEVER);
         }
@@ -150,7 +150,7 @@ mod tests {
 
     const BATCH: Duration = cost::of_batch(0);
 
-    /// Of 48 witnesses, so many allow no batches at all, and then so many allow 100 a second.
+    /// Of 48 assessors, so many allow no batches at all, and then so many allow 100 a second.
     fn rationed(crying: u16, limiting: u16) -> Throttle {
         let mut throttle = Throttle::default();
         for id in 0..crying + limiting {
@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn it_takes_more_than_a_third_of_the_witnesses_to_set_a_ration_and_their_word_expires() {
+    fn it_takes_more_than_a_third_of_the_assessors_to_set_a_ration_and_their_word_expires() {
         let taken = |limiting, from_ms| taken(&mut rationed(0, limiting), from_ms..from_ms + 1000);
         assert_eq!([taken(16, 0), taken(17, 0), taken(48, 0), taken(48, 2000)], [1000, 106, 106, 1000]);
     }

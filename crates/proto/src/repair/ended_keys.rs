@@ -74,7 +74,6 @@ impl Want {
             Finding::Unclosed => {
                 source.into_iter().for_each(|source| self.retention.find_useless(source));
                 streams.forget_walk(publisher);
-                streams.rest_if_barred(now, publisher);
             }
             Finding::Unanswered => {}
         }

@@ -193,11 +193,8 @@ impl Want {
         // A genuine batch behind the hole is reached without it. Where many claim the chain, silence may only be loss.
         let is_firm = self.is_firm(context, head);
         let is_unprovable = self.retention.is_unprovable && !(is_firm && self.ended_keys.is_unanswered);
-        let mut needs_witnesses = || {
-            is_unprovable && !streams.has_waiting(publisher)
-                || streams.is_barred(publisher)
-                || streams.contested(publisher).is_some()
-        };
+        let needs_witnesses =
+            || is_unprovable && !streams.has_waiting(publisher) || streams.is_barred(publisher);
         self.claims.at_start(head) == 0
             || is_present
                 && self.catch_up.is_stuck()

@@ -1,21 +1,23 @@
 //! Every publisher's chain as this node has it: what is handed over, what waits, and what forked.
 
 pub(crate) mod assembly;
+pub(crate) mod ceiling;
 pub(crate) mod embargo;
 pub(crate) mod shelf;
 
-mod closing;
 mod forks;
 mod place;
+mod settle;
 mod waiting;
+mod walk;
 mod words;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster, Rules, Sequence};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
@@ -24,11 +26,12 @@ use crate::hooks::defence::{Defence, Defences};
 use crate::store::{Mark, Record, Store, Unreadable, Word};
 use crate::stream::embargo::{Embargo, Naming};
 use crate::wire::batch::{Batch, Place, Receipt};
-use crate::wire::fork::{Fork, ForkKind};
+use crate::wire::fork::Fork;
 
-use closing::Walk;
+use settle::Settled;
 pub(crate) use waiting::Checked;
 use waiting::Waiting;
+use walk::Walk;
 
 /// A publisher may take up a lower rate later than its peers, so they allow the higher one for this long.
 const RATE_GRACE: Duration = Duration::from_secs(10);
@@ -42,8 +45,8 @@ struct Stream {
     allowance: Allowance,
     /// Most peers have taken this much within their own allowances, so fetching it is not charged.
     held_by_most: Sequence,
+    /// The tape has barred the member, or this node holds the proof that will. Its signature no longer counts.
     barred: bool,
-    is_final: bool,
 }
 
 /// What the rest of the core must hear of.
@@ -55,14 +58,11 @@ pub(crate) enum Change {
     Stalled {
         publisher: NodeId,
     },
-    Contested {
-        publisher: NodeId,
-    },
     Forked {
         publisher: NodeId,
     },
-    /// A genuine batch builds on another version of the chain than this node's.
-    Diverged {
+    /// Some final batches of this chain have yet to be fetched.
+    Behind {
         publisher: NodeId,
     },
 }
@@ -76,25 +76,19 @@ pub(crate) struct Streams<L> {
     /// Since when this node has been running and in touch with the venue. None while it is not.
     pub present_since: Option<Instant>,
     streams: Vec<Stream>,
-    finals: FxHashMap<NodeId, Place>,
+    settled: FxHashMap<NodeId, Settled>,
+    /// The chains that have yet to be held to what the tape has said.
+    unreviewed: BTreeSet<NodeId>,
+    /// Where each chain ended that has gone back, until it has another batch.
+    rewound_from: FxHashMap<NodeId, Sequence>,
     /// Batches that came before the ones that they follow.
     waiting: Waiting,
     /// Batches under ended keys, which wait for a walk to come back to them.
     unproven: Waiting,
     walks: FxHashMap<NodeId, Walk>,
-    /// The ends of closings that have been looked up under this roster.
-    closings: FxHashMap<NodeId, Sequence>,
-    /// Openings that would withdraw orders. They wait for their witnesses' consent.
-    contested: FxHashMap<NodeId, Checked>,
-    /// The publishers to whose contested opening a third of the witnesses have objected.
-    doubted: FxHashSet<NodeId>,
-    /// The first batch of the branch that each chain has last gone back from.
-    left: FxHashMap<NodeId, Receipt>,
     forks: BTreeMap<NodeId, Fork>,
-    /// Proofs of equivocation from the log that no word bars for. They wait until the roster is known to be the venue's.
-    inherited: BTreeMap<NodeId, Fork>,
-    /// For how long, and until when, peers' word on a barred member's chain is ignored.
-    rests: FxHashMap<NodeId, (Duration, Instant)>,
+    /// Proofs of equivocation under keys that the roster does not list. They count only if the tape bars their member.
+    lapsed: BTreeMap<NodeId, Fork>,
     abandonments: FxHashMap<NodeId, Pace>,
     words: FxHashMap<NodeId, Word>,
     /// The rules before the last change, and until when their rates still hold.
@@ -103,15 +97,10 @@ pub(crate) struct Streams<L> {
 
 impl<L: Store> Streams<L> {
     pub fn new(store: L) -> Self {
-        let words: FxHashMap<_, _> = store.words().into_iter().map(|word| (word.publisher, word)).collect();
-        let (inherited, forks) =
-            store.forks().into_iter().map(|it| (it.publisher(), it)).partition(|(id, fork)| {
-                fork.kind() == ForkKind::Equivocated && !words.get(id).is_some_and(|word| word.bars)
-            });
         Self {
-            forks,
-            inherited,
-            words,
+            forks: store.forks().into_iter().map(|fork| (fork.publisher(), fork)).collect(),
+            lapsed: BTreeMap::new(),
+            words: store.words().into_iter().map(|word| (word.publisher, word)).collect(),
             store,
             appended: Mark::default(),
             changes: Vec::new(),
@@ -119,15 +108,12 @@ impl<L: Store> Streams<L> {
             defences: Defences::default(),
             present_since: None,
             streams: Vec::new(),
-            finals: FxHashMap::default(),
+            settled: FxHashMap::default(),
+            unreviewed: BTreeSet::new(),
+            rewound_from: FxHashMap::default(),
             waiting: Waiting::default(),
             unproven: Waiting::default(),
             walks: FxHashMap::default(),
-            closings: FxHashMap::default(),
-            contested: FxHashMap::default(),
-            doubted: FxHashSet::default(),
-            left: FxHashMap::default(),
-            rests: FxHashMap::default(),
             abandonments: FxHashMap::default(),
             former_rules: None,
         }
@@ -140,21 +126,16 @@ impl<L: Store> Streams<L> {
             Stream { head, named: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));
-        if old.is_none() && self.words.is_empty() {
-            self.stand_by_all_that_is_held();
-        }
-        self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
-        // A thief may have signed what has not been handed over. What is true comes again, on the witnesses' word.
+        // A thief may have signed what has not been handed over. What is true comes again, by the tape.
         for before in old.into_iter().flat_map(Roster::members) {
             if context
                 .roster
                 .member(before.id)
                 .is_some_and(|now| before.keys.iter().any(|it| !now.keys.contains(it)))
             {
-                self.forget_rivals(before.id);
+                self.forget_waiting(before.id);
             }
         }
-        self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
     }
 
@@ -172,17 +153,6 @@ impl<L: Store> Streams<L> {
 
     pub fn head(&self, publisher: NodeId) -> Place {
         self.streams[publisher.index()].head
-    }
-
-    /// The last place in the chain that the tape has told of. The head may be before it or after it.
-    pub fn final_head(&self, publisher: NodeId) -> Place {
-        self.finals.get(&publisher).copied().unwrap_or_default()
-    }
-
-    pub fn settle(&mut self, link: &crate::Link) {
-        if link.place.end > self.final_head(link.publisher).end {
-            self.finals.insert(link.publisher, link.place);
-        }
     }
 
     pub fn named(&self, publisher: NodeId) -> Sequence {
@@ -215,11 +185,6 @@ impl<L: Store> Streams<L> {
         self.streams[publisher.index()].barred
     }
 
-    /// Whether this node will take no more of the chain.
-    pub fn has_ended(&self, publisher: NodeId) -> bool {
-        self.streams[publisher.index()].is_final
-    }
-
     pub fn set_held_by_most(&mut self, publisher: NodeId, end: Sequence) {
         self.streams[publisher.index()].held_by_most = end;
     }
@@ -235,11 +200,6 @@ impl<L: Store> Streams<L> {
 
     pub fn has_waiting(&self, publisher: NodeId) -> bool {
         self.waiting.has_any(publisher)
-    }
-
-    /// The publisher has started again. What waits from before counts as fetched, since it may be a stray.
-    pub fn untime_waiting(&mut self, publisher: NodeId) {
-        self.waiting.untime(publisher);
     }
 
     pub fn forget_waiting(&mut self, publisher: NodeId) {
@@ -294,12 +254,6 @@ impl<L: Store> Streams<L> {
             ControlFlow::Break(())
         })?;
         Ok(first)
-    }
-
-    /// The end of the batch that directly follows `end`, which names a branch. Zero if none is kept.
-    pub fn successor(&self, publisher: NodeId, end: Sequence) -> Result<Sequence, Unreadable> {
-        let next = self.try_batch_after(publisher, end)?.map(|batch| *batch.header());
-        Ok(next.filter(|header| header.previous.end == end).map_or(Sequence::ZERO, |header| header.end()))
     }
 
     pub fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {

@@ -1,13 +1,12 @@
 //! Batches that cannot be handed over yet, within a bound on their bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::crypto::Hash;
-use crate::wire::batch::{Batch, Header, Place};
+use crate::wire::batch::{Batch, Place};
 
 const BYTES_EACH: usize = 24 << 20;
 /// Three of the widest windows: a lost piece takes a round or two to fill, and the next windows must not wait for that.
@@ -15,10 +14,6 @@ const BYTES_BEHIND_HOLE: usize = 72 << 20;
 const BYTES: usize = 96 << 20;
 /// What even a full node keeps for each publisher, so that others' backlogs cannot shut one out.
 const BYTES_ASSURED: usize = 32 << 10;
-/// An honest publisher leaves one such opening for each lost disk.
-const MOST_RIVALS: usize = 16;
-/// What a later opening builds on may be lost for good, so it keeps an earlier one out for only this long.
-const LONGEST_SUPERSEDING: Duration = Duration::from_secs(3);
 
 /// A batch, with what is known of it.
 pub(crate) struct Checked {
@@ -26,6 +21,8 @@ pub(crate) struct Checked {
     pub hash: Hash,
     /// It came as a timed copy, not by a fetch.
     pub timed: bool,
+    /// The tape has named it, or a batch that leads back to it.
+    pub is_final: bool,
 }
 
 impl Checked {
@@ -41,9 +38,6 @@ struct Queue {
     /// What each opening builds on, and its end. One can pass over a hole that will never be filled.
     openings: BTreeSet<(Sequence, Sequence)>,
     bytes: usize,
-    may_be_timed: bool,
-    /// When an opening was first dropped for a later one.
-    superseding_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -81,16 +75,6 @@ impl Waiting {
         candidates.find(|&(previous, _)| previous <= head).map(|(_, end)| end)
     }
 
-    /// Whether a later opening builds on a batch that `opening` passes over.
-    pub fn supersedes(&mut self, now: Instant, opening: &Header) -> bool {
-        let Some(queue) = self.queues.get_mut(&opening.publisher) else { return false };
-        let passed = (opening.previous.end + 1, Sequence::ZERO)..(opening.first, Sequence::ZERO);
-        if !queue.openings.range(passed).rev().take(MOST_RIVALS).any(|&(_, end)| end > opening.end()) {
-            return false;
-        }
-        now < *queue.superseding_since.get_or_insert(now) + LONGEST_SUPERSEDING
-    }
-
     /// Returns how many batches went for want of room. The latest go first: they can be fetched again.
     pub fn insert(&mut self, checked: Checked) -> u64 {
         self.insert_within(checked, BYTES_EACH)
@@ -107,7 +91,6 @@ impl Waiting {
         let queue = self.queues.entry(header.publisher).or_default();
         let room = BYTES.saturating_sub(self.bytes - queue.bytes).clamp(BYTES_ASSURED, most_bytes);
         queue.openings.extend(header.is_opening().then_some((header.previous.end, header.end())));
-        queue.may_be_timed |= checked.timed;
         queue.bytes += checked.batch.bytes().len();
         self.bytes += checked.batch.bytes().len();
         queue.batches.insert(header.end(), checked);
@@ -132,13 +115,6 @@ impl Waiting {
             self.queues.remove(&publisher);
         }
         Some(checked)
-    }
-
-    pub fn untime(&mut self, publisher: NodeId) {
-        if let Some(queue) = self.queues.get_mut(&publisher).filter(|queue| queue.may_be_timed) {
-            queue.batches.values_mut().for_each(|checked| checked.timed = false);
-            queue.may_be_timed = false;
-        }
     }
 
     pub fn forget(&mut self, publisher: NodeId) {

@@ -40,7 +40,8 @@ impl Fork {
 
     pub fn kind(&self) -> ForkKind {
         let (end, upper) = (self.lower.header.end(), self.upper.header);
-        if upper.passes_over(end) {
+        // An empty batch gives no number a meaning, and an honest node may sign several openings before one is final.
+        if upper.passes_over(end) || upper.count == 0 || self.lower.header.count == 0 {
             ForkKind::Abandoned { resumed_at: upper.first }
         } else {
             ForkKind::Equivocated

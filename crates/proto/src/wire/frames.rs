@@ -74,20 +74,14 @@ frames! {
     /// The sender's head, where its print differs from the receiver's.
     14 Receipt { receipt: Box<Receipt> }
     15 Fork { fork: Box<Fork> }
-    /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
-    16 Solicit { end: Sequence }
-    /// The receiver's chain is on the sender's disk from `whole_from` to `end`, and the sender can take this much more of it.
-    /// `jury` is a print of the receiver's witnesses by the sender's roster, or zero if the sender is not among them.
-    17 Ack { end: Sequence, whole_from: Sequence, ration: Ration, jury: u32 }
+    /// From an assessor: how much of the receiver's flow it can take.
+    17 Ration { ration: Ration }
     /// The receiver's gap keeps the sender's orders from being confirmed. The sender has all that follow `after`.
     70 Refill { after: Sequence }
     /// The sender is starting, and asks how much of its own chain is too old for any retry.
     71 AskAged {}
     /// The sender has had the receiver's chain up to `end` for so long.
     72 Aged { end: Sequence }
-    /// The sender has started, and proposes to number its orders from `proposal`.
-    18 Recover { proposal: Sequence, head: Sequence }
-    19 Recovered { answer: Recovered }
     /// From one estimator to another.
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
@@ -96,22 +90,6 @@ frames! {
     23 Closing { closing: Closing }
     /// As `Fetch`, but the latest batches come first.
     24 FetchBack { fetch: Fetch }
-    /// Asks a witness whether this opening would withdraw an order that it stands by.
-    25 Contest { opening: Box<Receipt>, stray: Sequence }
-    26 Stance { stance: Stance }
-    /// Goes with a stance against the opening that ends at `end`: the first batch that it would withdraw.
-    35 Objection { end: Sequence, passed: Box<Receipt> }
-    /// Asks the sender's witness to find out whether the sender's opening, which ends here, is settled.
-    36 Settle { end: Sequence }
-    /// Asks a fellow witness how much of this chain it has acknowledged, up to `until`.
-    37 Canvass { publisher: NodeId, until: Sequence }
-    38 Canvassed { answer: Canvassed }
-    /// Asks a witness whether it bars this member.
-    51 AskBar { publisher: NodeId }
-    52 Bar { publisher: NodeId, bars: bool }
-    /// Asks for the batch that follows `after` in this chain, or else for its last.
-    53 Compare { publisher: NodeId, after: Sequence }
-    54 Compared { after: Sequence, receipt: Box<Receipt>, is_acknowledged: bool }
     /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
     30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
@@ -151,6 +129,8 @@ frames! {
     62 Tape { note: &'a [u8] }
     /// From one clerk to another.
     63 Clerk { note: &'a [u8] }
+    /// To a clerk: part of the sender's own batch, which is not final yet.
+    16 Offer { piece: Piece<'a> }
 }
 
 impl Frame<'_> {

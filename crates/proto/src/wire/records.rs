@@ -153,22 +153,6 @@ record! {
 }
 
 record! {
-    /// A witness's answer to a publisher that has just started.
-    Recovered {
-        proposal: Sequence,
-        /// The end of the publisher's chain here.
-        head: Sequence,
-        /// The highest proposal that this witness has agreed to.
-        promised: Sequence,
-        /// The head that the publisher named, and the end of the batch that follows it here, or zero if none is kept.
-        after: Sequence,
-        next: Sequence,
-        /// The number that this witness's clock suggests. It binds nobody.
-        guess: Sequence,
-    }
-}
-
-record! {
     /// Asks only to be sent back. It feeds what a node tells its operator about the path.
     Echo { stamp: u64, is_full: bool, is_answer: bool }
 }
@@ -208,27 +192,6 @@ record! {
 record! {
     /// One lender's part of the key to one of `publisher`'s bodies.
     Share { publisher: NodeId, share: u128 }
-}
-
-record! {
-    /// A witness's word on the opening of `publisher` that ends at `end`.
-    Stance {
-        publisher: NodeId,
-        end: Sequence,
-        objects: bool,
-        /// The witness holds the opening, and has found that a decisive number of the others do.
-        is_settled: bool,
-    }
-}
-
-record! {
-    /// The last batch of `publisher`'s that a witness has acknowledged, of those that it was asked about.
-    Canvassed {
-        publisher: NodeId,
-        place: Place,
-        /// It has given the publisher neither an acknowledgement nor a promise.
-        is_new: bool,
-    }
 }
 
 record! {

@@ -1,8 +1,8 @@
-//! Batches whose key has ended. Such a key may be in any hands, so their signatures show nothing.
+//! Fetching a chain backwards from a final place, where signatures show nothing: its key has ended, its member is
+//! barred, or the chain here is another version.
 //!
-//! The last of them in a chain is its *closing*. A batch's hash covers all before it, so a node that knows the
-//! closing can walk back from there, and prove each batch by the one after it. Nothing is handed over until the walk
-//! reaches the head. A long past does not fit in memory, so the walk leaves milestones, and is made again from each.
+//! A batch's hash covers all before it, so each batch is proven by the one after it. Nothing is handed over until the
+//! walk reaches the head. A long past does not fit in memory, so the walk leaves milestones, and is made again from each.
 
 use std::ops::ControlFlow;
 
@@ -19,7 +19,7 @@ const MILESTONE_EVERY_BYTES: usize = 2 << 20;
 const MOST_STEPS: usize = 512;
 
 pub(super) struct Walk {
-    /// Places that are known to be in the chain: the closing first, and last the one that the walk has come to.
+    /// Places that are known to be in the chain: where it began first, and last the one that the walk has come to.
     milestones: Vec<Place>,
     bytes_since_milestone: usize,
 }
@@ -56,9 +56,6 @@ impl<L: Store> Streams<L> {
         publisher: NodeId,
         after: Sequence,
     ) -> Result<Sequence, Unreadable> {
-        if let Some(&known) = self.closings.get(&publisher).filter(|&&known| known > after) {
-            return Ok(known);
-        }
         let has_ended = |batch: &Batch| !batch.receipt().is_signed::<S>(roster);
         let Some(first) = self.try_batch_after(publisher, after)?.filter(has_ended) else {
             return Ok(Sequence::ZERO);
@@ -76,9 +73,6 @@ impl<L: Store> Streams<L> {
             }
             middle = low + high.since(low) / 2;
         }
-        if self.frontier(publisher).is_none() {
-            self.closings.insert(publisher, low);
-        }
         Ok(low)
     }
 
@@ -92,13 +86,12 @@ impl<L: Store> Streams<L> {
         Ok(receipt)
     }
 
-    /// `closing` is known to be in the chain. False if the walk is from there already.
-    pub fn walk_back_from(&mut self, publisher: NodeId, closing: Place) -> bool {
-        let is_new = self.walks.get(&publisher).is_none_or(|walk| walk.milestones.first() != Some(&closing));
+    /// `place` is final. False if the walk is from there already.
+    pub fn walk_back_from(&mut self, publisher: NodeId, place: Place) -> bool {
+        let is_new = self.walks.get(&publisher).is_none_or(|walk| walk.milestones.first() != Some(&place));
         if is_new {
             self.forget_walk(publisher);
-            self.closings.remove(&publisher);
-            self.walks.insert(publisher, Walk { milestones: vec![closing], bytes_since_milestone: 0 });
+            self.walks.insert(publisher, Walk { milestones: vec![place], bytes_since_milestone: 0 });
         }
         is_new
     }
@@ -122,16 +115,16 @@ impl<L: Store> Streams<L> {
     }
 
     /// Whether this batch is to be proven by its hash, and not by its signature.
-    pub fn is_closed(&self, header: &Header) -> bool {
-        let closing = self.walks.get(&header.publisher).and_then(|walk| walk.milestones.first());
-        closing.is_some_and(|closing| header.end() <= closing.end)
+    pub fn is_walked(&self, header: &Header) -> bool {
+        let top = self.walks.get(&header.publisher).and_then(|walk| walk.milestones.first());
+        top.is_some_and(|top| header.end() <= top.end)
     }
 
-    /// Takes a fetched batch that [`Self::is_closed`].
-    pub fn take_closed<S: Suite>(&mut self, now: Now, context: &mut Context, batch: Batch) {
+    /// Takes a fetched batch that [`Self::is_walked`].
+    pub fn take_walked<S: Suite>(&mut self, now: Now, context: &mut Context, batch: Batch) {
         let (publisher, end) = (batch.header().publisher, batch.header().end());
         let Some(frontier) = self.frontier(publisher).filter(|&frontier| end <= frontier) else { return };
-        let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
+        let checked = Checked { hash: batch.receipt().hash(), batch, timed: false, is_final: false };
         if end < frontier {
             context.counters.dropped_no_room += self.unproven.insert(checked);
         } else {
@@ -178,12 +171,11 @@ impl<L: Store> Streams<L> {
     ) -> Option<Batch> {
         let is_next = |checked: &Checked| checked.place() == place;
         let unproven = arrived.or(self.unproven.remove(publisher, place.end));
-        let mut genuine =
-            self.waiting.get(publisher, place.end).into_iter().chain(self.contested.get(&publisher));
-        if let Some(known) = genuine.find(|it| is_next(it)) {
-            return Some(known.batch.clone());
+        if let Some(known) = self.waiting.remove(publisher, place.end).filter(is_next) {
+            let batch = known.batch.clone();
+            self.waiting.insert(Checked { is_final: true, ..known });
+            return Some(batch);
         }
-        self.waiting.remove(publisher, place.end);
         // One that the walk has passed, or that is not the one named, shows a false source. The rest may be from it too.
         if self.unproven.after(publisher, place.end).chain(&unproven).any(|it| !is_next(it)) {
             self.unproven.forget(publisher);
@@ -193,7 +185,7 @@ impl<L: Store> Streams<L> {
         context.counters.batches_testified += 1;
         self.charge(now, context, &checked);
         // What goes for want of room is fetched again from its milestone.
-        self.waiting.insert(checked);
+        self.waiting.insert(Checked { is_final: true, ..checked });
         Some(batch)
     }
 }

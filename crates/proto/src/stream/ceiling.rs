@@ -3,7 +3,7 @@
 
 use evencast_types::{NodeId, Roster, Sequence};
 
-/// No clock suggests as much, so only false witnesses or a thief can drive a member here.
+/// No clock suggests as much, so only a thief can drive a member here.
 const LOWEST: Sequence = Sequence(Sequence::LIMIT.0 / 4 * 3);
 /// Eleven years of orders at the default rate.
 const STEP: u64 = 1 << 44;
@@ -11,12 +11,12 @@ const STEP: u64 = 1 << 44;
 const UNRECORDED_STEPS: usize = 32;
 
 /// The highest number that a thief can have left `id` to outbid. It is the ceiling that its last revoked key had.
-pub(crate) fn highest_to_clear(roster: &Roster, id: NodeId) -> Sequence {
+fn highest_to_clear(roster: &Roster, id: NodeId) -> Sequence {
     let steps = UNRECORDED_STEPS + roster.replacements(id).count();
     (LOWEST + steps as u64 * STEP).min(Sequence::LIMIT - 2 * STEP)
 }
 
-/// Whether a batch or a proposal of `id`'s may reach `number`.
+/// Whether a batch of `id`'s may reach `number`.
 pub(crate) fn is_under_ceiling(roster: &Roster, id: NodeId, number: Sequence) -> bool {
     number <= LOWEST || number <= highest_to_clear(roster, id) + STEP
 }

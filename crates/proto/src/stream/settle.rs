@@ -1,0 +1,194 @@
+//! Makes each chain agree with the tape. What follows a chain's final head is its *tail*, and only that can be withdrawn.
+
+use std::collections::VecDeque;
+
+use evencast_types::{NodeId, Now};
+
+use super::{Change, Checked, Streams};
+use crate::context::Context;
+use crate::crypto::{Hash, Suite};
+use crate::finality::{Closure, Link};
+use crate::store::{Record, Refused, Store, Unreadable, Word};
+use crate::wire::batch::{Header, Place, Receipt};
+use crate::wire::fork::Fork;
+
+/// Several seconds of the busiest publisher's batches.
+const LONGEST_TAIL: usize = 4096;
+
+/// What the tape has said of one chain.
+#[derive(Default)]
+pub(super) struct Settled {
+    head: Place,
+    closure: Option<Closure>,
+    /// The latest batches of the tail, so that the log is not read as each becomes final.
+    tail: VecDeque<Place>,
+}
+
+impl Settled {
+    pub fn extend_tail(&mut self, place: Place) {
+        if place.end > self.head.end {
+            self.tail.drain(..usize::from(self.tail.len() == LONGEST_TAIL));
+            self.tail.push_back(place);
+        }
+    }
+
+    /// True if `place` was in the tail.
+    fn advance(&mut self, place: Place) -> bool {
+        if place.end > self.head.end {
+            self.head = place;
+        }
+        std::iter::from_fn(|| self.tail.pop_front_if(|it| it.end <= place.end)).last() == Some(place)
+    }
+}
+
+impl<L: Store> Streams<L> {
+    /// The last place in the chain that the tape has told of. The head may be before it or after it.
+    pub fn final_head(&self, publisher: NodeId) -> Place {
+        self.settled.get(&publisher).map_or(Place::default(), |it| it.head)
+    }
+
+    pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
+        self.settled.get(&publisher)?.closure
+    }
+
+    /// Whether the tape has closed the chain, and all of it has come.
+    pub fn has_ended(&self, publisher: NodeId) -> bool {
+        self.settled.get(&publisher).is_some_and(|it| it.closure.is_some() && it.head == self.head(publisher))
+    }
+
+    /// Whether a genuine batch follows the head, and the tape does not rule it out.
+    pub fn takes_next(&self, header: &Header, hash: Hash) -> bool {
+        let (head, place) = (self.head(header.publisher), Place { end: header.end(), hash });
+        let rules_out = |it: &Settled| {
+            (it.closure.is_some() || head.end < it.head.end) && place.end >= it.head.end && place != it.head
+        };
+        header.previous == head && !self.settled.get(&header.publisher).is_some_and(rules_out)
+    }
+
+    pub fn settle<S: Suite>(&mut self, now: Now, context: &mut Context, link: &Link) {
+        let Link { publisher, place, .. } = *link;
+        if self.settled.entry(publisher).or_default().advance(place) {
+            return;
+        }
+        if !context.has_chain(publisher) {
+            self.unreviewed.insert(publisher);
+            return;
+        }
+        if self.head(publisher) == place {
+            return;
+        }
+        let batch = link.batch.as_ref().filter(|_| self.store.has_room());
+        let made_way = self.make_way::<S>(now, context, publisher, place, || batch.map(|it| it.receipt()));
+        if let Some(batch) = batch.filter(|_| made_way.is_ok() && self.head(publisher).end < place.end) {
+            let checked = Checked { batch: batch.clone(), hash: place.hash, timed: false, is_final: true };
+            self.place::<S>(now, context, checked);
+            self.drain::<S>(now, context, publisher);
+        }
+        if self.head(publisher).end < place.end {
+            self.changes.push(Change::Behind { publisher });
+        }
+    }
+
+    pub fn close(&mut self, publisher: NodeId, closure: Closure) {
+        if self.settled.entry(publisher).or_default().closure.replace(closure) != Some(closure) {
+            self.unreviewed.insert(publisher);
+        }
+    }
+
+    /// Holds to the tape those chains that it has closed, or that could not be compared with it at the time.
+    pub fn review<S: Suite>(&mut self, now: Now, context: &mut Context) {
+        let due: Vec<_> = self.unreviewed.extract_if(.., |&id| context.has_chain(id)).collect();
+        for publisher in due {
+            let (last, closure) = (self.final_head(publisher), self.closure(publisher));
+            if closure == Some(Closure::Barred) {
+                self.bar(publisher);
+            }
+            if self.make_way::<S>(now, context, publisher, last, || None).is_err() {
+                continue;
+            }
+            if self.head(publisher).end < last.end {
+                self.changes.push(Change::Behind { publisher });
+            } else if closure.is_some() {
+                self.forget_waiting(publisher);
+                self.rewind(publisher, last);
+            }
+        }
+    }
+
+    /// Drops the batches that cannot be in one chain with the final `place`. Earlier ones may have to go too, which
+    /// shows once the batches before `place` have come. `rival` is the final batch that they lose to, if that is here.
+    fn make_way<S: Suite>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        publisher: NodeId,
+        place: Place,
+        rival: impl FnOnce() -> Option<Receipt>,
+    ) -> Result<(), Unreadable> {
+        let head = self.head(publisher);
+        if head.end < place.end || head == place || place == Place::default() {
+            return Ok(());
+        }
+        let covering = self.try_batch_after(publisher, place.end - 1);
+        self.unreviewed.extend(covering.is_err().then_some(publisher));
+        let Some(own) = covering?.map(|batch| batch.receipt()) else { return Ok(()) };
+        let previous = own.header.previous;
+        // Behind a gap, or past retention, there is nothing to compare.
+        if own.place() != place && previous != place && previous.end <= place.end {
+            self.record_rivals::<S>(now.mono, context, rival().and_then(|it| Fork::between(own, it)));
+            self.rewind(publisher, if previous.end < place.end { previous } else { place });
+        }
+        Ok(())
+    }
+
+    /// Takes a final batch that ends after the head, and builds on something other than it.
+    pub(super) fn overrule<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
+        let header = *checked.batch.header();
+        let (publisher, previous) = (header.publisher, header.previous);
+        if self.make_way::<S>(now, context, publisher, previous, || Some(checked.batch.receipt())).is_err() {
+            return;
+        }
+        let head = self.head(publisher).end;
+        if head < previous.end {
+            context.counters.dropped_no_room += self.waiting.insert(checked);
+            return self.seek(publisher, previous);
+        }
+        // An opening withdraws by itself what it passes over.
+        if !header.passes_over(head) {
+            self.rewind(publisher, previous);
+        }
+        self.hand_over(now, context, checked);
+        self.forget_walk(publisher);
+    }
+
+    /// The chain here may part from the final one somewhere before `place`. A walk back finds where.
+    pub(super) fn seek(&mut self, publisher: NodeId, place: Place) {
+        if self.head(publisher).end < place.end && self.frontier(publisher).is_none() {
+            self.walk_back_from(publisher, place);
+            self.changes.push(Change::Behind { publisher });
+        }
+    }
+
+    /// Withdraws all that follows `to`.
+    pub fn rewind(&mut self, publisher: NodeId, to: Place) {
+        let end = self.head(publisher).end;
+        if end <= to.end {
+            return;
+        }
+        let first = self.batch_after(publisher, to.end).map_or(to.end, |it| it.header().first);
+        // Steps back with no batch between them leave one branch.
+        let end = *self.rewound_from.entry(publisher).or_insert(end);
+        self.append(Record::Rewind { publisher, to, refused: Refused { after: to.end, first, end } });
+        let stream = &mut self.streams[publisher.index()];
+        (stream.head, stream.named) = (to, stream.named.min(to.end));
+        self.cut_tail(publisher, to);
+        let word = self.word(publisher);
+        self.give_word(Word { whole_from: word.whole_from.min(to.end), ..word });
+    }
+
+    pub(super) fn cut_tail(&mut self, publisher: NodeId, to: Place) {
+        if let Some(settled) = self.settled.get_mut(&publisher) {
+            while settled.tail.pop_back_if(|it| it.end > to.end).is_some() {}
+        }
+    }
+}
