@@ -56,7 +56,7 @@ enum Showing {
     Copy,
     Repair,
     Receipt,
-    Contest,
+    Offer,
     /// With the batch that was signed last, if they contradict each other.
     Fork,
     Withheld,
@@ -93,7 +93,7 @@ impl Liar {
                     Showing::Copy => Piece::cut(&batch).map(|piece| Frame::Copy { piece }).collect(),
                     Showing::Repair => Piece::cut(&batch).map(|piece| Frame::Repair { piece }).collect(),
                     Showing::Receipt => vec![Frame::Receipt { receipt }],
-                    Showing::Contest => vec![Frame::Contest { opening: receipt, stray: Sequence::ZERO }],
+                    Showing::Offer => Piece::cut(&batch).map(|piece| Frame::Offer { piece }).collect(),
                     Showing::Fork => fork.into_iter().map(|it| Frame::Fork { fork: Box::new(it) }).collect(),
                     Showing::Withheld => Vec::new(),
                 };

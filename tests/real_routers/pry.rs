@@ -30,7 +30,7 @@ impl Conduct<Production> for Overhear {
                 Frame::Fetched { fetched } => Some(fetched.head.max(fetched.sent)),
                 Frame::Digest { heads } => heads.iter().map(|head| head.end).max(),
                 Frame::Pong { heads, .. } => heads.iter().map(|head| head.end).max(),
-                Frame::Solicit { end } => Some(end),
+                Frame::Offer { piece } => Some(piece.end),
                 _ => None,
             };
             end.into_iter().for_each(|end| self.0.send((from, end.0)).unwrap());

@@ -45,7 +45,6 @@ enum Move {
     Receipt,
     Ping,
     Note,
-    FalseHead,
     Follow,
     Statuses,
 }
@@ -64,7 +63,6 @@ const REPERTOIRE: [(Move, u32); 15] = [
     (Move::Receipt, 500),
     (Move::Ping, 1000),
     (Move::Note, 1000),
-    (Move::FalseHead, 500),
     (Move::Follow, 500),
     (Move::Statuses, 200),
 ];
@@ -166,7 +164,6 @@ impl Coalition<'_> {
                 },
             },
             Move::Note => Frame::Note { note: &junk },
-            Move::FalseHead => Frame::Solicit { end: Sequence(FAR_END) },
             Move::Follow => Frame::Follow { rest_ms: 0 },
         };
         seal(Lane::Control, frame)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use evencast_proto::seal;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
-use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane, Recovered};
+use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
 use evencast_types::{Instant, NodeId, Sequence};
@@ -19,10 +19,7 @@ use crate::cast::Cast;
 use crate::greeting::Greeter;
 use crate::subject::Booking;
 
-/// A witness gathers its acknowledgements for this long.
-const WITNESS_SYNC: Duration = Duration::from_millis(25);
 const FOLLOWERS: usize = 16;
-const WITNESSES: usize = 128;
 /// Ethernet's preamble, header, checksum and gap.
 pub const FRAMING_BYTES: u64 = 38;
 
@@ -146,10 +143,6 @@ enum Answer {
 pub struct Responder<'a> {
     peers: &'a Peers<'a>,
     due: BinaryHeap<Reverse<(Instant, NodeId, Answer)>>,
-    /// By id, for the subject's witnesses: when each may next acknowledge.
-    next_ack: Vec<Option<Instant>>,
-    /// The print of those witnesses.
-    jury: u32,
     /// When the last piece left, for each batch that an honest peer fetched.
     pub served: FxHashMap<Request, Instant>,
 }
@@ -159,8 +152,6 @@ impl<'a> Responder<'a> {
         Self {
             peers,
             due: BinaryHeap::new(),
-            next_ack: vec![None; peers.sessions.len()],
-            jury: evencast_proto::print_of_witnesses(&peers.cast.roster, peers.cast.subject),
             served: FxHashMap::default(),
         }
     }
@@ -182,12 +173,6 @@ impl<'a> Responder<'a> {
             Datagram::Hello(hello) => _ = self.greet(now, peer, &hello),
             Datagram::Sealed(envelope) if envelope.lane == Lane::Control => {
                 self.open(now, peer, envelope, datagram);
-            }
-            Datagram::Sealed(Envelope { lane: Lane::Timed, counter, .. })
-                if self.next_ack[peer.index()].is_some_and(|at| at <= now) =>
-            {
-                let end = self.peers.ends.lock().expect("no holder panics").get(&(counter as u32)).copied();
-                end.into_iter().for_each(|end| self.acknowledge(now, peer, Sequence(end)));
             }
             Datagram::Sealed(_) | Datagram::OtherVersion { .. } => {}
         }
@@ -226,10 +211,6 @@ impl<'a> Responder<'a> {
                 let cast = self.peers.cast;
                 self.answer(now, peer, &Frame::Greeted { stamp_echo: stamp, stamp: 0 });
                 self.answer(now, peer, &Frame::Status { locality: cast.locality[peer.index()] });
-                // The subject is a witness for as many publishers as it has witnesses.
-                if peer.index().is_multiple_of((cast.nearest.len() / WITNESSES).max(4)) {
-                    self.answer(now, peer, &Frame::Solicit { end: Sequence::ZERO });
-                }
             }
             Frame::Repair { piece } if !self.peers.cast.is_colluder(peer) => {
                 self.served.insert((peer, piece.publisher, piece.end.0), now);
@@ -238,19 +219,6 @@ impl<'a> Responder<'a> {
                 let mut followers = self.peers.followers.lock().expect("no holder panics");
                 followers.push_front(peer);
                 followers.truncate(FOLLOWERS);
-            }
-            Frame::Solicit { end } => self.acknowledge(now, peer, end),
-            Frame::Recover { proposal, head } => {
-                self.next_ack[peer.index()] = Some(now);
-                let answer = Recovered {
-                    proposal,
-                    head: Sequence::ZERO,
-                    promised: proposal,
-                    after: head,
-                    next: Sequence::ZERO,
-                    guess: Sequence::ZERO,
-                };
-                self.answer(now, peer, &Frame::Recovered { answer });
             }
             Frame::Ping { ping } => {
                 let locality = self.peers.cast.locality[peer.index()];
@@ -271,20 +239,6 @@ impl<'a> Responder<'a> {
             }
             _ => {}
         }
-    }
-
-    fn acknowledge(&mut self, now: Instant, peer: NodeId, end: Sequence) {
-        self.next_ack[peer.index()] = Some(now + WITNESS_SYNC);
-        self.answer(
-            now + WITNESS_SYNC,
-            peer,
-            &Frame::Ack {
-                end,
-                whole_from: Sequence::ZERO,
-                ration: evencast_proto::Ration::UNLIMITED,
-                jury: self.jury,
-            },
-        );
     }
 
     fn answer(&mut self, now: Instant, peer: NodeId, frame: &Frame<'_>) {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_proto::wire::Frame;
-use evencast_proto::{Conduct, Output, Suite};
+use evencast_proto::{Conduct, Output, Ration, Suite};
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use self::forger::Forger;
@@ -104,18 +104,6 @@ fn frames_in(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || Frame::decode(&mut bytes))
 }
 
-fn cry_overload<S: Suite>(output: Output<S>) -> Output<S> {
-    if let Output::Frames { to, frames } = &output
-        && let Some(Frame::Ack { end, whole_from, jury, .. }) = frames_in(frames).next()
-    {
-        return Output::Frames {
-            to: *to,
-            frames: Frame::Ack { end, whole_from, ration: evencast_proto::Ration(0), jury }.to_bytes(),
-        };
-    }
-    output
-}
-
 fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
     match frame {
         Frame::Repair { piece } => piece.publisher == node,
@@ -128,7 +116,10 @@ fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
 impl<S: Suite> Conduct<S> for Cheat {
     fn filter(&mut self, now: Now, output: Output<S>, out: &mut Vec<Output<S>>) {
         self.note_signal(now);
-        match if self.plot.plays(Tactic::CryOverload) { cry_overload(output) } else { output } {
+        match output {
+            Output::Frames { frames, .. }
+                if self.plot.plays(Tactic::CryOverload)
+                    && matches!(frames_in(&frames).next(), Some(Frame::Ration { .. })) => {}
             Output::Frames { to, frames }
                 if self.plot.plays(Tactic::PickPost)
                     && let Some(frames) = self.shun.deny(to, &frames) =>
@@ -170,6 +161,10 @@ impl<S: Suite> Conduct<S> for Cheat {
         }
         if self.plot.plays(Tactic::FloodLending) {
             self.junk.handle_frames(now.mono, from, frames);
+        }
+        let is_batch = |frame| matches!(frame, Frame::Copy { .. } | Frame::Key { .. } | Frame::Sealed { .. });
+        if self.plot.plays(Tactic::CryOverload) && frames_in(frames).any(is_batch) {
+            out.push(Output::Frames { to: from, frames: Frame::Ration { ration: Ration(0) }.to_bytes() });
         }
         // Saying that it is short costs the publisher whole bodies, or its group their spares.
         for frame in frames_in(frames)

@@ -45,7 +45,7 @@ pub(super) fn spoil(frames: &[u8], node: NodeId, manner: Manner) -> Bytes {
                 *left.last_mut().expect("a frame was just written") ^= 1;
             }
             Frame::Fetched { .. } if corrupts => frame.encode(&mut left),
-            Frame::Shard { .. } | Frame::Repair { .. } | Frame::Fetched { .. } | Frame::Ack { .. } => {}
+            Frame::Shard { .. } | Frame::Repair { .. } | Frame::Fetched { .. } | Frame::Ration { .. } => {}
             // Its own core would take it out of its group.
             Frame::Bypass {} => {}
             Frame::Status { .. } if is_loner => Frame::Status { locality: node }.encode(&mut left),
