@@ -50,7 +50,7 @@ enum Move {
 }
 
 /// How often all the colluders together make each move in a second.
-const REPERTOIRE: [(Move, u32); 15] = [
+const REPERTOIRE: [(Move, u32); 14] = [
     (Move::Handshake, 100),
     (Move::ForgedHello, 200),
     (Move::FalseSignature, 100),

@@ -5,14 +5,13 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
-use std::time::Duration;
 
 use evencast_proto::seal;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
 use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::cast::Cast;
