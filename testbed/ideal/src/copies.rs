@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_proto::Store;
-use evencast_proto::finality::Final;
+use evencast_proto::{Final, Store};
 use evencast_types::{Instant, NodeId};
 
 use crate::reel::Reel;

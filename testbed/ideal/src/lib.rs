@@ -13,8 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::finality::Final;
-use evencast_proto::{Core, Store, Suite, TapeNews};
+use evencast_proto::{Core, Final, Store, Suite, TapeNews};
 use evencast_tape::{Block, Ledger, Placed};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::finality::{Final, Link};
+use evencast_proto::{Final, Link};
 use evencast_tape::{Block, Certified, Entry, Ledger, Placed};
 use evencast_types::Instant;
 

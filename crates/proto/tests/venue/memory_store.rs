@@ -33,6 +33,7 @@ pub struct MemoryStore {
     /// The end of each batch that has been read.
     pub reads: RefCell<Vec<Sequence>>,
     jumps: Jumps,
+    signed: Vec<Batch>,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
 
@@ -80,6 +81,13 @@ impl Store for MemoryStore {
         self.jumps.apply(&record);
         if let Record::Fork { fork, rewind_to: Some(end) } = &record {
             self.chains.entry(fork.publisher()).or_default().retain(|it| it.header().end() <= *end);
+        }
+        if let Record::Rewind { publisher, to, .. } = &record {
+            self.chains.entry(*publisher).or_default().retain(|it| it.header().end() <= to.end);
+            self.signed.retain(|it| it.header().publisher != *publisher || it.header().end() <= to.end);
+        }
+        if let Record::Signed(batch) = &record {
+            self.signed.push(batch.clone());
         }
         if let Record::Batch { batch, .. } = &record {
             let chain = self.chains.entry(batch.header().publisher).or_default();
@@ -153,11 +161,7 @@ impl Store for MemoryStore {
     }
 
     fn unconfirmed_bytes(&self) -> u64 {
-        let size = |record: &Record| match record {
-            Record::Signed(batch) => Some((batch.header().end(), batch.bytes().len() as u64)),
-            _ => None,
-        };
-        let signed = self.records.iter().rev().filter_map(size);
+        let signed = self.signed.iter().rev().map(|it| (it.header().end(), it.bytes().len() as u64));
         signed.take_while(|&(end, _)| end > self.confirmed).map(|(_, bytes)| bytes).sum()
     }
 
@@ -238,11 +242,7 @@ impl Store for MemoryStore {
         let reached = |batch: &Batch| {
             self.last(batch.header().publisher).map_or(Sequence::ZERO, |last| last.header().end())
         };
-        let unsent = |record: &Record| match record {
-            Record::Signed(batch) if batch.header().end() > reached(batch) => Some(batch.clone()),
-            _ => None,
-        };
-        self.records.iter().filter_map(unsent).collect()
+        self.signed.iter().filter(|batch| batch.header().end() > reached(batch)).cloned().collect()
     }
 
     fn forks(&self) -> Vec<Fork> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Estimator, FixedDelays};
+use evencast_ideal::Tape;
 use evencast_proto::batch::Batch;
 use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
@@ -16,6 +17,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::memory_store::MemoryStore;
+use crate::taping::succeeding;
+
+const TAPE_STEP: Duration = ms(25);
+/// A log syncs this often when nothing waits for it.
+const LAZY_SYNC: Duration = ms(500);
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -55,6 +61,9 @@ pub struct Node {
     pub reads: Vec<(Instant, Batch)>,
     tap: Tap<Production>,
     restored: usize,
+    /// How many records its disk has been given, and how many its clerk has seen.
+    pub(crate) synced: usize,
+    pub(crate) observed: usize,
     run: u32,
 }
 
@@ -85,6 +94,13 @@ pub struct Net {
     pub places_us: Vec<u64>,
     /// How much slower than half the round trip the way in to each node is, and how much quicker the way out.
     pub lopsided_us: Vec<u64>,
+    /// If set, it says in place of `passes` whether clerks and replicas hear each other.
+    pub tape_passes: Option<Box<dyn Fn(usize, usize) -> bool>>,
+    /// Both are there from the first start on.
+    pub(crate) tape: Option<Tape>,
+    pub(crate) newest_roster: Option<Arc<Roster>>,
+    tape_at: Instant,
+    lazy_sync_at: Instant,
     events: BTreeMap<(Instant, u64), (usize, u32, Event)>,
     count: u64,
 }
@@ -101,6 +117,8 @@ impl Net {
             reads: Vec::new(),
             tap: Tap::new(id(node), key(node), roster.clone()),
             restored: 0,
+            synced: 0,
+            observed: 0,
             run: 0,
         };
         Self {
@@ -121,6 +139,11 @@ impl Net {
             rng: ChaCha8Rng::seed_from_u64(seed),
             places_us: (0..nodes).map(|node| [0, 40_000, 0, 120_000, 7_000, 0, 75_000][node % 7]).collect(),
             lopsided_us: vec![0; nodes],
+            tape_passes: None,
+            tape: None,
+            newest_roster: None,
+            tape_at: Instant::ZERO,
+            lazy_sync_at: Instant::ZERO,
             events: BTreeMap::new(),
             count: 0,
         }
@@ -174,7 +197,9 @@ impl Net {
             )),
             store: MemoryStore::holding(&self.nodes[node].disk),
         };
-        self.nodes[node].restored = self.nodes[node].disk.len();
+        self.start_tape(node);
+        let Node { disk, restored, synced, observed, .. } = &mut self.nodes[node];
+        [*restored, *synced, *observed] = [disk.len(); 3];
         self.nodes[node].core = Some(Core::new(setup, self.clock(node)).tapped(self.is_tapped));
     }
 
@@ -184,7 +209,12 @@ impl Net {
         self.nodes[node].run += 1;
     }
 
-    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+    /// One with no history becomes the next signed roster.
+    pub fn set_roster(&mut self, mut roster: Arc<Roster>) {
+        if let Some(old) = &mut self.newest_roster {
+            roster = if roster.has_signers() { roster } else { succeeding(old, &roster).into() };
+            *old = roster.clone();
+        }
         for node in 0..self.nodes.len() {
             let now = self.clock(node);
             self.nodes[node].core.iter_mut().for_each(|core| core.set_roster(now, roster.clone()));
@@ -254,6 +284,14 @@ impl Net {
         loop {
             let (timer, mut node) = timeouts.iter().copied().zip(0..).min().unwrap();
             let event = self.events.first_key_value().map_or(Instant::NEVER, |((at, _), _)| *at);
+            if self.tape_at <= timer.min(event).min(end) {
+                self.now = self.now.max(self.tape_at);
+                self.tape_at = self.now + TAPE_STEP;
+                self.step_tape();
+                self.sync_lazily();
+                timeouts = self.nodes.iter().map(timeout).collect();
+                continue;
+            }
             self.now = self.now.max(timer.min(event).min(end));
             if timer.min(event) > end {
                 return;
@@ -276,6 +314,24 @@ impl Net {
         }
     }
 
+    fn sync_lazily(&mut self) {
+        if self.now < self.lazy_sync_at {
+            return;
+        }
+        self.lazy_sync_at = self.now + LAZY_SYNC;
+        for node in 0..self.nodes.len() {
+            let Node { core: Some(core), restored, synced, .. } = &self.nodes[node] else { continue };
+            if core.store().records.len() > *synced {
+                self.sync(node, Mark((core.store().records.len() - restored) as u64));
+            }
+        }
+    }
+
+    fn sync(&mut self, node: usize, mark: Mark) {
+        let takes = self.slow_disk.filter(|it| it.0 == node).map_or(self.sync_time, |it| it.1);
+        self.schedule(self.now + takes, node, Event::Durable(mark));
+    }
+
     fn handle(&mut self, node: usize, event: Event) {
         let now = self.clock(node);
         match event {
@@ -296,9 +352,10 @@ impl Net {
                 self.inject(node, datagram);
             }
             Event::Durable(mark) => {
-                let Node { core, disk, restored, .. } = &mut self.nodes[node];
+                let Node { core, disk, restored, synced, .. } = &mut self.nodes[node];
                 let core = core.as_mut().unwrap();
-                disk.extend_from_slice(&core.store().records[disk.len()..*restored + mark.0 as usize]);
+                *synced = disk.len().max(*restored + mark.0 as usize);
+                disk.extend_from_slice(&core.store().records[disk.len()..*synced]);
                 core.handle_durable(now, mark);
             }
             Event::Sent(burst) => self.core(node).handle_burst_sent(now, burst),
@@ -306,7 +363,7 @@ impl Net {
         self.drain(node);
     }
 
-    fn drain(&mut self, node: usize) {
+    pub(crate) fn drain(&mut self, node: usize) {
         let now = self.clock(node);
         let to = |address: SocketAddrV4| usize::from(address.port() - 1000);
         while let Some(output) = self.core(node).poll_output(now) {
@@ -332,10 +389,7 @@ impl Net {
                         Event::Sent(burst.id),
                     );
                 }
-                Output::Sync(mark) => {
-                    let takes = self.slow_disk.filter(|it| it.0 == node).map_or(self.sync_time, |it| it.1);
-                    self.schedule(self.now + takes, node, Event::Durable(mark))
-                }
+                Output::Sync(mark) => self.sync(node, mark),
                 Output::Probe(_) | Output::Accepted(_) | Output::Confirmed(_) | Output::Health(_) => {}
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Estimator, Output as Probing, ProbeId, Readiness, Verdict};
+use evencast_ideal::{Habits, Observed, Tape, Venue};
 use evencast_proto::post::{Delegation, FleetPlan, Post, PostOutput, PostSetup};
 use evencast_proto::{
     Burst, Core, MAX_DATAGRAM_BYTES, Output, Production, Record, RoutePolicy, Setup, WireCosts,
@@ -16,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::memory_store::MemoryStore;
 use crate::net::{id, key, member, ms};
+use crate::taping::observe;
 
 pub const OWNER: usize = 0;
 pub const NODES: usize = 6;
@@ -28,6 +30,7 @@ const PLACES_MS: [u32; 10] = [0, 0, 40, 40, 100, 100, 40, 100, 100, 0];
 pub const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
 const EPOCH_NS: u64 = 1_800_000_000_000_000_000;
 const TICK: Duration = Duration::from_micros(100);
+const TAPE_STEP_NS: u64 = 25_000_000;
 
 fn delay(from: usize, to: usize) -> Duration {
     let (from, to) = (PLACES_MS[from], PLACES_MS[to]);
@@ -119,6 +122,31 @@ pub struct Line {
     reads: BTreeMap<(u128, usize), Instant>,
     submitted: BTreeMap<u128, Instant>,
     seen: [usize; NODES],
+    observed: [usize; NODES],
+    /// It is taken out during its own step.
+    tape: Option<Tape>,
+}
+
+impl Venue for Line {
+    type Suite = Production;
+    type Store = MemoryStore;
+
+    fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    fn core(&self, node: NodeId) -> Option<&Core<Production, MemoryStore>> {
+        self.nodes.get(node.index()).filter(|_| self.paused != Some(node.index()))
+    }
+
+    fn passes(&self, _: NodeId, _: NodeId) -> bool {
+        true
+    }
+
+    fn observe(&mut self, clerk: NodeId) -> Observed {
+        let now = self.clock(clerk.index());
+        observe(&mut self.nodes[clerk.index()], now, &mut self.observed[clerk.index()])
+    }
 }
 
 pub fn plan(posts: &[usize]) -> FleetPlan {
@@ -142,7 +170,8 @@ impl Line {
             Rules::default(),
             (0..NODES).map(member).collect(),
             vec![note],
-        );
+        )
+        .unwrap();
         let mut line = Self {
             now: Instant::from_nanos(1_000_000_000),
             nodes: Vec::new(),
@@ -159,7 +188,9 @@ impl Line {
             owners: 2,
             is_rough: false,
             passes: Box::new(|_, _, _| true),
-            roster: Arc::new(roster.unwrap()),
+            tape: Some(Tape::new(&roster, Habits::PROMPT, 0)),
+            observed: [0; NODES],
+            roster: Arc::new(roster),
             rng: ChaCha8Rng::seed_from_u64(1),
             flights: BTreeMap::new(),
             sent: 0,
@@ -213,7 +244,10 @@ impl Line {
         let mut core = Core::new(setup, self.clock(node));
         core.set_clock_error(Some(Duration::ZERO));
         self.nodes.splice(node..self.nodes.len().min(node + 1), [core]);
-        self.seen[node] = 0;
+        (self.seen[node], self.observed[node]) = (0, 0);
+        let tape = self.tape.as_mut().unwrap();
+        tape.handle_start(me);
+        tape.roll_back(me, Instant::ZERO);
     }
 
     pub fn start_post(&mut self, post: usize) {
@@ -280,9 +314,22 @@ impl Line {
                     node.handle_datagram(arrived, &mut bytes);
                 }
             }
+            if self.now.as_nanos().is_multiple_of(TAPE_STEP_NS) {
+                self.turn_tape();
+            }
             (0..NODES).for_each(|node| self.turn_node(node));
             (NODES..PLACES_MS.len()).for_each(|post| _ = self.turn_post(post));
         }
+    }
+
+    fn turn_tape(&mut self) {
+        let mut tape = self.tape.take().unwrap();
+        tape.step(self.now, self);
+        for node in 0..NODES {
+            let now = self.clock(node);
+            tape.news_for(id(node)).for_each(|news| self.nodes[node].handle_final(now, news));
+        }
+        self.tape = Some(tape);
     }
 
     fn turn_node(&mut self, node: usize) {
