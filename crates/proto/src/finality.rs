@@ -7,6 +7,8 @@ use crate::wire::batch::{Batch, Place};
 /// Some blocks in a row, or the cut from which the next blocks go on. It may repeat what the core has been told.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Final {
+    /// The number of the roster in force at the last of them.
+    pub roster: u32,
     /// Each publisher's are in sequence.
     pub links: Vec<Link>,
     /// The chains to which nothing is added after those.
