@@ -60,7 +60,13 @@ impl Consensus {
     }
 
     /// Returns the clerks that have made a stretch final, if any have.
-    pub fn step(&mut self, now: Instant, venue: &mut impl Venue, reel: &mut Reel, copies: &Copies) -> Vec<NodeId> {
+    pub fn step(
+        &mut self,
+        now: Instant,
+        venue: &mut impl Venue,
+        reel: &mut Reel,
+        copies: &Copies,
+    ) -> Vec<NodeId> {
         let Some(bench) = reel.ledger().bench(venue.roster()) else { return Vec::new() };
         self.clerks.0.retain(|&id, _| bench.ids().any(|it| it == id));
         let mut voters = Vec::new();

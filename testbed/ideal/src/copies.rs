@@ -66,7 +66,9 @@ impl Copies {
         self.by_node.iter_mut().for_each(|copy| copy.told = (None, 0..0));
         let longest = self.by_node.iter().map(|it| it.length).max().unwrap_or(0);
         for &node in voters.iter().chain(venue.roster().ids().iter().filter(|it| !voters.contains(it))) {
-            let Some(store) = venue.core(node).map(|it| it.store()).filter(|it| it.has_room()) else { continue };
+            let Some(store) = venue.core(node).map(|it| it.store()).filter(|it| it.has_room()) else {
+                continue;
+            };
             if !self.of(node).has_replayed {
                 self.of(node).replay(store, reel);
             } else if voters.contains(&node) || voters.is_empty() && self.length(node) == longest {
@@ -91,7 +93,8 @@ impl Copies {
     }
 
     pub fn news_for<'a>(&self, node: NodeId, reel: &'a Reel) -> impl Iterator<Item = &'a Final> + use<'a> {
-        let (checkpoint, stretches) = self.by_node.get(node.index()).map_or((None, 0..0), |it| it.told.clone());
+        let (checkpoint, stretches) =
+            self.by_node.get(node.index()).map_or((None, 0..0), |it| it.told.clone());
         let cut = checkpoint.map(|at| &reel.checkpoints[at].cut);
         cut.into_iter().chain(reel.stretches[stretches].iter().map(|it| &it.news))
     }

@@ -55,11 +55,12 @@ impl Reel {
 
     pub fn append(&mut self, now: Instant, certified: Certified, batch_of: impl Fn(&Entry) -> Batch) {
         self.ledger.replay(&certified).expect("a proposal follows its parent");
-        let link = |it: &Entry| Link { publisher: it.publisher, place: it.place(), batch: Some(batch_of(it)) };
+        let link =
+            |it: &Entry| Link { publisher: it.publisher, place: it.place(), batch: Some(batch_of(it)) };
         let links = certified.blocks.iter().flat_map(|it| &it.entries).map(link).collect();
-        let news = Final { links, ..Final::default() };
+        let news = Final { roster: self.ledger.tip().roster.number, links, ..Final::default() };
         let bytes = news.links.iter().flat_map(|it| &it.batch).map(|it| it.bytes().len() as u64).sum();
-        let is_due = news != Final::default()
+        let is_due = !news.links.is_empty()
             && self.checkpoints.last().is_some_and(|last| now >= last.at + CHECKPOINT_EVERY);
         self.stretches.push(Stretch { at: now, news, bytes, blocks: certified.blocks });
         if is_due {
@@ -68,8 +69,10 @@ impl Reel {
     }
 
     fn add_checkpoint(&mut self) {
-        let links = self.ledger.cut().heads().map(|(publisher, place)| Link { publisher, place, batch: None });
-        let cut = Final { links: links.collect(), ..Final::default() };
+        let links =
+            self.ledger.cut().heads().map(|(publisher, place)| Link { publisher, place, batch: None });
+        let cut =
+            Final { roster: self.ledger.tip().roster.number, links: links.collect(), ..Final::default() };
         let at = self.stretches.last().map_or(Instant::ZERO, |it| it.at);
         self.checkpoints.push(Checkpoint { next: self.len(), cut, at });
     }
@@ -88,7 +91,8 @@ impl Reel {
     }
 
     pub fn blocks_from(&self, number: u64) -> impl Iterator<Item = (&Block, Vec<Placed>)> {
-        let first = self.stretches.partition_point(|it| it.blocks.last().is_some_and(|it| it.number < number));
+        let first =
+            self.stretches.partition_point(|it| it.blocks.last().is_some_and(|it| it.number < number));
         self.stretches[first..].iter().flat_map(move |stretch| {
             stretch.blocks.iter().filter(move |it| it.number >= number).map(|block| {
                 let batches = stretch.news.links.iter().filter_map(|it| it.batch.clone());

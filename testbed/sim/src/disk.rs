@@ -14,6 +14,8 @@ use crate::damage::{Damage, ReadFault, name};
 
 /// The kernel writes back by itself once this many records are waiting.
 const MOST_UNSYNCED: usize = 4096;
+/// A log commits by itself after this long.
+const LAZY_SYNC_NS: u64 = 2_000_000_000;
 const MOST_DAMAGED: usize = 8;
 /// In records: the longest stretch that a copy lacks, and how far before the log's end that may lie.
 const MOST_UNCOPIED: usize = 2048;
@@ -75,6 +77,8 @@ pub struct Disk {
     damage: Damage,
     pub(crate) full: bool,
     pub(crate) handed: Vec<Handed>,
+    /// What has been handed over since the node's clerk last looked, if it has.
+    pub(crate) for_clerk: Option<Vec<(Batch, WallTime)>>,
     /// Orders that were handed over again with no crash or fork to explain it.
     pub(crate) duplicates: u64,
 }
@@ -101,6 +105,7 @@ impl Disk {
             damage: Damage::default(),
             full: false,
             handed: Vec::new(),
+            for_clerk: None,
             duplicates: 0,
         }
     }
@@ -171,7 +176,10 @@ impl Disk {
 
     /// A power cut: `luck` picks how many of the unsynced records are lost.
     pub(crate) fn crash(&mut self, luck: u64) {
-        let unsynced = self.unsynced();
+        let now_ns = self.desk.archive.now_ns();
+        let is_pending = |(at_ns, _): &&(u64, Undo)| self.full || now_ns < at_ns + LAZY_SYNC_NS;
+        let unsynced = self.undo.iter().rev().take(self.unsynced()).take_while(is_pending).count();
+        self.for_clerk = None;
         let lost = if luck.is_multiple_of(2) { unsynced } else { (luck / 2) as usize % (unsynced + 1) };
         (0..lost).for_each(|_| self.take_back());
         self.sync(self.appended);
@@ -332,7 +340,10 @@ impl Store for Disk {
                 self.unconfirmed_bytes += batch.bytes().len() as u64;
                 Undo::Signed
             }
-            Record::Batch { batch, .. } => self.extend_chain(batch),
+            Record::Batch { batch, arrived, .. } => {
+                self.for_clerk.iter_mut().for_each(|it| it.push((batch.clone(), *arrived)));
+                self.extend_chain(batch)
+            }
             Record::Fork { fork, .. } => {
                 self.forks.push(Fork::clone(fork));
                 Undo::Fork

@@ -7,7 +7,7 @@ use evencast_colluders::Coalition;
 use evencast_netmodel::mix;
 use evencast_proto::crypto::{SecretKey, Suite};
 use evencast_proto::{Core, Setup};
-use evencast_types::{NodeId, Roster};
+use evencast_types::{Instant, NodeId, Roster};
 use evencast_world::{Action, Disk, Notary, PostFault, Venue};
 
 use crate::damage::ReadFault;
@@ -29,6 +29,8 @@ struct Starter {
     old_rosters: BTreeMap<NodeId, Arc<Roster>>,
 }
 
+/// Every node takes every opening, so in a larger venue the founders are spared their first.
+const MOST_FOUNDERS_THAT_OPEN: usize = 500;
 const VALID: &str = "the test network makes only rosters that signers could";
 
 impl Starter {
@@ -62,6 +64,9 @@ impl Starter {
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
             now,
         );
+        if host.machine.now_ns == 0 && self.venue.founders > MOST_FOUNDERS_THAT_OPEN {
+            core.skip_first_opening();
+        }
         core.set_fleet(now, self.venue.fleet_of(me, &self.revoked));
         self.reach.into_iter().for_each(|reach| crate::tape::hold(&mut core, reach));
         core = self.config.without.into_iter().fold(core, Core::without);
@@ -210,7 +215,16 @@ impl<S: Suite> Simulation<S> {
     }
 
     fn restart(&mut self, node: NodeId, disk: Disk) {
-        let starter = self.starter();
+        let (starter, now_ns) = (self.starter(), self.now_ns());
+        let tape = self.tape.as_mut().expect("no turn is under way");
+        tape.handle_start(node);
+        match disk {
+            Disk::Kept => {}
+            Disk::RolledBack { by_ns } => {
+                tape.roll_back(node, Instant::from_nanos(now_ns.saturating_sub(by_ns)))
+            }
+            Disk::Wiped => tape.roll_back(node, Instant::ZERO),
+        }
         self.change_host(node, |host, _| {
             host.kill();
             host.swap_disk(disk);

@@ -135,7 +135,7 @@ impl<S: Suite> Host<S> {
     }
 
     /// Gives a running node an input, and carries out what follows.
-    fn with_process(&mut self, step: &mut Step<S>, input: impl FnOnce(&mut Process<S>, &Machine)) {
+    pub fn with_process(&mut self, step: &mut Step<S>, input: impl FnOnce(&mut Process<S>, &Machine)) {
         if let State::Running(process) = &mut self.state {
             input(process, &self.machine);
             let now_ns = self.machine.now_ns;

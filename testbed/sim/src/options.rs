@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use evencast_baselines::EstimatorKind;
+use evencast_ideal::Habits;
 use evencast_proto::RoutePolicy;
 use serde::Serialize;
 
@@ -121,6 +122,8 @@ pub struct Config {
     pub retention: Duration,
     /// Keep each node's log records and acknowledgements, for a checker. Only for a small venue.
     pub keeps_records: bool,
+    /// The tape's proposals take from 20 to 400 ms, and now and then a leader fails.
+    pub has_fickle_tape: bool,
     /// Shows that an attack pays once a defence is gone. No option names it.
     pub without: Option<evencast_proto::Defence>,
 }
@@ -135,8 +138,16 @@ impl Config {
             threads: 1,
             retention: Duration::from_secs(600),
             keeps_records: false,
+            has_fickle_tape: false,
             without: None,
         }
+    }
+
+    pub(crate) fn tape_habits(&self) -> Habits {
+        let (least_ms, most_ms, slow_share) =
+            if self.has_fickle_tape { (20, 400, 0.05) } else { (200, 200, 0.0) };
+        let delay = Duration::from_millis(least_ms)..=Duration::from_millis(most_ms);
+        Habits { delay, slow_share, retention: self.retention / 4 }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use evencast_colluders::Coalition;
+use evencast_ideal::Tape;
 use evencast_measure::report::ProbeRates;
 use evencast_netmodel::Network;
 use evencast_proto::Core;
@@ -21,6 +22,7 @@ use crate::options::Config;
 use crate::outbox::{Happening, Step};
 use crate::post::{Content, Letter, Post, TICK_NS};
 use crate::shard::Shard;
+use crate::tape::TURN_NS;
 use crate::treachery::Treachery;
 use crate::world::World;
 
@@ -54,6 +56,9 @@ pub struct Simulation<S: Suite> {
     pub(crate) revoked: Vec<usize>,
     /// The venue's longest one-way delay, once the nodes hold for it.
     pub(crate) reach: Option<std::time::Duration>,
+    pub(crate) tape: Option<Tape>,
+    /// When the tape has its next turn.
+    tape_ns: u64,
     pub(crate) pool: Arc<rayon::ThreadPool>,
     now_ns: u64,
 }
@@ -136,11 +141,14 @@ impl<S: Suite> Simulation<S> {
             .num_threads(config.threads)
             .build()
             .expect("threads can be started");
+        let roster = Arc::new(venue.roster_of(founders.iter().cloned()));
         let mut simulation = Self {
-            roster: Arc::new(venue.roster_of(founders.iter().cloned())),
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
             revoked: Vec::new(),
             reach: None,
+            tape: Some(Tape::new(&roster, config.tape_habits(), venue.seed)),
+            tape_ns: 0,
+            roster,
             secrets: BTreeMap::new(),
             old_rosters: BTreeMap::new(),
             notary: None,
@@ -290,7 +298,10 @@ impl<S: Suite> Simulation<S> {
         let change_all = |shard: &mut Shard<S>| {
             (0..shard.hosts.len()).for_each(|place| shard.change(place, world, post, *now_ns, &change))
         };
-        self.pool.install(|| shards.par_iter_mut().for_each(change_all));
+        match &mut shards[..] {
+            [only] => change_all(only),
+            all => self.pool.install(|| all.par_iter_mut().for_each(change_all)),
+        }
     }
 
     /// Runs until `until_ns`, rounded up to a whole tick. Every packet is handled at its exact time.
@@ -303,6 +314,16 @@ impl<S: Suite> Simulation<S> {
     pub fn run_in_steps(&mut self, until_ns: u64, step_ns: u64) {
         let (until_ns, step_ns) =
             (until_ns.next_multiple_of(TICK_NS), step_ns.max(1).next_multiple_of(TICK_NS));
+        while self.now_ns < until_ns {
+            if self.now_ns >= self.tape_ns {
+                self.tape_ns = (self.now_ns + TURN_NS).next_multiple_of(step_ns);
+                self.turn_tape();
+            }
+            self.run_nodes(until_ns.min(self.tape_ns), step_ns);
+        }
+    }
+
+    fn run_nodes(&mut self, until_ns: u64, step_ns: u64) {
         let Self { shards, world, post, archive, pool, now_ns, .. } = self;
         shards.iter_mut().for_each(|shard| shard.inbox.set_step(step_ns));
         let mut events_before = 0;

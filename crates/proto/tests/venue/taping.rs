@@ -85,7 +85,7 @@ pub fn succeeding(old: &Roster, new: &Roster) -> Roster {
             None => Ending::Removed,
             Some(member) if member.keys.contains(&span.key) => continue,
             Some(member) if member.keys.iter().any(|it| before.contains(it)) => Ending::Rotated,
-            Some(_) => Ending::Revoked,
+            Some(_) => Ending::Replaced,
         };
         span.end = Some(KeyEnd { roster: number, cause });
     }
@@ -93,7 +93,8 @@ pub fn succeeding(old: &Roster, new: &Roster) -> Roster {
         let is_new = |key: &&_| old.member(member.id).is_none_or(|it| !it.keys.contains(key));
         spans.extend(member.keys.iter().filter(is_new).map(|&key| KeySpan::open(member.id, key, number)));
     }
-    let seated = |of: &Roster| Vec::from_iter(of.clerks().iter().filter_map(|&it| Some(new.member(it)?.into())));
+    let seated =
+        |of: &Roster| Vec::from_iter(of.clerks().iter().filter_map(|&it| Some(new.member(it)?.into())));
     let clerks = Some(seated(old)).filter(|it| !it.is_empty() && !new.names_clerks()).unwrap_or(seated(new));
     let (mut committees, last) = (old.committees().to_vec(), old.committees().last().unwrap());
     committees.extend((last.clerks != clerks).then(|| Committee { from: number, clerks, ..last.clone() }));

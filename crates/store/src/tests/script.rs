@@ -205,6 +205,9 @@ impl Script {
                 let stands = |batch: &Batch| rewind_to.is_none_or(|end| batch.header().end() <= end);
                 self.chains.entry(fork.publisher()).or_default().retain(stands);
             }
+            Record::Rewind { publisher, to, .. } => {
+                self.chains.entry(*publisher).or_default().retain(|it| it.header().end() <= to.end)
+            }
             Record::Word(word) => drop(self.words.insert(word.publisher, *word)),
             Record::Batch { batch, .. } => {
                 let header = batch.header();

@@ -1,7 +1,6 @@
 //! Rounds of faults on a small venue in the simulator. The cores, the node's feed and the library's
 //! cursor are the real ones; the clients' sockets and timers are modelled.
 
-mod clerks;
 mod courier;
 mod revival;
 mod subscriber;
@@ -25,9 +24,8 @@ use rand_chacha::ChaCha8Rng;
 use super::plan::{self, CALM_FROM_MS, Cue, Move, ROUND_MS};
 use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
-use crate::record::{Entry, Fact, Note};
+use crate::record::{Entry, Fact, Note, Taped};
 use crate::{Verdict, judge};
-use clerks::Clerks;
 use courier::Courier;
 use revival::{REVIVAL_MS, Revival};
 use subscriber::Subscriber;
@@ -127,7 +125,7 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
         run.simulation.run_until(now_ns);
         run.log.now_ms = now_ms;
         run.listen();
-        run.clerks.step(&mut run.simulation, &mut run.log);
+        run.read_tape();
         while let Some(cue) = run.cues.pop_front_if(|cue| cue.at_ms <= now_ms) {
             run.play(cue.what);
         }
@@ -165,7 +163,7 @@ struct Run {
     revival: Option<Revival>,
     registrar: Registrar,
     courier: Courier,
-    clerks: Clerks,
+    next_block: u64,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
     /// So many of those keep to one node.
@@ -211,7 +209,8 @@ impl Run {
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
         let estimator = if setup.has_surveys { EstimatorKind::Anchor } else { EstimatorKind::DirectPing };
-        let mut config = Config { estimator, keeps_records: true, ..Config::new(&venue) };
+        let mut config =
+            Config { estimator, keeps_records: true, has_fickle_tape: true, ..Config::new(&venue) };
         if setup.has_relays {
             config.route = RoutePolicy::Relayed;
         }
@@ -248,6 +247,7 @@ impl Run {
         );
 
         simulation.agree_tape_terms();
+        log.add(Fact::Tape(0, Taped::From(0)));
 
         let homes = nodes.iter().chain(&nodes[..ROAMERS]);
         Ok(Self {
@@ -260,7 +260,7 @@ impl Run {
             revival,
             registrar: Registrar::new(Roster::clone(simulation.roster()), secrets),
             courier: Courier::new(seed),
-            clerks: Clerks::new(seed, &simulation, &mut log),
+            next_block: 0,
             log,
             simulation,
             rng,
@@ -287,12 +287,18 @@ impl Run {
         }
     }
 
+    fn read_tape(&mut self) {
+        for (block, batches) in self.simulation.tape().blocks_from(self.next_block) {
+            self.log.add(Fact::Tape(0, Taped::of(&evencast_api::client_block(block, &batches), |_| true)));
+            self.next_block = block.number + 1;
+        }
+    }
+
     fn play(&mut self, what: Move) {
         match what {
             Move::Do(action) => {
                 if let Action::Kill(node) | Action::Restart { node, .. } = action {
                     self.listen();
-                    self.clerks.handle_kill(node);
                     let revival = self.revival.as_ref().filter(|it| it.publisher == node);
                     self.traders[node.index()].disconnect(revival.map_or(0, |it| it.retries_from_ms));
                     self.subscribers

@@ -73,21 +73,7 @@ impl Subscriber {
             return;
         }
         let is_replay = !std::mem::replace(&mut open.has_replayed, true);
-        // As a log's reader has it, a chain that has gone back ends there until its next batch comes.
-        let rewound_to = |publisher| {
-            let mut latest = disk.records().iter().rev();
-            latest.find_map(|record| match record {
-                Record::Fork { fork, rewind_to: Some(end) } if fork.publisher() == publisher => {
-                    Some(Some(*end))
-                }
-                Record::Batch { batch, .. } if batch.header().publisher == publisher => Some(None),
-                _ => None,
-            })?
-        };
         let batch_after = |publisher, end: Sequence| {
-            if rewound_to(publisher).is_some_and(|head| end >= head) {
-                return None;
-            }
             let mut first = None;
             disk.read(publisher, end, &mut |batch| {
                 first = Some(batch);
