@@ -1,7 +1,8 @@
 //! What the tape tells the core. It alone decides what stands.
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
+use crate::wire::Jump;
 use crate::wire::batch::{Batch, Place};
 
 /// Some blocks in a row, or the cut from which the next blocks go on. It may repeat what the core has been told.
@@ -13,6 +14,22 @@ pub struct Final {
     pub links: Vec<Link>,
     /// The chains to which nothing is added after those.
     pub closed: Vec<(NodeId, Closure)>,
+    /// A cut has each publisher's latest, in sequence.
+    pub seams: Vec<(NodeId, Seam)>,
+}
+
+/// Where a final opening joins two epochs. A key can change only there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seam {
+    /// What the opening builds on, and its first number.
+    pub last: Place,
+    pub next: Sequence,
+}
+
+impl Seam {
+    pub fn jump(self) -> Jump {
+        Jump { from: self.last.end, to: self.next }
+    }
 }
 
 /// A place in a publisher's final chain.

@@ -12,7 +12,6 @@ pub mod store;
 pub mod wire;
 
 mod admission;
-mod confirm;
 mod context;
 mod engine;
 mod finality;
@@ -28,7 +27,7 @@ pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked};
-pub use finality::{Closure, Final, Link};
+pub use finality::{Closure, Final, Link, Seam};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;
 #[cfg(feature = "testbed")]

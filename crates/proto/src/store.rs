@@ -57,49 +57,18 @@ pub enum Record {
     Word(Word),
 }
 
-/// What this node has told others of one publisher, or settled with them, and must keep to.
+/// What the log notes of one publisher's chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Word {
     pub publisher: NodeId,
-    /// The highest proposal that it has agreed to. It is at least 1 once this node knows the chain as those do that ran with the publisher.
-    pub promised: Sequence,
-    /// The end of the last batch that it has acknowledged.
-    pub acknowledged: Sequence,
-    /// Where the last hole ends that this node has given up. An acknowledgement covers nothing before that.
+    /// Where the last hole ends that this node has given up.
     pub whole_from: Sequence,
-    /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
-    pub settled: Sequence,
-    /// Peers say that the hole which this node is about to give up holds an opening with this jump.
+    /// The hole that this node is about to give up holds an opening with this jump.
     pub missed: Jump,
+    /// Only format 2 has these three. The first two went with a `Fork` that took the chain back.
     pub refused: Refused,
-    /// Where the chain last went back to. That batch may be unreadable at the next start, or past retention.
     pub rewound_to: Place,
-    /// It has had proof that the publisher gave one number two meanings.
     pub bars: bool,
-    /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
-    pub is_final: bool,
-}
-
-impl Word {
-    /// With an acknowledgement to the running publisher, whose start this node may have missed.
-    pub(crate) fn acknowledging(self, end: Sequence) -> Self {
-        Self { acknowledged: end, ..if end > Sequence::ZERO { self.as_if_there() } else { self } }
-    }
-
-    /// It knows what a witness of the publisher's start would. A promise of 1 notes that, and binds it to nothing.
-    pub(crate) fn as_if_there(self) -> Self {
-        Self { promised: self.promised.max(Sequence(1)), ..self }
-    }
-
-    /// It has given the publisher neither an acknowledgement nor a real promise.
-    pub(crate) fn is_blank(self) -> bool {
-        self.acknowledged == Sequence::ZERO && self.promised <= Sequence(1)
-    }
-
-    /// This node once ran with the publisher, or knows from those that did where its chain ends.
-    pub(crate) fn was_there(self) -> bool {
-        self.promised > Sequence::ZERO || self.is_final
-    }
 }
 
 /// The last branch of a chain that this node has followed and then left, because the witnesses refused it. A subscriber

@@ -16,12 +16,12 @@ use crate::history::History;
 use crate::index::Index;
 use crate::segment::{OPEN_SEGMENTS, Segment, has_lost_name};
 
-const VERSION: &str = "2";
-/// It lacks two kinds of frame. A release that wrote it would take those for damage, and cut the log there.
-const FIRST_VERSION: &str = "1";
+const VERSION: &str = "3";
+/// Each lacks some kinds of frame. A release that wrote one would take those for damage, and cut the log there.
+const EARLIER_VERSIONS: [&str; 2] = ["1", "2"];
 const IDENTITY: &str = "identity";
 const CHECKPOINT: &str = "checkpoint";
-/// The same bytes again. No peer can give back this node's words, or its unconfirmed orders.
+/// The same bytes again. No peer can give back this node's unconfirmed orders.
 const SPARE_CHECKPOINT: &str = "checkpoint-spare";
 const AGES: &str = "ages";
 const GAPS: &str = "gaps";
@@ -32,7 +32,7 @@ const SEGMENT_SUFFIX: &str = ".log";
 pub enum OpenError {
     #[error("the log in {} is in use by another process", .dir.display())]
     Locked { dir: PathBuf },
-    #[error("the log in {} is of format version {found}, and this build reads versions {FIRST_VERSION} and {VERSION}", .dir.display())]
+    #[error("the log in {} is of format version {found}, and this build reads versions 1 to {VERSION}", .dir.display())]
     Version { dir: PathBuf, found: String },
     #[error("the log in {} belongs to the venue {found:?}, not {expected:?}", .dir.display())]
     OtherVenue { dir: PathBuf, found: String, expected: String },
@@ -335,7 +335,8 @@ fn check_identity(
 ) -> Result<(Salt, &'static str), OpenError> {
     let dir = path.to_owned();
     let field = |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-    let version = if field("evencast-log") == Some(FIRST_VERSION) { FIRST_VERSION } else { VERSION };
+    let version =
+        EARLIER_VERSIONS.into_iter().find(|&it| field("evencast-log") == Some(it)).unwrap_or(VERSION);
     if let Some(found) = field("evencast-log").filter(|&found| found != version) {
         return Err(OpenError::Version { dir, found: found.escape_default().to_string() });
     }

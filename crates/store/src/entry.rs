@@ -149,24 +149,13 @@ impl Entry {
                     .for_each(|it| out.put_u64_le(it.0));
                 out.put_slice(&to.hash);
             }
-            Record::Word(Word {
-                publisher,
-                promised,
-                acknowledged,
-                whole_from,
-                settled,
-                missed,
-                refused,
-                rewound_to,
-                bars,
-                is_final,
-            }) => {
+            Record::Word(Word { publisher, whole_from, missed, refused, rewound_to, bars }) => {
                 out.put_u8(WORD);
                 out.put_u16_le(publisher.0);
-                [promised, acknowledged, whole_from, settled, &missed.from, &missed.to]
-                    .iter()
-                    .for_each(|it| out.put_u64_le(it.0));
-                out.put_slice(&[*bars, *is_final, true].map(u8::from));
+                [0, 0, whole_from.0, 0, missed.from.0, missed.to.0]
+                    .into_iter()
+                    .for_each(|it| out.put_u64_le(it));
+                out.put_slice(&[u8::from(*bars), 0, 1]);
                 if *refused != Refused::default() {
                     [refused.after, refused.first, refused.end].iter().for_each(|it| out.put_u64_le(it.0));
                 }
@@ -215,24 +204,22 @@ impl Entry {
                 let to = Place { end: to, hash: frame.try_into().ok()? };
                 Record::Rewind { publisher, to, refused: Refused { after, first, end } }
             }
-            WORD if frame.len() >= WORD_BYTES => Record::Word(Word {
-                publisher: NodeId(frame.get_u16_le()),
-                promised: Sequence(frame.get_u64_le()),
-                acknowledged: Sequence(frame.get_u64_le()),
-                whole_from: Sequence(frame.get_u64_le()),
-                settled: Sequence(frame.get_u64_le()),
-                missed: Jump { from: Sequence(frame.get_u64_le()), to: Sequence(frame.get_u64_le()) },
-                bars: flag(frame.get_u8())?,
-                is_final: flag(frame.get_u8())?,
-                // A flag that is no longer read comes first.
-                refused: flag(frame.get_u8()).and_then(|_| refused(&mut frame))?,
-                rewound_to: place(frame)?,
-            }),
+            WORD if frame.len() >= WORD_BYTES => Record::Word(word(frame)?),
             _ => return None,
         };
         *bytes = rest;
         Some(Self { position, back, is_mend: kind == MEND, record })
     }
+}
+
+/// Three of its numbers and two of its flags meant something only in format 2.
+fn word(mut frame: &[u8]) -> Option<Word> {
+    let publisher = NodeId(frame.get_u16_le());
+    let [_, _, whole_from, _, from, to] = std::array::from_fn(|_| Sequence(frame.get_u64_le()));
+    let bars = flag(frame.get_u8())?;
+    frame.advance(2);
+    let refused = refused(&mut frame)?;
+    Some(Word { publisher, whole_from, missed: Jump { from, to }, refused, rewound_to: place(frame)?, bars })
 }
 
 /// The default is written as nothing, and in no other way, since a record's length follows from its content.

@@ -198,17 +198,6 @@ impl Index {
         }
     }
 
-    /// Records before `position` have been skipped. A chain that ends there may have lost its last batches, which no
-    /// later one names, so it is not final until the core has compared it with its peers' again.
-    pub fn doubt_final_chains(&mut self, position: u64) {
-        for (publisher, entry) in &mut self.words {
-            if let Record::Word(word) = &mut entry.record {
-                word.is_final &=
-                    self.chains.get(publisher).is_some_and(|chain| chain.head.position >= position);
-            }
-        }
-    }
-
     /// Where the signed copies are of the own batches up to `wanted` that follow the head. Its hand-over was at `back`.
     fn signed_copies(&self, mut wanted: Place, back: Option<u64>) -> Vec<(Sequence, u64)> {
         let head = self.chains.get(&self.own.me).map_or(Sequence::ZERO, Chain::end);

@@ -132,7 +132,6 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
             }
         }
     };
-    let is_salvaged = checkpoint.is_none() && first_start > 0;
     let mut state = checkpoint.unwrap_or_else(|| {
         let copies = directory.checkpoint_copies();
         Checkpoint::salvage(directory.salt, copies, first_start, Index::new(me, confirmed))
@@ -166,8 +165,6 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         (state.position, damaged_to) = (to, Some(to));
     }
 
-    // A word may have been salvaged without its chain's last batch.
-    damaged_to.or(is_salvaged.then_some(0)).into_iter().for_each(|to| state.index.doubt_final_chains(to));
     let mut damage = Damage::default();
     damage.gaps = directory.read_gaps().unwrap_or_default();
     if let Some(first) = skipped.first() {

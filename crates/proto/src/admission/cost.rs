@@ -57,7 +57,6 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Delegate { posts, .. } => Requests.pays(1_000 + posts.len() * 1_000),
         Frame::Notice { .. } | Frame::Tape { .. } | Frame::Clerk { .. } => Requests.pays(3_000),
         Frame::Fetched { .. } => Requests.pays(500),
-        Frame::Jumps { jumps, .. } => Requests.pays(500 + jumps.len() * 30),
         Frame::Digest { heads } => Requests.pays(1_000 + heads.len() * 30),
         Frame::Bypass {} | Frame::Insure {} | Frame::Follow { .. } | Frame::Receipt { .. } => {
             Requests.pays(6_000)
@@ -67,9 +66,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Fairness { note } => Requests.pays(4_000 + note.len() * 60),
         Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
-        Frame::Closing { .. } => Requests.pays(2_000),
         Frame::AskAged {} | Frame::Aged { .. } => Requests.pays(6_000),
-        Frame::Inquire { .. } | Frame::Refill { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Proofs.pays(6_000),
     }
 }

@@ -46,14 +46,14 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.take_unsent_up_to(now, batch) {
             return self.follow_changes(now.mono);
         }
-        // The fine bounds the inquiries that a false source can cause. It is paid back if the witnesses name a closing.
+        // The fine bounds the checks that a false source can cause. It is paid back if a walk begins.
         self.context.counters.dropped_bad_signature += 1;
         self.charge(now.mono, from, cost::of_bad_signature(false, 0));
         self.repair.handle_unsigned::<S, L>(
             now.mono,
             &mut self.context,
-            &self.streams,
-            batch.header().publisher,
+            &mut self.streams,
+            batch.header(),
             from,
         );
     }
@@ -62,7 +62,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         // Word of a batch can overtake it in the intake. If it is lost after all, the next shows the hole.
         let is_unread =
             grounds != Grounds::Start && self.context.intake.takes_turns(Source::Timed(head.publisher));
-        if self.follows(head.publisher) && head.end > self.streams.head(head.publisher).end && !is_unread {
+        // Only the tape can add to a chain whose signatures no longer count.
+        let is_signed =
+            self.context.roster.member(head.publisher).is_some() && !self.streams.is_barred(head.publisher);
+        let is_heeded = self.follows(head.publisher) && (is_signed || grounds == Grounds::Start);
+        if is_heeded && head.end > self.streams.head(head.publisher).end && !is_unread {
             self.repair.claim(due, head, from, grounds);
         }
     }
@@ -128,9 +132,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                         Head { publisher, end: streams.head(publisher).end },
                     );
                 }
-                Change::Behind { publisher } => {
-                    self.repair.handle_hole(now, Head { publisher, end: streams.head(publisher).end })
-                }
+                Change::Behind { publisher } => self.repair.handle_final(now, publisher),
                 Change::Forked { publisher } => {
                     if streams.is_barred(publisher) {
                         self.wanted = streams.appended;

@@ -443,7 +443,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             fairness: self.claim().in_health(),
             caught_up: self.has_started
                 && roster_agreed
-                && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),
+                && !(self.repair.is_lagging()
+                    || self.repair.is_fetching_final()
+                    || self.anti_entropy.is_cut_off()),
             roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),
             confirming: self.is_confirming && !self.anti_entropy.is_cut_off(),

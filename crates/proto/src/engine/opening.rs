@@ -99,7 +99,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.give_up_broken_tail(last);
             }
             &Start::Final(opening, at) if opening == head => {
-                if self.publisher.read_past(now, me, &self.streams) && self.publisher.rest_until(now.mono, at)
+                if !self.repair.is_fetching_final()
+                    && self.publisher.read_past(now, me, &self.streams)
+                    && self.publisher.rest_until(now.mono, at)
                 {
                     self.publisher.open(opening, opening.end);
                     (self.start, self.confirmed) = (Start::Open, opening.end);

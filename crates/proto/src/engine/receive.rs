@@ -152,9 +152,6 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch, way);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
-            Frame::Jumps { publisher, after, jumps } => {
-                self.repair.handle_jumps(from, publisher, after, jumps)
-            }
             Frame::Ping { ping } => {
                 self.neighbours.name_due(now, &mut self.streams);
                 answer_ping(now, &mut self.context, &self.streams, from, ping, self.locality.name());
@@ -182,12 +179,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                 let ration = self.ration_heeded(ration);
                 self.publisher.throttle.handle_ration(now, from, ration, self.assessors.len());
             }
-            Frame::Refill { after } => {
-                self.repair.backfill.refills.handle_request(&mut self.streams, from, after)
-            }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
             Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
-            Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Echo { echo } => self.handle_echo(now, from, echo),
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,
@@ -236,7 +229,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
-        if !timed && self.repair.backfill.take(arrived, &mut self.streams, from, &batch) {
+        if !timed && self.repair.backfill.take(arrived, &mut self.streams.store, from, &batch) {
             return;
         }
         // A barred member's signature shows nothing, as if its key had ended. The tape says what stands.

@@ -55,6 +55,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        news.seams.iter().for_each(|&(publisher, seam)| self.streams.add_seam(publisher, seam));
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);
@@ -66,6 +67,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
+    }
+
+    /// Since its start, the node has compared its chains and its roster with its peers'.
+    pub fn has_met_peers(&self) -> bool {
+        !self.anti_entropy.is_sweeping()
     }
 
     /// The members of whose equivocation this node holds proof, under a key that its roster lists.

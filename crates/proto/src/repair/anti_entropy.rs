@@ -88,11 +88,6 @@ impl AntiEntropy {
         self.contact.cut_off
     }
 
-    /// Whether some peer has just left a ping unanswered.
-    pub fn has_doubts(&self) -> bool {
-        self.contact.has_doubts
-    }
-
     /// Datagrams are waiting `unread` for this long before they are read.
     pub fn handle_timeout<L: Store>(
         &mut self,

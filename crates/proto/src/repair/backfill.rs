@@ -11,10 +11,9 @@ use evencast_types::{Instant, NodeId, Now, Sequence};
 use crate::ID_MEMORY;
 use crate::admission::pace::Pace;
 use crate::context::{Context, quorum};
-use crate::repair::refill::Refills;
+use crate::crypto::Suite;
 use crate::store::{Hole, Store};
-use crate::stream::Streams;
-use crate::wire::batch::{Batch, Place};
+use crate::wire::batch::{Batch, Place, Receipt};
 use crate::wire::{Fetch, Fetched, Frame};
 
 /// How many peers a round asks, besides the publisher.
@@ -34,7 +33,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct Filling {
     hole: Hole,
-    is_refill: bool,
     /// When a batch last came.
     progress_at: Instant,
     due: Instant,
@@ -46,7 +44,7 @@ struct Filling {
 struct UnderWay {
     peer: NodeId,
     /// The latest batch in the hole that it has given.
-    offer: Option<Place>,
+    offer: Option<Receipt>,
     has_helped: bool,
     /// What it has given before its turn, by end. One datagram that is overtaken must not waste the rest of a fetch.
     early: BTreeMap<Sequence, Batch>,
@@ -66,7 +64,7 @@ struct Round {
     trimmed: usize,
     behind: usize,
     /// The latest batch in the hole that each of them gave instead.
-    offers: Vec<Place>,
+    offers: Vec<Receipt>,
 }
 
 #[derive(Default)]
@@ -74,7 +72,6 @@ pub(crate) struct Backfill {
     holes: BTreeMap<NodeId, Filling>,
     due: Instant,
     polls: Pace,
-    pub refills: Refills,
 }
 
 impl Backfill {
@@ -88,15 +85,9 @@ impl Backfill {
     }
 
     /// True if `batch` was the next that the log needs.
-    pub fn take<L: Store>(
-        &mut self,
-        now: Now,
-        streams: &mut Streams<L>,
-        from: NodeId,
-        batch: &Batch,
-    ) -> bool {
+    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, from: NodeId, batch: &Batch) -> bool {
         let (publisher, end) = (batch.header().publisher, batch.header().end());
-        let Some(Filling { hole, is_refill, progress_at, due, window_bytes, fetch: Some(fetch), .. }) =
+        let Some(Filling { hole, progress_at, due, window_bytes, fetch: Some(fetch), .. }) =
             self.holes.get_mut(&publisher)
         else {
             return false;
@@ -105,8 +96,8 @@ impl Backfill {
         if fetch.peer != from || end <= after || end > last.end {
             return false;
         }
-        if fetch.offer.is_none_or(|offer| offer.end < end) {
-            fetch.offer = Some(batch.receipt().place());
+        if fetch.offer.is_none_or(|offer| offer.header.end() < end) {
+            fetch.offer = Some(batch.receipt());
         }
         if fetch.early_bytes <= *window_bytes as usize {
             fetch.early_bytes += batch.bytes().len();
@@ -116,11 +107,7 @@ impl Backfill {
             fetch.early.remove(&hole.last.end).filter(|it| it.receipt().place() == hole.last)
         {
             let previous = batch.header().previous;
-            if !*is_refill {
-                streams.store.fill(batch, now.wall);
-            } else if self.refills.hole(publisher) == Some(*hole) {
-                self.refills.take(now.wall, streams, &batch);
-            }
+            store.fill(batch, now.wall);
             (hole.last, *progress_at, fetch.has_helped) = (previous, now.mono, true);
             *due = (*due).max(now.mono + ANSWER_TIME);
         }
@@ -141,8 +128,8 @@ impl Backfill {
             round.trimmed += usize::from(is_trimmed);
         } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
             // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
-            if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.end) {
-                let offer = fetch.offer.filter(|offer| offer.end < last.end);
+            if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.header.end()) {
+                let offer = fetch.offer.filter(|offer| offer.header.end() < last.end);
                 round.offers.extend(offer);
                 round.empty += 1;
                 round.trimmed += usize::from(is_trimmed);
@@ -157,21 +144,15 @@ impl Backfill {
         }
     }
 
-    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
-        if now < self.due
-            || (self.holes.is_empty() && !store.may_have_holes() && self.refills.holes().next().is_none())
-        {
+    pub fn handle_timeout<S: Suite, L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
+        if now < self.due || (self.holes.is_empty() && !store.may_have_holes()) {
             return;
         }
         self.due = now + LOOK_EVERY;
         let mut known = std::mem::take(&mut self.holes);
-        // Readers wait at the log's holes, so a refill of the same chain gives way.
-        let awaited = store.holes().into_iter().map(|hole| (hole, false));
-        for (hole, is_refill) in awaited.chain(self.refills.holes().map(|hole| (hole, true))) {
-            let same =
-                known.remove(&hole.publisher).filter(|it| (it.hole, it.is_refill) == (hole, is_refill));
-            let filling = || same.unwrap_or_else(|| Filling::new(now, hole, is_refill));
-            self.holes.entry(hole.publisher).or_insert_with(filling);
+        for hole in store.holes() {
+            let same = known.remove(&hole.publisher).filter(|it| it.hole == hole);
+            self.holes.insert(hole.publisher, same.unwrap_or_else(|| Filling::new(now, hole)));
         }
         for filling in self.holes.values_mut().filter(|filling| filling.due <= now) {
             filling.end_fetch(false);
@@ -187,10 +168,8 @@ impl Backfill {
                 fetches += 1;
             } else if !filling.round.holders.is_empty() {
                 continue;
-            } else if filling.is_hopeless(now, context) && filling.is_refill {
-                self.refills.pause(filling.hole.publisher);
             } else if filling.is_hopeless(now, context) {
-                store.give_up(filling.hole, filling.agreed_offer(context));
+                store.give_up(filling.hole, filling.signed_offer::<S>(context, store));
             } else if filling.round.size > 0 {
                 (filling.round, filling.due) = (Round::default(), now + REST);
             } else if self.polls.allows(now, LOOK_EVERY) {
@@ -202,17 +181,14 @@ impl Backfill {
 }
 
 impl Filling {
-    fn new(now: Instant, hole: Hole, is_refill: bool) -> Self {
-        let round =
-            Round { holders: Vec::from_iter(is_refill.then_some(hole.publisher)), ..Round::default() };
+    fn new(now: Instant, hole: Hole) -> Self {
         Self {
             hole,
-            is_refill,
             progress_at: now,
             due: now,
             window_bytes: WINDOW_BYTES[0],
             fetch: None,
-            round,
+            round: Round::default(),
         }
     }
 
@@ -238,14 +214,14 @@ impl Filling {
         (*size > 0 || context.peer_count() == 0) && is_given_up
     }
 
-    /// The latest batch that so many have given that one of them is honest. No later batch names its hash.
-    fn agreed_offer(&self, context: &Context) -> Option<Place> {
-        let Round { size, offers, .. } = &self.round;
-        // Colluders are a third of one draw in thirty. Damage is rare, but one replay may draw for thousands of holes.
-        let sixths = if self.hole.is_damage || *size >= context.peer_count() { 2 } else { 5 };
-        let is_agreed =
-            |offer: &&Place| 6 * offers.iter().filter(|other| other == offer).count() > sixths * size;
-        offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
+    /// The latest batch that peers have given in place of the hole's last. No later batch names its hash, so it takes
+    /// what any batch takes at the head: a listed key's signature, and no sign that it has been withdrawn.
+    fn signed_offer<S: Suite>(&self, context: &Context, store: &impl Store) -> Option<Place> {
+        let stands = |offer: &&Receipt| {
+            store.jump_over(self.hole.publisher, offer.header.end()).is_none()
+                && offer.is_signed::<S>(&context.roster)
+        };
+        self.round.offers.iter().filter(stands).map(Receipt::place).max_by_key(|place| place.end)
     }
 
     fn poll(&mut self, now: Instant, context: &mut Context) {

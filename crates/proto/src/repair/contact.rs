@@ -55,7 +55,6 @@ pub(crate) struct Contact {
     next_wide_call: Instant,
     /// How many sessions had been made when it last looked, while the node greeted its peers.
     sessions: u64,
-    pub has_doubts: bool,
     pub cut_off: bool,
 }
 
@@ -107,9 +106,9 @@ impl Contact {
             .find(|doubt| doubt.sent > self.heard_at)
             .map_or(Duration::ZERO, |it| read - it.since);
         let is_overdue = |since: Instant| read > since + PATIENCE + slowness;
-        self.has_doubts =
+        let has_doubts =
             self.cut_off || silence > PATIENCE || self.doubts.front().is_some_and(|it| is_overdue(it.since));
-        if !self.has_doubts {
+        if !has_doubts {
             return self.calls.clear();
         }
         let failed = || self.calls.iter().filter(|call| call.quiet_since.is_some_and(is_overdue));

@@ -1,26 +1,23 @@
 //! Fetches what this node lacks, from whoever is nearest and will give it.
 //!
 //! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
-//! `catch_up` when much is missing. `retention` gives up what the venue no longer has, and `ended_keys`
-//! turns a catch-up round when signatures show nothing. `backfill` fetches by hash what lies
-//! behind a chain's head: damage, what a subscriber would miss, and what a publisher has this node `refill` of a gap.
+//! `catch_up` when much is missing. That goes forwards by signatures, or back by hashes from a place on the tape where
+//! signatures show nothing. A `search` finds who still holds a hole, before it is given up. `backfill` fetches by hash
+//! what lies behind a chain's head: damage, and what a subscriber would miss.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
 pub(crate) mod patience;
-pub(crate) mod refill;
 
 mod backfill;
 mod catch_up;
 mod claims;
 mod contact;
-mod ended_keys;
 mod famine;
 mod lag;
 mod live;
-mod missed;
-mod retention;
 mod roster_check;
+mod search;
 mod serve;
 mod spacer;
 mod want;
@@ -29,15 +26,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, Sequence};
+use evencast_types::{Instant, NodeId, Now};
 use rustc_hash::FxHashMap;
 
+use crate::admission::cost;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::neighbours::Neighbours;
 use crate::store::Store;
 use crate::stream::Streams;
-use crate::wire::{Closing, Fetched, Head, Jump};
+use crate::wire::batch::Header;
+use crate::wire::{Fetched, Head};
 
 use backfill::Backfill;
 pub(crate) use claims::Grounds;
@@ -50,7 +49,6 @@ use want::{Room, Want};
 /// buffer, so that catching up does not push out timed copies.
 const IN_FLIGHT_BYTES: u32 = 1 << 20;
 const DRAIN_EVERY: Duration = Duration::from_micros(200);
-const MOST_GAPS_AT_ONCE: usize = 128;
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -63,8 +61,8 @@ pub(crate) struct Repair {
     trust: Trust,
     lag: Lag,
     pub backfill: Backfill,
-    /// The publishers that most witnesses have been found not to know, and that have not run since.
-    unknown: BTreeSet<NodeId>,
+    /// The chains that lack final batches, and may well get them soon.
+    behind_tape: BTreeSet<NodeId>,
 }
 
 impl Repair {
@@ -83,46 +81,54 @@ impl Repair {
         now < self.lag.remembered_until || present_since.is_none_or(|since| now < since + lag::REMEMBERED)
     }
 
-    /// Whether peers reported more of `publisher`'s chain, as this node started, than it has now.
-    pub fn is_behind(&self, publisher: NodeId, head: Sequence) -> bool {
-        self.wants.get(&publisher).is_some_and(|want| want.claims.at_start(head) > 0)
+    pub fn is_fetching_final(&self) -> bool {
+        !self.behind_tape.is_empty()
     }
 
     /// Whether `from` has given a batch with no good signature in this round.
     pub fn suspects(&self, publisher: NodeId, from: NodeId) -> bool {
-        self.wants.get(&publisher).is_some_and(|want| want.ended_keys.suspects.contains(&from))
+        self.wants.get(&publisher).is_some_and(|want| want.suspects.contains(&from))
     }
 
-    /// `from` has given one.
+    /// `from` has given one. Either it is false, or the batch's key has ended.
     pub fn handle_unsigned<S: Suite, L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
-        streams: &Streams<L>,
-        publisher: NodeId,
+        streams: &mut Streams<L>,
+        header: &Header,
         from: NodeId,
     ) {
+        let (publisher, roster) = (header.publisher, &context.roster);
         let Some(want) = self.wants.get_mut(&publisher) else { return };
-        want.ended_keys.suspects.push(from);
-        // Where a listed key signed the head, one source is likelier to be false than the roster.
-        let is_in_use =
-            || streams.head_receipt(publisher).is_some_and(|it| it.is_signed::<S>(&context.roster));
-        if want.ended_keys.inquiry.is_none()
+        want.suspects.push(from);
+        // A walk takes any signature, so one false source must not be able to start one over batches that have good ones.
+        let is_likely = || {
+            let has_changed_key = roster.key_spans(publisher).iter().any(|it| it.end.is_some());
+            roster.member(publisher).is_none()
+                || streams.is_barred(publisher)
+                || has_changed_key
+                    && !streams.head_receipt(publisher).is_some_and(|it| it.is_signed::<S>(roster))
+        };
+        if let Some(anchor) = streams.anchor_for(publisher, header.end())
             && streams.frontier(publisher).is_none()
-            && (want.catch_up.is_dry() || !is_in_use())
+            && (want.catch_up.is_dry() || is_likely())
         {
-            let due = want.inquire(now, context, streams, publisher);
-            self.wake(due, publisher);
+            context.admission.earn(now, context.payer(from), cost::of_bad_signature(false, 0));
+            streams.walk_back_from(publisher, anchor);
+            want.turn_back(from);
+            self.wake(now, publisher);
         }
     }
 
-    pub fn handle_closing(&mut self, now: Instant, context: &Context, from: NodeId, closing: Closing) {
-        let Some(want) = self.wants.get_mut(&closing.publisher) else { return };
-        want.retention.handle_closing(from, closing);
-        let inquiry = want.ended_keys.inquiry.as_mut();
-        if inquiry.is_some_and(|inquiry| inquiry.handle_closing(context, from, closing)) {
-            self.wake(now, closing.publisher);
+    /// The tape is past the chain's head. The want then needs no claim to live.
+    pub fn handle_final(&mut self, due: Instant, publisher: NodeId) {
+        let want = self.wants.entry(publisher).or_insert_with(|| Want::new(due));
+        if !std::mem::replace(&mut want.is_behind_tape, true) {
+            want.catch_up.resume();
+            self.behind_tape.insert(publisher);
         }
+        self.wake_if_idle(due, publisher);
     }
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
@@ -180,6 +186,7 @@ impl Repair {
         if let Some(want) = self.wants.remove(&publisher) {
             self.in_flight_bytes -= want.in_flight_bytes;
             self.holding_up_start -= usize::from(want.holds_up_start);
+            self.behind_tape.remove(&publisher);
             self.lag.behind.retain(|&other| other != publisher);
         }
         assert!(!self.wants.is_empty() || (self.in_flight_bytes, self.holding_up_start) == (0, 0));
@@ -192,12 +199,6 @@ impl Repair {
         if let Some(due) = self.wants.get_mut(&publisher).and_then(|it| it.handle_fetched(now, from, fetched))
         {
             self.wake(due, publisher);
-        }
-    }
-
-    pub fn handle_jumps(&mut self, from: NodeId, publisher: NodeId, after: Sequence, jumps: Vec<Jump>) {
-        if let Some(want) = self.wants.get_mut(&publisher) {
-            want.retention.handle_jumps(from, after, jumps);
         }
     }
 
@@ -225,9 +226,7 @@ impl Repair {
                 continue;
             }
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
-            let inquiry =
-                want.conclude_inquiry::<S, L>(now.mono, context, streams, publisher, &mut self.unknown);
-            match inquiry.or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher)) {
+            match self.advance::<S, L>(now, context, streams, neighbours, publisher) {
                 Some(due) => self.wake(due, publisher),
                 None => {
                     self.forget(publisher);
@@ -235,8 +234,7 @@ impl Repair {
                 }
             }
         }
-        self.unknown.retain(|&id| !context.is_up(id));
-        self.backfill.handle_timeout(now.mono, context, &mut streams.store);
+        self.backfill.handle_timeout::<S, L>(now.mono, context, &mut streams.store);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
             self.lag.handle_timeout(now.mono, context, streams, wanted);
@@ -253,53 +251,24 @@ impl Repair {
         publisher: NodeId,
     ) -> Option<Instant> {
         let want = self.wants.get_mut(&publisher)?;
-        let head = streams.head(publisher).end;
-        let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
-        want.retention.is_new |= head == Sequence::ZERO
-            || want.claims.at_start(head) > 0 && streams.word(publisher).whole_from > Sequence::ZERO;
-        want.retention.was_there = streams.word(publisher).was_there();
-        // To a node that is cut off, every holder is silent.
-        let present_since = streams.present_since;
-        present_since.into_iter().for_each(|since| want.catch_up.forget_stalls_before(since));
-        let mut is_gone = |end: Sequence| {
-            head < end
-                && present_since.is_some_and(|since| {
-                    want.retention.is_gone(now.mono, context, publisher, head..end, since)
-                })
-        };
-        if waiting_after.is_some_and(&mut is_gone) {
-            streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jumps());
-            // Loss leaves many holes, and with a poll for each they would age faster than they are given up.
-            for _ in 1..MOST_GAPS_AT_ONCE {
-                let head = streams.head(publisher).end;
-                let end = streams.first_waiting(publisher).map_or(head, |batch| batch.header().previous.end);
-                if end <= head || !want.retention.is_gone_too(end) {
-                    break;
-                }
-                let mut missed = want.retention.missed_jumps();
-                missed.retain(|jump| jump.to > head);
-                streams.skip_hole::<S>(now, context, publisher, missed);
-            }
-            want.start_afresh();
-        } else {
-            while streams.frontier(publisher).is_some_and(&mut is_gone) {
-                streams.give_up_frontier(publisher);
-            }
-        }
-        want.walk_from_signed_batch(now.mono, streams, publisher);
+        want.pass_gaps::<S, L>(now, context, streams, publisher);
         if streams.drain::<S>(now, context, publisher) || streams.walk_on::<S>(now, context, publisher, None)
         {
             return Some(now.mono + DRAIN_EVERY);
         }
         want.review(now.mono, context, streams, publisher, neighbours, &mut self.trust);
-        if want.holds_up_start && want.lets_node_start(now.mono, context, streams, publisher) {
+        let (head, is_hopeless) =
+            (streams.head(publisher).end, want.is_hopeless(now.mono, context, streams, publisher));
+        if is_hopeless || want.claims.at_start(head) == 0 {
             self.holding_up_start -= usize::from(std::mem::take(&mut want.holds_up_start));
         }
-        if streams.has_ended(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {
-            return None;
+        want.is_behind_tape = head < streams.final_head(publisher).end;
+        if is_hopeless || !want.is_behind_tape {
+            self.behind_tape.remove(&publisher);
         }
-        if streams.frontier(publisher).is_some() && want.doubts_walk(now.mono) {
-            return Some(want.inquire(now.mono, context, streams, publisher));
+        let is_met = !want.is_behind_tape && want.claims.is_empty() && !streams.has_waiting(publisher);
+        if is_met || streams.has_ended(publisher) {
+            return None;
         }
 
         // Others' claims can fill the room, so a live repair never waits for it.

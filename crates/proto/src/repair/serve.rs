@@ -80,7 +80,7 @@ impl Answer {
         asker: Asker,
     ) -> Self {
         let roster = RosterPrint::NONE;
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after, roster, has_jumps: false };
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after, roster };
         Self {
             until,
             back_from: None,
@@ -346,16 +346,11 @@ impl Server {
         // hole is past retention, it is answered again.
         let awaits_floor = read == Ok(Reach::MoreSoon) && left_bytes == 0 && first.is_none();
         if !has_more && (!answer.is_half_told || fetched.is_trimmed()) {
-            let mut jumps = if fetched.is_trimmed() { streams.store.jumps(publisher) } else { Vec::new() };
-            jumps.retain(|jump| after < jump.to && jump.to <= head);
-            fetched.has_jumps = !jumps.is_empty();
-            if fetched.has_jumps {
-                if let Some(opening) =
-                    streams.store.opening_over(publisher, after).filter(|it| it.header.end() <= head)
-                {
-                    pack(Frame::Receipt { receipt: Box::new(opening) });
-                }
-                pack(Frame::Jumps { publisher, after, jumps });
+            // With an order of the asker's that it has passed over, an opening proves a fork.
+            let opening =
+                fetched.is_trimmed().then(|| streams.store.opening_over(publisher, after)).flatten();
+            if let Some(opening) = opening.filter(|it| it.header.end() <= head) {
+                pack(Frame::Receipt { receipt: Box::new(opening) });
             }
             pack(Frame::Fetched { fetched: *fetched });
         }

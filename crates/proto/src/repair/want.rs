@@ -4,19 +4,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
 
 use crate::admission::intake::Source;
 use crate::context::{Context, quorum};
+use crate::crypto::Suite;
 use crate::repair::catch_up::{CatchUp, NEAR_WINDOW_BYTES, SLICE_BYTES, plan_fetches};
 use crate::repair::claims::{Claims, Grounds, Trust};
-use crate::repair::ended_keys::EndedKeys;
 use crate::repair::famine::{self, Famine};
 use crate::repair::live::Live;
 use crate::repair::neighbours::Neighbours;
-use crate::repair::retention::Retention;
+use crate::repair::search::Search;
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
@@ -35,6 +35,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// What this many peers report as a node starts is not struck out, since their silence may be a
 /// partition. It takes a poll in which most peers lack it too.
 const FIRM_CLAIMS: usize = 3;
+const MOST_GAPS_AT_ONCE: usize = 128;
 
 /// One round of fetches. The answer to its last ends it.
 struct Round {
@@ -69,12 +70,16 @@ pub(super) struct Want {
     pub due: Instant,
     /// It was found as the node started, which is not over until it is met or stuck.
     pub holds_up_start: bool,
+    pub is_behind_tape: bool,
     /// What the round under way may bring at once.
     pub in_flight_bytes: u32,
     pub claims: Claims,
     pub catch_up: CatchUp,
-    pub retention: Retention,
-    pub ended_keys: EndedKeys,
+    pub search: Search,
+    /// Those that have given a batch with no good signature in this round. The rest of their answers is not checked.
+    pub suspects: Vec<NodeId>,
+    /// A walk has found the batch with this end gone, so nothing proves those before it.
+    given_up: Sequence,
     live: Live,
     pub famine: Famine,
     round: Option<Round>,
@@ -91,7 +96,7 @@ impl Want {
 
     /// Neither waiting for an answer nor backing off.
     pub fn is_idle(&self) -> bool {
-        self.round.is_none() && self.turn == 0 && self.ended_keys.inquiry.is_none()
+        self.round.is_none() && self.turn == 0
     }
 
     /// A lost copy, not a backlog.
@@ -151,19 +156,19 @@ impl Want {
     /// What has failed so far says nothing of what follows.
     pub fn start_afresh(&mut self) {
         (self.round, self.turn) = (None, 0);
-        self.retention.start_afresh();
+        self.search.start_afresh();
         self.catch_up.resume();
     }
 
     /// A walk begins. The last round was not `source`'s fault, and it has what is needed.
-    pub fn turn_back(&mut self, source: Option<NodeId>) {
-        (self.round, self.catch_up.source) = (None, source);
+    pub fn turn_back(&mut self, source: NodeId) {
+        (self.round, self.catch_up.source, self.turn) = (None, Some(source), 0);
         self.catch_up.resume();
     }
 
     /// Returns when to go on, if this ends the round.
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) -> Option<Instant> {
-        self.retention.handle_fetched(now, from, fetched);
+        self.search.handle_fetched(now, from, fetched);
         let is_useful = fetched.sent > fetched.after && !fetched.is_trimmed();
         let is_hedge = is_useful && (self.is_live() || self.famine.is_on()) && self.expects(from);
         let round = self
@@ -173,32 +178,67 @@ impl Want {
         (round.peer, round.answer) = (from, Some(fetched));
         // Even an answer that looks useful keeps to the pause, or batches that cannot be taken would be fetched without one.
         let due = now + self.pause().max(if is_useful { Duration::ZERO } else { EMPTY_RETRY });
-        self.ended_keys.inquiry.is_none().then_some(due)
+        Some(due)
     }
 
     fn is_firm(&self, context: &Context, head: Sequence) -> bool {
         self.claims.at_start(head) >= FIRM_CLAIMS.min(quorum(context.peer_count()))
     }
 
-    /// Whether the node has what peers reported as it started, or has tried long enough to get it.
-    pub fn lets_node_start<L: Store>(
+    /// Whether it has been tried for long enough not to be waited for.
+    pub fn is_hopeless<L: Store>(
         &self,
         now: Instant,
         context: &Context,
-        streams: &mut Streams<L>,
+        streams: &Streams<L>,
         publisher: NodeId,
     ) -> bool {
-        let (head, is_present) = (streams.head(publisher).end, streams.present_since.is_some());
-        // Witnesses answer only once they have started, so nodes that start together must not wait for their word.
-        // A genuine batch behind the hole is reached without it. Where many claim the chain, silence may only be loss.
-        let is_firm = self.is_firm(context, head);
-        let is_unprovable = self.retention.is_unprovable && !(is_firm && self.ended_keys.is_unanswered);
-        let needs_witnesses =
-            || is_unprovable && !streams.has_waiting(publisher) || streams.is_barred(publisher);
-        self.claims.at_start(head) == 0
-            || is_present
-                && self.catch_up.is_stuck()
-                && (needs_witnesses() || !self.catch_up.has_hope(now, is_firm))
+        let head = streams.head(publisher).end;
+        let is_firm = head < streams.final_head(publisher).end || self.is_firm(context, head);
+        streams.present_since.is_some() && self.catch_up.is_stuck() && !self.catch_up.has_hope(now, is_firm)
+    }
+
+    /// What the chain lacks first, or what its walk still lacks. It may have no end.
+    fn first_hole<L: Store>(&self, streams: &Streams<L>, publisher: NodeId) -> Range<Sequence> {
+        let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
+        let end = streams.frontier(publisher).or(waiting_after).unwrap_or(Sequence::MAX);
+        streams.head(publisher).end.max(self.given_up)..end
+    }
+
+    /// Searches for what no source gives, and gives up what is final and gone.
+    pub fn pass_gaps<S: Suite, L: Store>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+        publisher: NodeId,
+    ) {
+        // To a node that is cut off, every holder is silent.
+        let Some(present_since) = streams.present_since else { return };
+        self.catch_up.forget_stalls_before(present_since);
+        let (hole, last) = (self.first_hole(streams, publisher), streams.final_head(publisher).end);
+        if hole.end <= streams.head(publisher).end {
+            return;
+        }
+        if !hole.is_empty() {
+            let is_final = hole.start < last;
+            self.search.ask(now.mono, context, publisher, (hole.clone(), is_final), present_since);
+            if hole.end > last || !self.search.is_gone(hole.end) {
+                return;
+            }
+        }
+        self.given_up = self.given_up.max(hole.end);
+        streams.give_up_frontier(publisher);
+        // Loss leaves many holes, and with a search for each they would age faster than they are given up.
+        for _ in 0..MOST_GAPS_AT_ONCE {
+            let head = streams.head(publisher).end;
+            let end = streams.first_waiting(publisher).map_or(head, |batch| batch.header().previous.end);
+            if end <= head || end > last || end > self.given_up && !self.search.is_gone_too(end) {
+                break;
+            }
+            streams.skip_hole::<S>(now, context, publisher);
+        }
+        self.start_afresh();
     }
 
     /// Judges the last round by how far the chain, and any walk, have now come.
@@ -213,8 +253,7 @@ impl Want {
     ) {
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         self.claims.prune(now, head, trust);
-        self.ended_keys.unexplained.take_if(|_| std::mem::take(&mut self.ended_keys.has_asked_for_last));
-        if self.retention.do_most_lack(head) {
+        if self.search.do_most_lack(head) {
             self.claims.overrule_start();
         }
         let Some(Round {
@@ -237,7 +276,7 @@ impl Want {
             has_walked || head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
         self.live.record(has_helped);
         self.catch_up.judge_second(last, answer.filter(|it| it.sent <= head));
-        self.retention.record(has_helped, answer);
+        self.search.record(has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
         let is_spaced = self.catch_up.gap_us > 0;
         let has_ended = |at: Instant| if is_spaced { at + LONGEST_LULL <= now } else { !has_helped };
@@ -251,18 +290,18 @@ impl Want {
             // later, is known to lack the one that is needed.
             let lacks_it =
                 |it: Fetched| it.after < it.sent && it.sent < last.until || Some(it.floor) >= walked_to;
-            if walked_to.is_some() && answer.is_some_and(lacks_it) {
-                self.retention.find_useless(peer);
+            if let Some(end) = walked_to.filter(|_| answer.is_some_and(lacks_it)) {
+                self.search.handle_lack(peer, end);
             }
             self.turn += 1;
-            self.catch_up.stall(now, answer.is_some(), self.retention.is_met);
+            self.catch_up.stall(now, answer.is_some(), self.search.has_met_retention);
             // A peer whose log has wrapped is not false, and a poll is under way that would show it if it were.
             // Nor is any peer, for all that a node can tell which is out of touch.
-            let is_excused =
-                (self.retention.is_met || streams.present_since.is_none()) && self.claims.at_start(head) > 0;
+            let is_excused = (self.search.has_met_retention || streams.present_since.is_none())
+                && self.claims.at_start(head) > 0;
             if self.claims.is_from(peer) && !is_excused && !self.is_firm(context, head) {
                 self.live.let_down_by.get_or_insert(peer);
-                if head == before && !self.retention.is_met {
+                if head == before && !self.search.has_met_retention {
                     trust.strike(now, peer);
                 }
                 if self.claims.strike(peer) {
@@ -271,7 +310,7 @@ impl Want {
             }
             return;
         }
-        (self.turn, self.ended_keys.trusted_at) = (0, now);
+        self.turn = 0;
         self.catch_up.resume();
         self.claims.forgive(peer);
         if let Some(other) = self.live.let_down_by.take().filter(|&other| other != peer && !is_long) {
@@ -297,16 +336,10 @@ impl Want {
         publisher: NodeId,
         room: Room,
     ) -> bool {
-        self.ended_keys.suspects.clear();
+        self.suspects.clear();
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
-        self.ended_keys.has_asked_for_last = self.ended_keys.unexplained.is_some();
-        let unexplained = self.ended_keys.unexplained.filter(|_| frontier.is_none());
-        let change_of_key =
-            self.ended_keys.change_of_key.take().filter(|&end| unexplained.is_some() && end > head);
-        let source = unexplained.or(self.catch_up.source.take()).or_else(|| {
-            let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
-            self.retention.next_holder(head..frontier.or(waiting_after)?)
-        });
+        let hole = self.first_hole(streams, publisher);
+        let source = self.catch_up.source.take().or_else(|| self.search.next_holder(hole.clone()));
         let source = source.filter(|&peer| context.is_up(peer));
         let mut afar = if source.is_none() { self.famine.sources(context, self.turn) } else { Vec::new() };
         if !afar.is_empty() {
@@ -322,29 +355,18 @@ impl Want {
             Room::OneBatch => (1, 0),
         };
         streams.first_waiting(publisher).into_iter().for_each(|batch| self.catch_up.sample(batch));
-        let is_first_only = self.retention.is_met || self.catch_up.is_dry();
+        let is_first_only = self.search.has_met_retention || self.catch_up.is_dry();
         let plan = |holes: &mut dyn Iterator<Item = Range<Sequence>>, window_bytes| {
+            let holes = holes.map(|it| it.start.max(hole.start).min(it.end)..it.end);
             plan_fetches(publisher, holes, &self.claims, window_bytes, &self.catch_up, is_first_only)
         };
         let (fetches, is_cut_short) = match frontier {
             Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
-            None if unexplained.is_some() => {
-                plan(&mut std::iter::once(change_of_key.unwrap_or(head)..Sequence::MAX), 1)
-            }
             None => plan(&mut streams.holes(publisher), window_bytes),
         };
-        let goes_back = frontier.is_some() || unexplained.is_some();
-        let frame = |fetch| {
-            if goes_back && change_of_key.is_none() {
-                Frame::FetchBack { fetch }
-            } else {
-                Frame::Fetch { fetch }
-            }
-        };
+        let goes_back = frontier.is_some();
+        let frame = |fetch| if goes_back { Frame::FetchBack { fetch } } else { Frame::Fetch { fetch } };
         let (first, last) = (fetches[0], fetches[fetches.len() - 1]);
-        if first.until != Sequence::MAX || self.claims.at_start(first.after) > 0 {
-            self.retention.doubt(now, context, Fetch { after: head, ..first });
-        }
         // The batch behind the first hole shows that the hole is a loss. Any other fetch may have to wait.
         let (mut frames, is_live) = (Vec::new(), self.is_live() && !goes_back);
         if let Some(later) = streams.first_waiting(publisher).filter(|_| is_live) {

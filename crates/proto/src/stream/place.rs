@@ -8,7 +8,6 @@ use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
-use crate::wire::Jump;
 use crate::wire::batch::Header;
 use crate::wire::fork::Fork;
 
@@ -35,28 +34,29 @@ impl<L: Store> Streams<L> {
             rules.max_orders_per_s = rules.max_orders_per_s.max(before.max_orders_per_s);
             rules.max_bytes_per_s = rules.max_bytes_per_s.max(before.max_bytes_per_s);
         }
-        let stream = &mut self.streams[checked.batch.header().publisher.index()];
-        if checked.timed || checked.batch.header().end() > stream.held_by_most {
+        let (publisher, end) = (checked.batch.header().publisher, checked.batch.header().end());
+        let is_past =
+            |it: &Self| end <= it.streams[publisher.index()].held_by_most.max(it.final_head(publisher).end);
+        if checked.timed || !is_past(self) {
+            let stream = &mut self.streams[publisher.index()];
             stream.allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
         }
     }
 
-    /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap, after an abandonment if the hole
-    /// holds a `missed` jump over their place.
-    pub fn skip_hole<S: Suite>(
-        &mut self,
-        now: Now,
-        context: &mut Context,
-        publisher: NodeId,
-        missed: Vec<Jump>,
-    ) {
+    /// Gives up on the hole before the first waiting batch, which must be final. Subscribers see it as a gap, after an
+    /// abandonment if the hole holds a jump over their place.
+    pub fn skip_hole<S: Suite>(&mut self, now: Now, context: &mut Context, publisher: NodeId) {
         let Some(first) = self.first_waiting(publisher).map(|batch| *batch.header()) else { return };
-        assert!(first.previous.end > self.head(publisher).end, "there is no hole");
+        let hole = self.head(publisher).end + 1..=first.previous.end;
+        assert!(!hole.is_empty() && first.previous.end <= self.final_head(publisher).end, "no hole is final");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
+        if self.is_ruled_out(&checked) || self.is_barred(publisher) && !checked.is_final {
+            return;
+        }
         context.counters.gaps += 1;
         let word = Word { whole_from: first.previous.end, ..self.word(publisher) };
-        for missed in missed.into_iter().filter(|it| it.to <= first.previous.end) {
-            self.give_word(Word { missed, ..word });
+        for seam in Vec::from_iter(self.seams(publisher).filter(|it| hole.contains(&it.next))) {
+            self.give_word(Word { missed: seam.jump(), ..word });
         }
         self.give_word(word);
         self.hand_over(now, context, checked);

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use evencast_types::{NodeId, Now};
+use evencast_types::{NodeId, Now, Sequence};
 
 use super::{Change, Checked, Streams};
 use crate::context::Context;
 use crate::crypto::{Hash, Suite};
-use crate::finality::{Closure, Link};
+use crate::finality::{Closure, Link, Seam};
 use crate::store::{Record, Refused, Store, Unreadable, Word};
 use crate::wire::batch::{Header, Place, Receipt};
 use crate::wire::fork::Fork;
@@ -22,6 +22,8 @@ pub(super) struct Settled {
     closure: Option<Closure>,
     /// The latest batches of the tail, so that the log is not read as each becomes final.
     tail: VecDeque<Place>,
+    /// Those that this node had not passed when it was told of them.
+    seams: Vec<Seam>,
 }
 
 impl Settled {
@@ -87,6 +89,33 @@ impl<L: Store> Streams<L> {
         if self.head(publisher).end < place.end {
             self.changes.push(Change::Behind { publisher });
         }
+    }
+
+    pub fn add_seam(&mut self, publisher: NodeId, seam: Seam) {
+        let head = self.streams.get(publisher.index()).map_or(Sequence::ZERO, |it| it.head.end);
+        let seams = &mut self.settled.entry(publisher).or_default().seams;
+        seams.retain(|it| it.next > head);
+        if seam.next > seams.last().map_or(head, |it| it.next) {
+            seams.push(seam);
+        }
+    }
+
+    pub(super) fn seams(&self, publisher: NodeId) -> impl Iterator<Item = Seam> {
+        self.settled.get(&publisher).into_iter().flat_map(|it| &it.seams).copied()
+    }
+
+    /// The nearest place that the tape has told of, from which a walk back comes to `end`.
+    pub fn anchor_for(&self, publisher: NodeId, end: Sequence) -> Option<Place> {
+        self.seams(publisher).map(|it| it.last).chain([self.final_head(publisher)]).find(|it| it.end >= end)
+    }
+
+    /// Whether a genuine batch is one that the tape has passed over.
+    pub(super) fn is_ruled_out(&self, checked: &Checked) -> bool {
+        let (header, place) = (checked.batch.header(), checked.place());
+        let last = self.final_head(header.publisher);
+        let spans_last = header.previous.end <= last.end && last.end <= place.end;
+        spans_last && place != last && (header.previous != last || self.closure(header.publisher).is_some())
+            || self.seams(header.publisher).any(|it| it.jump().strands(place.end))
     }
 
     pub fn close(&mut self, publisher: NodeId, closure: Closure) {

@@ -4,15 +4,13 @@
 //! A batch's hash covers all before it, so each batch is proven by the one after it. Nothing is handed over until the
 //! walk reaches the head. A long past does not fit in memory, so the walk leaves milestones, and is made again from each.
 
-use std::ops::ControlFlow;
-
-use evencast_types::{NodeId, Now, Roster, Sequence};
+use evencast_types::{NodeId, Now, Sequence};
 
 use super::{Checked, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::store::{Store, Unreadable};
-use crate::wire::batch::{Batch, Header, Place, Receipt};
+use crate::store::Store;
+use crate::wire::batch::{Batch, Header, Place};
 
 const MILESTONE_EVERY_BYTES: usize = 2 << 20;
 /// The most batches that are proven in one go, so that a filled hole does not hold up other publishers.
@@ -49,43 +47,6 @@ impl Walk {
 }
 
 impl<L: Store> Streams<L> {
-    /// The end of the closing of `publisher`'s chain as it is here. Zero if a listed key signed what follows `after`.
-    pub fn closing<S: Suite>(
-        &mut self,
-        roster: &Roster,
-        publisher: NodeId,
-        after: Sequence,
-    ) -> Result<Sequence, Unreadable> {
-        let has_ended = |batch: &Batch| !batch.receipt().is_signed::<S>(roster);
-        let Some(first) = self.try_batch_after(publisher, after)?.filter(has_ended) else {
-            return Ok(Sequence::ZERO);
-        };
-        // A bisection, which tries the head first: the closing ends at `low`, at `high` or between them.
-        let (mut low, mut high) = (first.header().end(), self.head(publisher).end);
-        let mut middle = high - 1;
-        while low < high
-            && let Some(batch) = self.try_batch_after(publisher, middle)?
-        {
-            if has_ended(&batch) {
-                low = batch.header().end();
-            } else {
-                high = batch.header().previous.end.min(middle);
-            }
-            middle = low + high.since(low) / 2;
-        }
-        Ok(low)
-    }
-
-    /// Of the last retained batch that ends by `end`.
-    pub fn receipt_by(&self, publisher: NodeId, end: Sequence) -> Result<Option<Receipt>, Unreadable> {
-        let mut receipt = None;
-        self.store.read_back(publisher, end, &mut |batch| {
-            receipt = Some(batch.receipt());
-            ControlFlow::Break(())
-        })?;
-        Ok(receipt)
-    }
-
     /// `place` is final. False if the walk is from there already.
     pub fn walk_back_from(&mut self, publisher: NodeId, place: Place) -> bool {
         let is_new = self.walks.get(&publisher).is_none_or(|walk| walk.milestones.first() != Some(&place));
@@ -147,7 +108,7 @@ impl<L: Store> Streams<L> {
         while steps < MOST_STEPS
             && !has_reached_head
             && let Some(&frontier) = walk.milestones.last()
-            && let Some(batch) = self.prove(now, context, publisher, frontier, arrived.take())
+            && let Some(batch) = self.prove(context, publisher, frontier, arrived.take())
         {
             walk.step(&batch);
             (steps, has_reached_head) = (steps + 1, walk.drop_milestones_to(head));
@@ -163,7 +124,6 @@ impl<L: Store> Streams<L> {
     /// The batch that ends at `place`, if it is here. From now on it waits as any genuine batch does.
     fn prove(
         &mut self,
-        now: Now,
         context: &mut Context,
         publisher: NodeId,
         place: Place,
@@ -183,7 +143,6 @@ impl<L: Store> Streams<L> {
         let checked = unproven.filter(is_next)?;
         let batch = checked.batch.clone();
         context.counters.batches_testified += 1;
-        self.charge(now, context, &checked);
         // What goes for want of room is fetched again from its milestone.
         self.waiting.insert(Checked { is_final: true, ..checked });
         Some(batch)

@@ -16,9 +16,4 @@ impl<L: Store> Streams<L> {
             self.append(Record::Word(word));
         }
     }
-
-    /// The chain of a member that has left ends at the head.
-    pub fn make_final(&mut self, publisher: NodeId) {
-        self.give_word(Word { is_final: true, ..self.word(publisher) });
-    }
 }

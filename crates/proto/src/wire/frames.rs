@@ -67,8 +67,6 @@ frames! {
     9 Fetch { fetch: Fetch }
     10 Repair { piece: Piece<'a> }
     11 Fetched { fetched: Fetched }
-    /// It goes before a `Fetched` that tells of retention, and names the jumps in this chain that end past `after`.
-    56 Jumps { publisher: NodeId, after: Sequence, jumps: Vec<Jump> }
     12 Ping { ping: Ping }
     13 Pong { ping: Ping, locality: NodeId, heads: Vec<PrintedHead> }
     /// The sender's head, where its print differs from the receiver's.
@@ -76,8 +74,6 @@ frames! {
     15 Fork { fork: Box<Fork> }
     /// From an assessor: how much of the receiver's flow it can take.
     17 Ration { ration: Ration }
-    /// The receiver's gap keeps the sender's orders from being confirmed. The sender has all that follow `after`.
-    70 Refill { after: Sequence }
     /// The sender is starting, and asks how much of its own chain is too old for any retry.
     71 AskAged {}
     /// The sender has had the receiver's chain up to `end` for so long.
@@ -86,8 +82,6 @@ frames! {
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
     21 Guest { host: NodeId, reach_us: u16 }
-    22 Inquire { question: Question }
-    23 Closing { closing: Closing }
     /// As `Fetch`, but the latest batches come first.
     24 FetchBack { fetch: Fetch }
     /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.

@@ -2,8 +2,7 @@
 
 use evencast_types::{NodeId, Sequence};
 
-use crate::crypto::Signature;
-use crate::wire::batch::{MAX_BATCH_BYTES, Place};
+use crate::wire::batch::MAX_BATCH_BYTES;
 use crate::wire::{Field, PIECE_BYTES};
 
 /// Declares a struct whose encoding is its fields, in order.
@@ -110,8 +109,6 @@ record! {
         floor: Sequence,
         /// A hole is given up only on the word of peers that hold the same roster.
         roster: RosterPrint,
-        /// A `Jumps` has gone before it, and may be lost.
-        has_jumps: bool,
     }
 }
 
@@ -192,34 +189,4 @@ record! {
 record! {
     /// One lender's part of the key to one of `publisher`'s bodies.
     Share { publisher: NodeId, share: u128 }
-}
-
-record! {
-    /// Asks a witness for the last batch under an ended key, of those that end after `after` and by `until`.
-    Question {
-        publisher: NodeId,
-        after: Sequence,
-        until: Sequence,
-        /// A print of the keys that the asker's roster lists for the publisher.
-        keys: u64,
-    }
-}
-
-record! {
-    /// A witness's answer to a question.
-    Closing {
-        publisher: NodeId,
-        until: Sequence,
-        /// The default place if it has no such batch.
-        place: Place,
-        signature: Signature,
-        /// The number of its roster.
-        roster: u32,
-        /// The publisher has left, and the witness holds nothing after the asker's head and will take no more by signature.
-        is_final: bool,
-        /// Past the asker's head, a listed key has built on the chain.
-        goes_on: bool,
-        /// The witness has never run with the publisher, nor found its chain final. It may have fetched some of that chain.
-        is_new: bool,
-    }
 }

@@ -124,7 +124,7 @@ fn damage_in_the_last_segment_costs_nothing_that_is_known_to_have_been_on_disk()
     let open = || Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
     let (mut log, mut script) = (open(), Script::default());
     script.extend(&mut log, 1, 4000, 1500);
-    script.play(&mut log, Step::Acknowledge { publisher: 1 });
+    script.play(&mut log, Step::Note { publisher: 1 });
     drop(log);
     flip(&segment_files(dir.path())[0], 100_000);
     let mut log = open();
@@ -271,16 +271,6 @@ pub fn noted(dir: &Path, steps: &[Step]) -> Script {
     drop(log);
     drop(Log::open_on(options(dir, AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap());
     script
-}
-
-#[test]
-fn a_chain_that_may_have_lost_its_last_batch_is_not_final() {
-    let dir = tempfile::tempdir().unwrap();
-    let extend = Step::Extend { publisher: 1, order_bytes: 10 };
-    let script = noted(dir.path(), &[extend, extend, extend, Step::Acknowledge { publisher: 1 }]);
-    assert!(open(dir.path(), AMPLE_BYTES).words()[0].is_final);
-    damage_records(dir.path(), &script, &[2]);
-    assert!(!open(dir.path(), AMPLE_BYTES).words()[0].is_final);
 }
 
 #[test]

@@ -52,19 +52,15 @@ fn version_1_opens_whole_and_its_records_are_still_written_alike() {
 fn a_word_has_the_bytes_that_the_manual_gives() {
     let word = Word {
         publisher: NodeId(0x0102),
-        promised: Sequence(3),
-        acknowledged: Sequence(4),
         whole_from: Sequence(5),
-        settled: Sequence(6),
         missed: evencast_proto::jumps::Jump { from: Sequence(7), to: Sequence(8) },
         refused: Default::default(),
         rewound_to: Default::default(),
         bars: true,
-        is_final: false,
     };
     let mut frame = Vec::new();
     Entry::new(0, None, Record::Word(word)).encode(Salt(0), &mut frame);
-    let numbers = [3u64, 4, 5, 6, 7, 8].map(u64::to_le_bytes);
+    let numbers = [0u64, 0, 5, 0, 7, 8].map(u64::to_le_bytes);
     assert_eq!(frame[4..], [&[62, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0, 1]].concat());
 
     let refused =
@@ -77,6 +73,17 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
     let mut longest = Vec::new();
     Entry::new(0, None, Record::Word(Word { refused, rewound_to, ..word })).encode(Salt(0), &mut longest);
     assert_eq!(longest[8..], [&longer[8..], &12u64.to_le_bytes(), &[13; 32]].concat());
+}
+
+#[test]
+fn a_rewind_has_the_bytes_that_the_manual_gives() {
+    let refused = evencast_proto::store::Refused { after: Sequence(3), first: Sequence(4), end: Sequence(5) };
+    let to = evencast_proto::batch::Place { end: Sequence(6), hash: [7; 32] };
+    let mut frame = Vec::new();
+    Entry::new(0, None, Record::Rewind { publisher: NodeId(0x0102), to, refused })
+        .encode(Salt(0), &mut frame);
+    let numbers = [3u64, 4, 5, 6].map(u64::to_le_bytes);
+    assert_eq!(frame[4..], [&[75, 0, 0, 0, 6, 2, 1], numbers.as_flattened(), &[7; 32]].concat());
 }
 
 fn refusal(options: Options) -> String {
@@ -94,8 +101,8 @@ fn a_directory_that_is_not_this_nodes_is_refused_by_name() {
 
     let path = dir.path().join("identity");
     let identity = fs::read_to_string(&path).unwrap();
-    fs::write(&path, identity.replace("evencast-log 1", "evencast-log 3")).unwrap();
-    assert!(refusal(mine.clone()).ends_with("format version 3, and this build reads versions 1 and 2"));
+    fs::write(&path, identity.replace("evencast-log 1", "evencast-log 4")).unwrap();
+    assert!(refusal(mine.clone()).ends_with("format version 4, and this build reads versions 1 to 3"));
     fs::write(&path, identity.replace("node 0", "node 9")).unwrap();
     assert!(refusal(Options { node: NodeId(9), ..mine.clone() }).contains("missing or damaged"));
     fs::remove_file(&path).unwrap();

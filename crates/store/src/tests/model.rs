@@ -53,7 +53,7 @@ fn what_is_kept_for_ever_outlives_many_times_the_retention() {
     script.extend(&mut log, 2, 100, 5);
     for step in [
         Step::Rewind { publisher: 2, batches: 2 },
-        Step::Acknowledge { publisher: 2 },
+        Step::Note { publisher: 2 },
         Step::Sign,
         Step::Sign,
         Step::Send,

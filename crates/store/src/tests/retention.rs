@@ -47,7 +47,7 @@ fn words_and_own_batches_outlive_damage_to_either_copy_of_the_checkpoint_in_turn
     let (mut log, mut script) = (open(dir.path(), SMALL_BYTES), Script::default());
     publish(&mut script, &mut log, 20);
     script.extend(&mut log, 2, 100, 1);
-    script.play(&mut log, Step::Acknowledge { publisher: 2 });
+    script.play(&mut log, Step::Note { publisher: 2 });
     script.extend(&mut log, 1, 4000, 100);
     drop(log);
     for harm in ["flip", "cut", "delete"] {

@@ -29,10 +29,15 @@ pub enum Step {
         publisher: u16,
         batches: usize,
     },
+    /// The tape withdraws the last batches, and another version follows.
+    Withdraw {
+        publisher: u16,
+        batches: usize,
+    },
     Sign,
     /// The oldest unsent batch reaches its instant.
     Send,
-    Acknowledge {
+    Note {
         publisher: u16,
     },
 }
@@ -45,9 +50,10 @@ pub fn steps(count: std::ops::Range<usize>) -> impl Strategy<Value = Vec<Step>> 
         40 => (peer(), order_bytes).prop_map(|(publisher, order_bytes)| Step::Extend { publisher, order_bytes }),
         1 => peer().prop_map(|publisher| Step::Afresh { publisher }),
         2 => (peer(), 1..12usize).prop_map(|(publisher, batches)| Step::Rewind { publisher, batches }),
+        2 => (peer(), 1..12usize).prop_map(|(publisher, batches)| Step::Withdraw { publisher, batches }),
         3 => Just(Step::Sign),
         3 => Just(Step::Send),
-        4 => peer().prop_map(|publisher| Step::Acknowledge { publisher }),
+        4 => peer().prop_map(|publisher| Step::Note { publisher }),
     ];
     prop::collection::vec(step, count)
 }
@@ -148,29 +154,31 @@ impl Script {
                 let fork = Box::new(Fork::between(dropped.receipt(), opening.receipt()).unwrap());
                 vec![Record::Fork { fork, rewind_to: Some(previous.end) }, self.handed_over(opening)]
             }
+            Step::Withdraw { publisher, batches } => {
+                let chain = self.chain(NodeId(publisher));
+                let Some(dropped) = chain.get(chain.len().saturating_sub(batches)) else { return Vec::new() };
+                let Header { previous: to, first, .. } = *dropped.header();
+                let refused =
+                    evencast_proto::store::Refused { after: to.end, first, end: end_of(publisher).end };
+                let rewind = Record::Rewind { publisher: NodeId(publisher), to, refused };
+                vec![rewind, self.handed_over(self.batch(publisher, to, 0, 10))]
+            }
             Step::Sign => {
                 let previous = place_after(self.unsent.last().or(self.chain(ME).last()));
                 vec![Record::Signed(self.batch(ME.0, previous, 0, 120))]
             }
-            Step::Acknowledge { publisher } => {
-                let (acknowledged, serial) = (end_of(publisher).end, self.records.len() as u64);
-                let (publisher, promised) = (NodeId(publisher), Sequence(serial));
-                let [bars, is_final] = [2, 3].map(|it| serial.is_multiple_of(it));
-                let (whole_from, settled) = (promised + 1, promised + 2);
+            Step::Note { publisher } => {
+                let serial = self.records.len() as u64;
                 vec![Record::Word(Word {
-                    publisher,
-                    promised,
-                    acknowledged,
-                    whole_from,
-                    settled,
+                    publisher: NodeId(publisher),
+                    whole_from: Sequence(serial + 1),
                     missed: Default::default(),
                     refused: evencast_proto::store::Refused {
                         end: Sequence(serial % 2),
                         ..Default::default()
                     },
                     rewound_to: Place { end: Sequence(serial % 5), hash: [(serial % 5) as u8; 32] },
-                    bars,
-                    is_final,
+                    bars: serial.is_multiple_of(2),
                 })]
             }
             Step::Send => {

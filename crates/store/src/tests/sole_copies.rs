@@ -14,7 +14,7 @@ fn written(dir: &Path, later_batches: usize, is_confirmed: bool) -> Script {
     let (mut log, mut script) = (open(dir, SMALL_BYTES), Script::default());
     [Step::Sign, Step::Send].repeat(20).into_iter().for_each(|step| script.play(&mut log, step));
     script.extend(&mut log, 2, 100, 1);
-    script.play(&mut log, Step::Acknowledge { publisher: 2 });
+    script.play(&mut log, Step::Note { publisher: 2 });
     script.extend(&mut log, 1, 4000, later_batches);
     flush(&log);
     log.confirm(if is_confirmed { script.chain(ME)[19].header().end() } else { Sequence::ZERO });

@@ -1,0 +1,224 @@
+//! Finding who still holds a hole that the usual sources do not fill.
+//!
+//! Only a hole that is final is ever given up, since its publisher keeps any other. One holder is enough to fill it, and
+//! no number of peers that lack it counts against that one. So colluders cannot talk a node into a gap.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Sequence};
+
+use crate::admission::assessors::assessors_of;
+use crate::context::{Context, quorum};
+use crate::wire::{Fetch, Fetched, Frame};
+
+/// So many peers are asked about a hole that is not final. Anyone can claim one, so it must cost little.
+const DRAWN: usize = 12;
+const DRAW_LIFE: Duration = Duration::from_secs(8);
+/// Those that are silent are asked so many times, each after longer than the farthest round trip.
+const CALLS: u8 = 4;
+const CALL_PATIENCE: Duration = Duration::from_millis(400);
+const LATER_CALLS_EVERY: Duration = Duration::from_secs(1);
+/// A peer that says it holds the hole may be false. It is passed over once it has been asked for it so often, in
+/// so long, and given none. The publisher is only once it falls silent, since it can hold up only its own chain.
+const HOLDER_TRIES: u8 = 3;
+const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
+const EXCUSED_FOR: Duration = Duration::from_secs(10);
+
+struct Asked {
+    peer: NodeId,
+    /// What it keeps past the hole's start. None while it is silent, or holds another roster.
+    kept: Option<Range<Sequence>>,
+    /// The batch that it has shown it lacks, though its chain reaches to both sides.
+    lacks: Option<Sequence>,
+    /// When it first answered, or the hole last shrank. If it is the publisher, when it last answered.
+    since: Instant,
+    tries: u8,
+}
+
+impl Asked {
+    /// Whether it may hold what a hole with this end needs.
+    fn holds(&self, end: Sequence) -> Option<bool> {
+        self.kept.as_ref().map(|kept| kept.start < kept.end.min(end) && self.lacks != Some(end))
+    }
+}
+
+/// If any of these changes, the answers so far say nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Question {
+    after: Sequence,
+    is_final: bool,
+    /// The print of this node's roster. On an old one it may not know every holder, or their addresses.
+    terms: u32,
+    present_since: Instant,
+}
+
+struct Poll {
+    question: Question,
+    /// The least end that the hole has had. A walk fills it from there.
+    until: Sequence,
+    asked: Vec<Asked>,
+    began: Instant,
+    calls: u8,
+    due: Instant,
+}
+
+/// Those that have been waited for in vain. Retention moves on, so the next hole must not wait for them again.
+#[derive(Default)]
+struct Excused {
+    silent: Vec<NodeId>,
+    failed: Vec<NodeId>,
+    /// A poll that begins after this waits for them again.
+    until: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Search {
+    /// The last source no longer keeps what it was asked for.
+    pub has_met_retention: bool,
+    /// Sources in a row that did not fill the hole.
+    refusals: u32,
+    poll: Option<Poll>,
+    excused: Excused,
+}
+
+impl Search {
+    const AFTER_REFUSALS: u32 = 8;
+
+    pub fn start_afresh(&mut self) {
+        *self = Self { excused: std::mem::take(&mut self.excused), ..Self::default() };
+    }
+
+    pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
+        self.has_met_retention = answer.is_some_and(|answer| answer.is_trimmed());
+        self.refusals = if has_helped { 0 } else { self.refusals + 1 };
+    }
+
+    /// Asks peers what they hold of `hole`, if there is cause to.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        publisher: NodeId,
+        (hole, is_final): (Range<Sequence>, bool),
+        present_since: Instant,
+    ) {
+        let question =
+            Question { after: hole.start, is_final, terms: context.roster_print.terms, present_since };
+        let stale =
+            self.poll.take_if(|it| it.question != question || !is_final && now >= it.began + DRAW_LIFE);
+        if stale.is_some_and(|it| Question { after: hole.start, is_final, ..it.question } != question) {
+            self.excused = Excused::default();
+        }
+        if self.poll.is_none() && (self.has_met_retention || self.refusals >= Self::AFTER_REFUSALS) {
+            if now >= self.excused.until {
+                self.excused = Excused::default();
+            }
+            self.poll = Some(Poll::new(now, context, publisher, question));
+        }
+        let Some(poll) = &mut self.poll else { return };
+        if hole.end < poll.until {
+            poll.until = hole.end;
+            poll.asked.iter_mut().for_each(|it| (it.since, it.tries) = (now, 0));
+        }
+        if now >= poll.due {
+            let unsure = poll.asked.iter().filter(|it| it.holds(hole.end) != Some(false));
+            let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0, gap_us: 0 };
+            context.send_to_all(unsure.map(|it| it.peer), &Frame::Fetch { fetch });
+            // Nobody's silence counts until most have answered, since the fault may be here.
+            let has_most = poll.count(|it| it.kept.is_some()) >= poll.needed();
+            poll.calls = if has_most { poll.calls.saturating_add(1) } else { 1 };
+            poll.due = now + if poll.calls <= CALLS { CALL_PATIENCE } else { LATER_CALLS_EVERY };
+            if poll.calls > CALLS {
+                self.excused.silent =
+                    poll.asked.iter().filter(|it| it.kept.is_none()).map(|it| it.peer).collect();
+                self.excused.until = now + EXCUSED_FOR;
+            }
+        }
+        for holder in poll.asked.iter().filter(|it| it.holds(hole.end) == Some(true)) {
+            let is_false = holder.tries >= HOLDER_TRIES && now >= holder.since + HOLDER_PATIENCE;
+            if is_false && !self.excused.failed.contains(&holder.peer) {
+                self.excused.failed.push(holder.peer);
+                self.excused.until = now + EXCUSED_FOR;
+            }
+        }
+    }
+
+    pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
+        let Fetched { publisher, after, floor, head, roster, .. } = fetched;
+        let is_asked = |it: &&mut Poll| (it.question.after, it.question.terms) == (after, roster.terms);
+        let mut all = self.poll.iter_mut().filter(is_asked).flat_map(|poll| &mut poll.asked);
+        let Some(asked) = all.find(|it| it.peer == from) else { return };
+        self.excused.silent.retain(|&peer| peer != from);
+        if asked.kept.is_none() || from == publisher {
+            asked.since = now;
+        }
+        // An answer that tells of no retention may only not have read it.
+        asked.kept = Some(asked.kept.as_ref().map_or(after, |it| it.start).max(floor)..head);
+    }
+
+    /// `source` lacks the batch with this `end`, which a walk needs.
+    pub fn handle_lack(&mut self, source: NodeId, end: Sequence) {
+        let all = self.poll.iter_mut().flat_map(|poll| &mut poll.asked);
+        all.filter(|it| it.peer == source).for_each(|it| it.lacks = Some(end));
+    }
+
+    /// Whether most peers have nothing past `head` either.
+    pub fn do_most_lack(&self, head: Sequence) -> bool {
+        let ends_by = |it: &Asked| it.kept.as_ref().is_some_and(|kept| kept.end <= head);
+        self.poll.as_ref().is_some_and(|it| it.question.after == head && it.count(ends_by) >= it.needed())
+    }
+
+    /// A peer that holds some of `hole`, and is due another try.
+    pub fn next_holder(&mut self, hole: Range<Sequence>) -> Option<NodeId> {
+        let poll = self.poll.as_mut().filter(|it| it.question.after == hole.start)?;
+        let holders = poll.asked.iter_mut().filter(|it| it.holds(hole.end) == Some(true));
+        let holder =
+            holders.filter(|it| !self.excused.failed.contains(&it.peer)).min_by_key(|it| it.tries)?;
+        holder.tries = holder.tries.saturating_add(1);
+        Some(holder.peer)
+    }
+
+    /// Whether nobody within reach will give anything that ends by `end`, of a hole that is final.
+    pub fn is_gone(&self, end: Sequence) -> bool {
+        let Some(poll) = self.poll.as_ref().filter(|it| it.question.is_final) else { return false };
+        let is_done = |it: &Asked| match it.holds(end) {
+            Some(true) => self.excused.failed.contains(&it.peer),
+            Some(false) => true,
+            None => self.excused.silent.contains(&it.peer),
+        };
+        // Those that have not come so far are no sign that it has been retired, and there may be any number of them.
+        let has_passed = |it: &Asked| it.kept.as_ref().is_some_and(|kept| kept.end >= end);
+        let (lacking, holding) =
+            (|it: &Asked| it.holds(end) == Some(false), |it: &Asked| it.holds(end) != Some(false));
+        poll.asked.iter().all(is_done)
+            && poll.count(lacking) >= poll.needed()
+            && (poll.count(|it| lacking(it) && has_passed(it)) > 0 || poll.count(holding) == 0)
+    }
+
+    /// The same for a later hole. A holder that has failed to give one hole may yet give another.
+    pub fn is_gone_too(&self, end: Sequence) -> bool {
+        self.is_gone(end) && self.poll.iter().all(|poll| poll.count(|it| it.holds(end) == Some(true)) == 0)
+    }
+}
+
+impl Poll {
+    fn new(now: Instant, context: &mut Context, publisher: NodeId, question: Question) -> Self {
+        let mut peers =
+            if question.is_final { assessors_of(&context.roster, publisher) } else { context.sample(DRAWN) };
+        peers.extend((!peers.contains(&publisher)).then_some(publisher));
+        // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
+        peers.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
+        let asked =
+            peers.into_iter().map(|peer| Asked { peer, kept: None, lacks: None, since: now, tries: 0 });
+        Self { question, until: Sequence::MAX, asked: asked.collect(), began: now, calls: 0, due: now }
+    }
+
+    fn needed(&self) -> usize {
+        quorum(self.asked.len())
+    }
+
+    fn count(&self, counts: impl Fn(&Asked) -> bool) -> usize {
+        self.asked.iter().filter(|it| counts(it)).count()
+    }
+}
