@@ -241,6 +241,8 @@ pub enum Note {
     KeyReplaced(NodeId),
     /// The number of the roster that holds the replacement just noted.
     ReplacedBy(NodeId, u32),
+    /// Each block is recorded at the moment when it becomes final.
+    PromptTape,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -73,9 +73,6 @@ pub struct Tally {
     /// The orders in those, and how many of them are marked late.
     pub taped: u64,
     pub taped_late: u64,
-    /// Confirmed orders that are in no block, and orders that are in two, of publishers that lost a disk, a key or a seat.
-    pub untaped: u64,
-    pub taped_twice: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -130,8 +127,6 @@ impl Tally {
         self.blocks += other.blocks;
         self.taped += other.taped;
         self.taped_late += other.taped_late;
-        self.untaped += other.untaped;
-        self.taped_twice += other.taped_twice;
         self.isolations += other.isolations;
         self.slowest_cut_off_ms = self.slowest_cut_off_ms.max(other.slowest_cut_off_ms);
         self.slowest_catch_up_ms = self.slowest_catch_up_ms.max(other.slowest_catch_up_ms);
@@ -154,15 +149,9 @@ impl fmt::Display for Tally {
             f,
             "{lost_disks} lost disks, {abandoned} deliveries abandoned, {forks} fork events, {gaps} gaps"
         )?;
-        let Self { blocks, taped, taped_late, untaped, taped_twice, .. } = self;
+        let Self { blocks, taped, taped_late, .. } = self;
         if *blocks > 0 {
             writeln!(f, "{blocks} blocks of the tape with {taped} orders, {taped_late} of them late")?;
-        }
-        if untaped + taped_twice > 0 {
-            writeln!(
-                f,
-                "after lost disks, keys or seats, {untaped} confirmed orders are in no block and {taped_twice} in two"
-            )?;
         }
         if self.roster_changes > 0 {
             writeln!(f, "{} removals, rotations and revocations", self.roster_changes)?;

@@ -416,24 +416,19 @@ fn a_lost_disk_excuses_only_orders_that_may_not_have_left() {
 }
 
 #[test]
-fn a_removal_excuses_only_the_leavers_last_orders() {
-    for (later_ms, broken) in [(44_000, &[][..]), (46_000, &[Promise::Agreement])] {
-        Story::new().strand().lose_disk().add(later_ms, Fact::Note(Note::Removed(PUBLISHER))).breaks(broken);
-    }
+fn a_leavers_last_order_reaches_all_or_is_abandoned() {
+    let mut story = Story::new();
+    story.strand().note(Note::Removed(PUBLISHER)).breaks(&[Promise::Agreement]);
+    story.see(&[1], Sight::Abandoned { publisher: PUBLISHER, from: 103, to: 104 }).breaks(&[]);
 }
 
 #[test]
-fn an_abandoned_order_that_is_confirmed_takes_a_second_lost_disk() {
-    for (has_lost_another, broken) in [(true, &[][..]), (false, &[Promise::Confirmed])] {
-        let mut story = Story::new();
-        story.strand().lose_disk().see(&ALL, Sight::Fork { publisher: PUBLISHER, equivocated: false });
-        story.see(&[1], Sight::Abandoned { publisher: PUBLISHER, from: 103, to: 104 });
-        if has_lost_another {
-            story.lose_disk();
-        }
-        story.confirm(3, 103).see(&[0, 2], order(ticket(3), 103));
-        story.see(&[1], repeat(ticket(3), 103)).breaks(broken);
-    }
+fn an_abandoned_order_is_never_confirmed_however_many_disks_are_lost() {
+    let mut story = Story::new();
+    story.strand().lose_disk().see(&ALL, Sight::Fork { publisher: PUBLISHER, equivocated: false });
+    story.see(&[1], Sight::Abandoned { publisher: PUBLISHER, from: 103, to: 104 }).lose_disk();
+    story.confirm(3, 103).see(&[0, 2], order(ticket(3), 103));
+    story.see(&[1], repeat(ticket(3), 103)).breaks(&[Promise::Confirmed]);
 }
 
 #[test]
@@ -486,4 +481,20 @@ fn a_tape_that_differs_skips_reorders_invents_doubles_or_loses() {
     both(&[&first]).breaks(&[Promise::Taped]);
     both(&[&first, &second, &block(2, &[(9, 103, 210)])]).breaks(&[Promise::Taped]);
     both(&[&first, &second, &block(2, &[(2, 103, 210)])]).breaks(&[Promise::Taped]);
+}
+
+#[test]
+fn a_stream_that_differs_from_the_tape() {
+    fn tape<'a>(story: &'a mut Story, third: &[(u128, u64, u64)]) -> &'a mut Story {
+        let orders = [&[(1, 101, 10), (2, 102, 20)], third].concat();
+        story.add(1, Fact::Tape(0, Taped::From(0))).add(1, Fact::Tape(0, block(0, &orders)))
+    }
+    for (third, if_abandoned, if_standing) in
+        [(&[][..], &[][..], &[Promise::Taped][..]), (&[(3, 103, 30)], &[Promise::Taped], &[])]
+    {
+        tape(Story::new().strand().lose_disk().abandon(&ALL), third).breaks(if_abandoned);
+        tape(Story::new().strand().see(&[0, 2], order(ticket(3), 103)), third).breaks(if_standing);
+        tape(Story::new().trade(ticket(3), &[Step::Submitted]), third).breaks(if_abandoned);
+    }
+    tape(Story::new().note(Note::PromptTape), &[]).breaks(&[Promise::Taped]);
 }

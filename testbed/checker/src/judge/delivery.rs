@@ -1,7 +1,5 @@
 //! At the end of a record: who must have been shown what.
 
-use std::ops::Range;
-
 use evencast_types::NodeId;
 
 use super::orders::{Answer, Confirmations, Orders};
@@ -27,9 +25,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
         let may_be_lost = |(answer, tried_us): (Answer, u64)| {
             let until_us =
                 confirmations.first_after(ticket.publisher, answer.at_us).min(answer.at_us + UNSETTLED_US);
-            [Note::DiskLost, Note::Removed]
-                .iter()
-                .any(|loss| notes.has(loss(ticket.publisher), tried_us..=until_us))
+            notes.has_loss(ticket.publisher, tried_us..=until_us)
         };
         if promise == Promise::Confirmed || !fate.accepted.is_some_and(may_be_lost) {
             for (number, why) in lacking(readers, ticket, answer.sequence) {
@@ -47,16 +43,8 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
             check_gaps(notes, orders, readers, number, publisher, stream, verdict);
             for shown in &stream.shown {
                 let fate = orders.get(&shown.ticket);
-                let submitted_us = fate.map_or(0, |fate| fate.submitted_us);
                 let confirmed_so =
                     fate.and_then(|fate| fate.confirmed).filter(|it| it.sequence == shown.sequence);
-                if let Some((abandoned_us, answer)) = shown.abandoned_us.zip(confirmed_so) {
-                    check_revival(notes, number, shown, submitted_us..answer.at_us, abandoned_us, verdict);
-                }
-                let is_leaving = notes.has(
-                    Note::Removed(publisher),
-                    ..shown.at_us.min(fate.map_or(0, |it| it.last_step_us)) + UNSETTLED_US,
-                );
                 if shown.lacks_proof
                     && shown
                         .abandoned_us
@@ -71,8 +59,6 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                 match shown.abandoned_us {
                     // That case has been judged above.
                     None if confirmed_so.is_some() => {}
-                    // Too few may hold an unconfirmed order of a member that has left.
-                    None if is_leaving => {}
                     // A proof needs two signatures under keys that are in the roster.
                     Some(at_us) if has_no_proof(notes, orders, shown.ticket, at_us + REKEYING_US) => {}
                     None => check_agreement(readers, number, shown, verdict),
@@ -101,24 +87,6 @@ fn check_stalls(readers: &Readers, ticket: Ticket, answer: Answer, promise: Prom
     }
 }
 
-/// An order that was withdrawn can be confirmed under the same number only if a second lost disk brought it back.
-fn check_revival(
-    notes: &Notes,
-    number: u32,
-    shown: &Shown,
-    open_us: Range<u64>,
-    abandoned_us: u64,
-    verdict: &mut Verdict,
-) {
-    let losses =
-        notes.times_us(Note::DiskLost(shown.ticket.publisher)).filter(|at_us| open_us.contains(at_us));
-    if abandoned_us < open_us.end && losses.count() < 2 {
-        let detail =
-            format_args!("subscriber {number} saw {} abandoned, and then it was confirmed", shown.ticket);
-        verdict.blame(Promise::Confirmed, detail);
-    }
-}
-
 fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, told_us: u64) -> bool {
     let submitted_us = orders.get(&ticket).map_or(0, |fate| fate.submitted_us);
     notes.is_rekeyed(ticket.publisher, submitted_us, told_us)
@@ -126,7 +94,11 @@ fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, told_us: u64) ->
 }
 
 /// The subscribers at which the order does not stand under this number, and that got no gap over it.
-fn lacking(readers: &Readers, ticket: Ticket, sequence: u64) -> impl Iterator<Item = (u32, &'static str)> {
+pub fn lacking(
+    readers: &Readers,
+    ticket: Ticket,
+    sequence: u64,
+) -> impl Iterator<Item = (u32, &'static str)> {
     readers.by_number.iter().filter_map(move |(&number, reader)| {
         let stream = reader.streams.get(&ticket.publisher);
         match stream.and_then(|stream| stream.find(ticket.id)) {

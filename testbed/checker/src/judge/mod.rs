@@ -33,7 +33,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     timing::check(record, &notes, &orders, &readers, &mut verdict);
     distances::check(record, &notes, &orders, &mut verdict);
     holders::check(record, &orders, &mut verdict);
-    tape::check(record, &notes, &orders, &mut verdict);
+    tape::check(record, &notes, &orders, &readers, &mut verdict);
     verdict
 }
 
@@ -66,6 +66,11 @@ impl Notes {
     /// Whether the node's key was changing at some time in that span.
     fn is_rekeyed(&self, node: NodeId, from_us: u64, to_us: u64) -> bool {
         self.has(Note::KeyChanged(node), from_us.saturating_sub(REKEYING_US)..=to_us)
+    }
+
+    /// Whether the node lost its disk or its seat, and so perhaps orders that were not yet final.
+    fn has_loss(&self, node: NodeId, during_us: impl std::ops::RangeBounds<u64> + Clone) -> bool {
+        self.has(Note::DiskLost(node), during_us.clone()) || self.has(Note::Removed(node), during_us)
     }
 
     fn has(&self, wanted: Note, during_us: impl std::ops::RangeBounds<u64>) -> bool {

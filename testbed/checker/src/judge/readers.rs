@@ -75,6 +75,15 @@ pub struct Readers {
     pub meanings: BTreeMap<(NodeId, u64), (Ticket, Option<WallTime>)>,
 }
 
+impl Readers {
+    /// Each with its subscriber's number.
+    pub fn all_shown(&self) -> impl Iterator<Item = (u32, &Shown)> {
+        self.by_number.iter().flat_map(|(&number, reader)| {
+            reader.streams.values().flat_map(|it| &it.shown).map(move |shown| (number, shown))
+        })
+    }
+}
+
 struct Follower<'a> {
     notes: &'a Notes,
     orders: &'a Orders,
@@ -178,7 +187,7 @@ impl Follower<'_> {
                 (stream.next, stream.rewound_to) = (next, None);
             }
             Sight::Abandoned { publisher, from, to } => {
-                if !self.notes.has(Note::DiskLost(publisher), ..=at_us) {
+                if !self.notes.has_loss(publisher, ..=at_us) {
                     let detail =
                         format_args!("{who} saw node {publisher} abandon orders, with its disk intact");
                     self.verdict.blame(Promise::Accepted, detail);
@@ -259,12 +268,12 @@ impl Follower<'_> {
             let since_us = fate.map_or(0, |fate| fate.submitted_us);
             shown.lacks_proof =
                 shown.connection == connection && stream.last_fork < Some((connection, since_us));
-            if !self.notes.has(Note::DiskLost(shown.ticket.publisher), since_us..=at_us) {
+            if !self.notes.has_loss(shown.ticket.publisher, since_us..=at_us) {
                 let detail = format_args!("{who} saw {} abandoned, with no disk lost since", shown.ticket);
                 self.verdict.blame(Promise::Accepted, detail);
             }
             let confirmed = fate.and_then(|fate| fate.confirmed);
-            if confirmed.is_some_and(|answer| answer.sequence == shown.sequence && answer.at_us <= at_us) {
+            if confirmed.is_some_and(|answer| answer.sequence == shown.sequence) {
                 let detail = format_args!("{who} saw {} abandoned, though it was confirmed", shown.ticket);
                 self.verdict.blame(Promise::Confirmed, detail);
             }

@@ -5,19 +5,26 @@ use std::collections::BTreeMap;
 use evencast_types::{NodeId, WallTime};
 use rustc_hash::FxHashMap;
 
-use super::orders::Orders;
+use super::delivery::lacking;
+use super::orders::{Answer, Orders};
+use super::readers::Readers;
 use super::{At, Notes};
 use crate::record::{Digest, Entry, Fact, Note, Taped, TapedOrder, Ticket};
 use crate::verdict::{Promise, Verdict};
 
+/// The numbers under which each order is on the tape, and since when.
+type Places = FxHashMap<Ticket, Vec<Answer>>;
+
 struct Block<'a> {
+    /// When a reader first got it.
+    at_us: u64,
     digest: Digest,
     end: WallTime,
     orders: &'a [TapedOrder],
 }
 
 /// A record with no reader of the tape says nothing about it.
-pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Verdict) {
+pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     let (mut blocks, mut cursors, mut has_holes) = (BTreeMap::<u64, Block>::new(), BTreeMap::new(), false);
     for Entry { at_us, fact } in record {
         let (Fact::Tape(reader, taped), when) = (fact, At(*at_us)) else { continue };
@@ -39,7 +46,9 @@ pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Ver
                         format_args!("reader {reader} got block {number} {when}, out of turn"),
                     );
                 }
-                if blocks.entry(number).or_insert(Block { digest, end, orders }).digest != digest {
+                if blocks.entry(number).or_insert(Block { at_us: *at_us, digest, end, orders }).digest
+                    != digest
+                {
                     verdict.blame(
                         Promise::OneTape,
                         format_args!("reader {reader} got another block {number} {when}"),
@@ -55,17 +64,13 @@ pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Ver
     }
     let places = check_order(&blocks, orders, verdict);
     has_holes &= blocks.keys().zip(blocks.keys().skip(1)).any(|(a, b)| a + 1 != *b);
+    check_final(&places, orders, readers, verdict);
     if !cursors.is_empty() && !has_holes {
-        check_confirmed(&places, notes, orders, verdict);
+        check_standing(&places, notes, orders, readers, verdict);
     }
 }
 
-/// Returns the numbers under which each order is on the tape.
-fn check_order(
-    blocks: &BTreeMap<u64, Block>,
-    orders: &Orders,
-    verdict: &mut Verdict,
-) -> FxHashMap<Ticket, Vec<u64>> {
+fn check_order(blocks: &BTreeMap<u64, Block>, orders: &Orders, verdict: &mut Verdict) -> Places {
     let (mut places, mut sequences) =
         (FxHashMap::<_, Vec<_>>::default(), FxHashMap::<NodeId, u64>::default());
     let mut reached = WallTime::ZERO;
@@ -74,7 +79,7 @@ fn check_order(
         for &TapedOrder { ticket, sequence, instant, time, late } in block.orders {
             verdict.tally.taped += 1;
             verdict.tally.taped_late += u64::from(late);
-            places.entry(ticket).or_default().push(sequence);
+            places.entry(ticket).or_default().push(Answer { at_us: block.at_us, sequence });
             if !(reached..=block.end).contains(&time) || late == (time == instant) {
                 verdict
                     .blame(Promise::TapeOrder, format_args!("{ticket} has the wrong time in block {number}"));
@@ -96,30 +101,50 @@ fn check_order(
     places
 }
 
-/// The tape runs beside the witnesses, so the two may differ where a publisher lost its disk, its key or its seat.
-fn check_confirmed(
-    places: &FxHashMap<Ticket, Vec<u64>>,
-    notes: &Notes,
-    orders: &Orders,
-    verdict: &mut Verdict,
-) {
-    for (ticket, fate) in orders {
-        let numbers = places.get(ticket).map_or(&[][..], Vec::as_slice);
-        let is_missing = fate.confirmed.is_some_and(|it| !numbers.contains(&it.sequence));
-        let node = ticket.publisher;
-        let may_differ = [Note::DiskLost(node), Note::Removed(node), Note::KeyChanged(node)]
-            .into_iter()
-            .any(|note| notes.has(note, fate.submitted_us..));
-        match (is_missing, numbers.len() > 1) {
-            (true, _) if may_differ => verdict.tally.untaped += 1,
-            (true, _) => {
-                verdict.blame(Promise::Taped, format_args!("{ticket} was confirmed, and is in no block"))
+fn place_of(places: &Places, ticket: Ticket, sequence: u64) -> Option<&Answer> {
+    places.get(&ticket)?.iter().find(|it| it.sequence == sequence)
+}
+
+/// What is in a block is there once, reaches every subscriber, and is never abandoned.
+fn check_final(places: &Places, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
+    for (&ticket, answers) in places {
+        if let [first, second, ..] = answers[..] {
+            let detail =
+                format_args!("{ticket} is on the tape as {} and {}", first.sequence, second.sequence);
+            verdict.blame(Promise::Taped, detail);
+        } else if orders.get(&ticket).is_some_and(|fate| fate.confirmed.is_none()) {
+            for (number, why) in lacking(readers, ticket, answers[0].sequence) {
+                verdict.blame(
+                    Promise::Taped,
+                    format_args!("subscriber {number} {why} {ticket}, which is final"),
+                );
             }
-            (_, true) if may_differ => verdict.tally.taped_twice += 1,
-            (_, true) => {
-                verdict.blame(Promise::Taped, format_args!("{ticket} is on the tape as {numbers:?}"))
-            }
-            _ => {}
+        }
+    }
+    for (number, shown) in readers.all_shown().filter(|(_, it)| it.abandoned_us.is_some()) {
+        if place_of(places, shown.ticket, shown.sequence).is_some() {
+            let detail = format_args!("subscriber {number} saw {} abandoned, and it is final", shown.ticket);
+            verdict.blame(Promise::Taped, detail);
+        }
+    }
+}
+
+/// What is confirmed, or left standing at a subscriber, is in a block.
+fn check_standing(places: &Places, notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
+    let is_prompt = notes.first(Note::PromptTape).is_some();
+    for (&ticket, confirmed) in orders.iter().filter_map(|(ticket, fate)| Some((ticket, fate.confirmed?))) {
+        if place_of(places, ticket, confirmed.sequence)
+            .is_none_or(|it| is_prompt && it.at_us > confirmed.at_us)
+        {
+            let detail = format_args!("{ticket} was confirmed {}, and in no block", At(confirmed.at_us));
+            verdict.blame(Promise::Taped, detail);
+        }
+    }
+    for (number, shown) in readers.all_shown().filter(|(_, it)| it.abandoned_us.is_none()) {
+        if place_of(places, shown.ticket, shown.sequence).is_none() {
+            let detail =
+                format_args!("subscriber {number} was left with {}, which is in no block", shown.ticket);
+            verdict.blame(Promise::Taped, detail);
         }
     }
 }

@@ -124,8 +124,8 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
         }
         run.simulation.run_until(now_ns);
         run.log.now_ms = now_ms;
-        run.listen();
         run.read_tape();
+        run.listen();
         while let Some(cue) = run.cues.pop_front_if(|cue| cue.at_ms <= now_ms) {
             run.play(cue.what);
         }
@@ -247,6 +247,7 @@ impl Run {
         );
 
         simulation.agree_tape_terms();
+        log.add(Fact::Note(Note::PromptTape));
         log.add(Fact::Tape(0, Taped::From(0)));
 
         let homes = nodes.iter().chain(&nodes[..ROAMERS]);
