@@ -151,7 +151,7 @@ impl Driver {
                 self.pieces.core.handle_timeout(now);
             }
             self.visit_peers(now.mono);
-            has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now.mono);
+            has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now);
             self.drain_outputs();
             self.report(now.mono);
             self.pieces.link.flush();

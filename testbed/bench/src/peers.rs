@@ -148,11 +148,7 @@ pub struct Responder<'a> {
 
 impl<'a> Responder<'a> {
     pub fn new(peers: &'a Peers<'a>) -> Self {
-        Self {
-            peers,
-            due: BinaryHeap::new(),
-            served: FxHashMap::default(),
-        }
+        Self { peers, due: BinaryHeap::new(), served: FxHashMap::default() }
     }
 
     pub fn send_due(&mut self) {

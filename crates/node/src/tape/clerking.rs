@@ -36,6 +36,7 @@ struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     is_caught_up: bool,
+    accused: Vec<NodeId>,
     polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
@@ -99,10 +100,17 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, polled_at, asked_hold_at)) =
+                let (roster, (is_caught_up, accused, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
-                self.office =
-                    Some(Office { clerk, roster, is_caught_up, polled_at, asked_hold_at, sound_at: now });
+                self.office = Some(Office {
+                    clerk,
+                    roster,
+                    is_caught_up,
+                    accused,
+                    polled_at,
+                    asked_hold_at,
+                    sound_at: now,
+                });
                 self.failure = None;
             }
             Err(error) => {
@@ -160,6 +168,13 @@ impl Clerking {
     /// A member's tape ends before block `next`.
     pub fn handle_end(&mut self, now: Instant, from: NodeId, next: u64) {
         self.ends.insert(from, (next, now));
+    }
+
+    pub fn accuse(&mut self, accused: &[NodeId]) {
+        if let Some(office) = self.office.as_mut().filter(|it| it.accused != accused) {
+            office.accused = accused.to_vec();
+            office.clerk.tell(ToClerk::Accused(accused.to_vec()));
+        }
     }
 
     pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {

@@ -7,13 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::{Production, SecretKey};
+use evencast_proto::{Final, Production, SecretKey};
 use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_sys::host::clock;
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
+use super::herald::Herald;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
 use crate::clocks::Clocks;
 
@@ -49,6 +50,7 @@ struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
+    herald: Herald,
     terms: Terms,
     time: VenueTime,
     claims: Claims,
@@ -61,7 +63,12 @@ struct Keeper {
     tended_at: Instant,
 }
 
-pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) {
+pub(super) fn run(
+    setup: Setup,
+    desk: Arc<Desk>,
+    inbox: &mpsc::Receiver<Input>,
+    core: mpsc::SyncSender<Final>,
+) {
     let open = || -> std::io::Result<_> {
         let untaped = untaped::load_or_note(&setup.dir, setup.log_ends.clone())?;
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
@@ -96,7 +103,9 @@ pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) 
             is_caught_up: false,
             is_behind: false,
             has_posts: false,
+            accused: Vec::new(),
         },
+        herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         clerking: Clerking::new(untaped),
         setup,
         desk,
@@ -233,7 +242,11 @@ impl Keeper {
             self.publish_status();
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
-        match (has_more || has_batches, self.replica.is_waiting()) {
+        if self.herald.tell(self.replica.ledger()) {
+            self.desk.shared.waker.wake();
+        }
+        let has_more = has_more || has_batches || self.herald.has_unread(self.replica.ledger());
+        match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,
@@ -311,6 +324,7 @@ impl Keeper {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
         clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.accuse(&outlook.accused);
         clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
     }
 

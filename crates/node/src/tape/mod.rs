@@ -2,6 +2,7 @@
 
 mod clerking;
 mod conveyor;
+mod herald;
 mod keeper;
 mod status;
 mod untaped;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use evencast_clerk::{Input as ToClerk, Running};
 use evencast_proto::batch::Batch;
 use evencast_proto::notice::Notice;
-use evencast_proto::{Core, Production, TapeNews};
+use evencast_proto::{Core, Final, Production, Store, TapeNews};
 use evencast_replica::Reader;
 use evencast_store::Log;
 use evencast_sys::host::clock;
@@ -34,6 +35,8 @@ pub use status::{ClerkStatus, TapeStatus};
 const MOST_NOTES: usize = 8192;
 /// The core seals no more than this between two looks at its socket.
 const NOTES_PER_TURN: usize = 128;
+/// So many of the core's turns of final batches wait for it.
+const MOST_FINALS: usize = 64;
 const TELL_EVERY: Duration = Duration::from_millis(250);
 const TELL_SOONEST: Duration = Duration::from_millis(20);
 
@@ -46,6 +49,7 @@ struct Outlook {
     is_caught_up: bool,
     is_behind: bool,
     has_posts: bool,
+    accused: Vec<NodeId>,
 }
 
 enum Input {
@@ -112,10 +116,11 @@ impl Desk {
 pub struct Tape {
     desk: Arc<Desk>,
     reader: Reader,
+    finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
     told_at: Instant,
-    /// How many sessions had been made then, and whether the stream had caught up.
-    told: (u64, bool),
+    /// How many sessions had been made then, whether the stream had caught up, and the roster's number.
+    told: (u64, bool, u32),
     bytes_received: u64,
     bytes_sent: u64,
 }
@@ -137,11 +142,13 @@ impl Tape {
         });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
-        let keep = move || keeper::run(setup, for_thread, &inbox);
+        let (to_core, finals) = mpsc::sync_channel(MOST_FINALS);
+        let keep = move || keeper::run(setup, for_thread, &inbox, to_core);
         let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
         Ok(Self {
             desk,
             reader,
+            finals,
             thread,
             told_at: Instant::ZERO,
             told: Default::default(),
@@ -150,8 +157,10 @@ impl Tape {
         })
     }
 
-    /// True if more notes wait to be sent.
-    pub fn exchange(&mut self, core: &mut Core<Production, Log>, now: Instant) -> bool {
+    /// True if there may be more to do at once.
+    pub fn exchange(&mut self, core: &mut Core<Production, Log>, now: Now) -> bool {
+        let news = core.store().has_room().then(|| self.finals.try_recv().ok()).flatten();
+        news.iter().for_each(|news| core.handle_final(now, news));
         let desk = &self.desk;
         if let Some(Terms { clerks, reach }) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
             core.set_tape_terms(clerks, reach);
@@ -165,6 +174,7 @@ impl Tape {
                     let Notice { publisher, instant, seal, .. } = *notice;
                     clerk.tell(ToClerk::Notice { publisher, instant, seal, arrived: arrived.wall });
                 }
+                (TapeNews::Offer(batch), Some(clerk)) => clerk.tell(ToClerk::Offer { batch }),
                 (TapeNews::ClerkNote { from, note }, Some(clerk)) => {
                     clerk.tell(ToClerk::Note { from, bytes: note })
                 }
@@ -182,15 +192,15 @@ impl Tape {
             // The tape's thread meets a failure again, and deals with it.
             let _ = conveyor.pass_on(clerk);
         }
-        self.tell_outlook(core, now);
-        self.send_notes(core)
+        self.tell_outlook(core, now.mono);
+        self.send_notes(core) || news.is_some()
     }
 
     fn tell_outlook(&mut self, core: &mut Core<Production, Log>, now: Instant) {
         if now < self.told_at + TELL_SOONEST {
             return;
         }
-        let news = (core.counters().sessions, core.health().caught_up);
+        let news = (core.counters().sessions, core.health().caught_up, core.roster().number());
         if news == self.told && now < self.told_at + TELL_EVERY {
             return;
         }
@@ -202,6 +212,7 @@ impl Tape {
             is_caught_up: news.1,
             is_behind: core.is_behind(),
             has_posts: core.has_posts(),
+            accused: core.accused(),
         }));
     }
 

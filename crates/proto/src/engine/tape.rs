@@ -1,7 +1,7 @@
 //! The core's part in the tape. It sends notices and offers to the clerks, and holds its chains to what is final. The
 //! rest it only carries, since clerking and checking certificates are slow work, for other threads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use evencast_types::{NodeId, Now};
 use super::Core;
 use crate::admission::cost;
 use crate::crypto::Suite;
-use crate::finality::Final;
+use crate::finality::{Closure, Final, Link};
 use crate::publish::offers;
 use crate::store::Store;
 use crate::stream::Checked;
@@ -35,12 +35,17 @@ pub enum TapeNews {
 }
 
 #[derive(Default)]
-pub(super) struct Carried(VecDeque<(Now, TapeNews)>);
+pub(super) struct Carried {
+    news: VecDeque<(Now, TapeNews)>,
+    /// The last that the tape has said of each chain, while that waits for a roster.
+    deferred: BTreeMap<NodeId, Link>,
+    closed: BTreeMap<NodeId, Closure>,
+}
 
 impl Carried {
     fn push(&mut self, arrived: Now, news: TapeNews) {
-        if self.0.len() < MOST_WAITING {
-            self.0.push_back((arrived, news));
+        if self.news.len() < MOST_WAITING {
+            self.news.push_back((arrived, news));
         }
     }
 }
@@ -55,14 +60,24 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        // Subscribers are told of a new holder before its first order, and only the roster knows of one.
+        let lacks_roster = news.roster > self.context.roster.number();
+        while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
+            self.streams.settle::<S>(now, &mut self.context, &link);
+        }
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);
+            } else if lacks_roster {
+                self.tape.deferred.insert(link.publisher, link.clone());
             } else {
                 self.streams.settle::<S>(now, &mut self.context, link);
             }
         }
-        news.closed.iter().for_each(|&(publisher, closure)| self.streams.close(publisher, closure));
+        self.tape.closed.extend(news.closed.iter().copied());
+        while !lacks_roster && let Some((publisher, closure)) = self.tape.closed.pop_first() {
+            self.streams.close(publisher, closure);
+        }
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
@@ -100,7 +115,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if let Some((now, notice)) = self.publisher.hold.own_notices.pop_front() {
             return Some((now, TapeNews::Notice(notice)));
         }
-        self.tape.0.pop_front()
+        self.tape.news.pop_front()
     }
 
     pub fn send_tape_note(&mut self, to: NodeId, note: &[u8]) {

@@ -46,11 +46,10 @@ impl<L: Store> Streams<L> {
     /// Whether the publisher signed both batches, by a key that counts for this.
     pub fn is_real<S: Suite>(&self, roster: &Roster, fork: &Fork) -> bool {
         let id = fork.publisher();
-        let keys = || roster.key_spans(id).iter().map(|span| &span.key).chain(roster.former_keys(id));
         fork.is_signed::<S>(roster)
             || self.closure(id) == Some(Closure::Barred)
                 && fork.kind() == ForkKind::Equivocated
-                && fork.receipts().iter().all(|it| it.is_signed_by::<S>(roster.name(), keys()))
+                && fork.receipts().iter().all(|it| it.was_signed::<S>(roster))
     }
 
     /// The tape has barred the member.

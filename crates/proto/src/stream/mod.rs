@@ -12,7 +12,7 @@ mod waiting;
 mod walk;
 mod words;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::finality::Link;
 use crate::hooks::defence::{Defence, Defences};
 use crate::store::{Mark, Record, Store, Unreadable, Word};
 use crate::stream::embargo::{Embargo, Naming};
@@ -79,6 +80,8 @@ pub(crate) struct Streams<L> {
     settled: FxHashMap<NodeId, Settled>,
     /// The chains that have yet to be held to what the tape has said.
     unreviewed: BTreeSet<NodeId>,
+    /// Final batches that came with a bad signature, and when each is taken all the same.
+    unsigned: VecDeque<(Instant, Link)>,
     /// Where each chain ended that has gone back, until it has another batch.
     rewound_from: FxHashMap<NodeId, Sequence>,
     /// Batches that came before the ones that they follow.
@@ -110,6 +113,7 @@ impl<L: Store> Streams<L> {
             streams: Vec::new(),
             settled: FxHashMap::default(),
             unreviewed: BTreeSet::new(),
+            unsigned: VecDeque::new(),
             rewound_from: FxHashMap::default(),
             waiting: Waiting::default(),
             unproven: Waiting::default(),

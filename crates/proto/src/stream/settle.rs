@@ -1,6 +1,7 @@
 //! Makes each chain agree with the tape. What follows a chain's final head is its *tail*, and only that can be withdrawn.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use evencast_types::{NodeId, Now};
 
@@ -14,6 +15,9 @@ use crate::wire::fork::Fork;
 
 /// Several seconds of the busiest publisher's batches.
 const LONGEST_TAIL: usize = 4096;
+/// No hash covers a batch's signature, so whoever passes a block on can spoil it. Peers get this long to bring a good one.
+const SIGNATURE_PATIENCE: Duration = Duration::from_secs(1);
+const MOST_UNSIGNED: usize = 1024;
 
 /// What the tape has said of one chain.
 #[derive(Default)]
@@ -74,9 +78,18 @@ impl<L: Store> Streams<L> {
             self.unreviewed.insert(publisher);
             return;
         }
-        if self.head(publisher) == place {
-            return;
+        let is_signed = |batch: &Batch| batch.receipt().was_signed::<S>(&context.roster);
+        if self.head(publisher).end >= place.end || link.batch.as_ref().is_none_or(is_signed) {
+            return self.conform::<S>(now, context, link);
         }
+        if self.unsigned.len() < MOST_UNSIGNED {
+            self.unsigned.push_back((now.mono + SIGNATURE_PATIENCE, link.clone()));
+        }
+        self.conform::<S>(now, context, &Link { batch: None, ..*link });
+    }
+
+    fn conform<S: Suite>(&mut self, now: Now, context: &mut Context, link: &Link) {
+        let Link { publisher, place, .. } = *link;
         let batch = link.batch.as_ref().filter(|_| self.store.has_room());
         let made_way = self.make_way::<S>(now, context, publisher, place, || batch.map(|it| it.receipt()));
         if let Some(batch) = batch.filter(|_| made_way.is_ok() && self.head(publisher).end < place.end) {
@@ -97,6 +110,9 @@ impl<L: Store> Streams<L> {
 
     /// Holds to the tape those chains that it has closed, or that could not be compared with it at the time.
     pub fn review<S: Suite>(&mut self, now: Now, context: &mut Context) {
+        while let Some((_, link)) = self.unsigned.pop_front_if(|(until, _)| *until <= now.mono) {
+            self.conform::<S>(now, context, &link);
+        }
         let due: Vec<_> = self.unreviewed.extract_if(.., |&id| context.has_chain(id)).collect();
         for publisher in due {
             let (last, closure) = (self.final_head(publisher), self.closure(publisher));

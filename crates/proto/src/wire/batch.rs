@@ -115,6 +115,14 @@ impl Receipt {
         )
     }
 
+    /// By any key that its publisher has had.
+    pub fn was_signed<S: Suite>(&self, roster: &Roster) -> bool {
+        let id = self.header.publisher;
+        let ended = roster.key_spans(id).iter().filter(|span| span.end.is_some()).map(|span| &span.key);
+        self.is_signed::<S>(roster)
+            || self.is_signed_by::<S>(roster.name(), ended.chain(roster.former_keys(id)))
+    }
+
     pub fn is_signed_by<'a, S: Suite>(
         &self,
         venue: &str,

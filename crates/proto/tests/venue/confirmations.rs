@@ -1,55 +1,64 @@
-//! `confirmed` counts the disks that hold an order now, among the witnesses of the present roster.
+//! `confirmed` means final, and a publisher keeps its orders until they are.
 
-use std::ops::ControlFlow;
+use evencast_proto::wire::Frame;
+use evencast_types::{Refusal, Rules, Sequence};
 
-use evencast_proto::Store;
-use evencast_types::{NodeId, Refusal, Rules, Sequence};
-
-use crate::faults::{heal, replace_disk, split};
+use crate::faults::{heal, split};
 use crate::net::{Net, member, ms, roster};
+use crate::strays::Losing;
 
 #[test]
-fn an_acknowledgement_from_a_disk_that_has_been_replaced_does_not_count() {
-    let mut net = Net::new(4, 1).started();
-    split(&mut net, &[&[0, 1], &[2, 3]]);
-    let (order, _) = net.publish(0, 1, 10, ms(300))[0];
-    split(&mut net, &[&[1, 2, 3]]);
-    replace_disk(&mut net, 1);
-    net.run(ms(2000));
-    split(&mut net, &[&[0, 2], &[1, 3]]);
-    net.run(ms(5000));
-    assert!(net.handed_over(2, 0).len() == 1 && net.handed_over(1, 0).is_empty());
-    assert!(net.core(0).confirmed() <= order);
-    heal(&mut net);
-    net.run(ms(5000));
-    assert!(net.core(0).confirmed() > order);
-}
-
-#[test]
-fn an_acknowledgement_from_a_disk_that_is_still_there_is_renewed() {
+fn with_no_quorum_orders_land_and_are_confirmed_only_once_it_is_back() {
     let mut net = Net::new(4, 2).started();
     split(&mut net, &[&[0, 1]]);
-    let (order, _) = net.publish(0, 1, 10, ms(20_000))[0];
+    let orders = net.publish(0, 1, 10, ms(20_000));
+    assert_eq!(net.handed_over(1, 0), orders);
+    assert!(net.core(0).confirmed() <= orders[0].0 && !net.core(0).health().confirming);
     split(&mut net, &[&[0, 1, 2]]);
     net.run(ms(2000));
-    assert!(net.core(0).confirmed() > order);
+    assert!(net.core(0).confirmed() > orders[0].0 && net.core(0).health().confirming);
 }
 
 #[test]
-fn a_witness_that_has_given_up_a_hole_confirms_nothing_in_it() {
-    let mut net = Net::new(4, 3).started();
-    net.publish(0, 1, 10, ms(500));
-    split(&mut net, &[&[0, 1], &[2, 3]]);
-    let orders = net.publish(0, 5, 10, ms(100));
-    [0, 1].into_iter().for_each(|node| net.core(node).store_mut().retain_last(1));
-    heal(&mut net);
-    net.run(ms(120_000));
-    assert_eq!([2, 3].map(|node| net.core(node).counters().gaps), [1, 1]);
-    assert!(net.core(0).confirmed() <= orders[0].0);
+fn orders_that_every_peer_has_retired_during_a_stop_become_final_and_are_no_gap() {
+    for restarts in [false, true] {
+        let mut net = Net::new(4, 3).started();
+        let mut orders = net.publish(0, 1, 10, ms(1000));
+        [2, 3].into_iter().for_each(|node| net.kill(node));
+        orders.extend(net.publish(0, 3000, 100, ms(3)));
+        net.run(ms(3000));
+        net.kill(1);
+        (1..4).for_each(|node| net.start(node));
+        net.core(1).store_mut().retain_last(1);
+        if restarts {
+            net.kill(0);
+            net.start(0);
+        }
+        // Only its offers get through.
+        net.core(0).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));
+        net.run(ms(15_000));
+        assert!(net.core(0).confirmed() > orders[3000].0, "{restarts}");
+        assert!([2, 3].into_iter().all(|node| net.handed_over(node, 0) == orders), "{restarts}");
+    }
 }
 
 #[test]
-fn waiting_orders_are_counted_again_when_a_dead_witness_is_removed() {
+fn with_no_quorum_a_publisher_refuses_what_it_cannot_keep() {
+    let mut net = Net::new(4, 1).started();
+    [2, 3].into_iter().for_each(|node| net.kill(node));
+    let mut last = Sequence::ZERO;
+    for order in 0..17_000 {
+        last = net.submit(0, order, &[0; 4096]).unwrap_or(last);
+        net.run(ms(1) / 2);
+    }
+    assert_eq!(net.submit(0, u128::MAX, b"order"), Err(Refusal::Overloaded));
+    [2, 3].into_iter().for_each(|node| net.start(node));
+    net.run(ms(20_000));
+    assert!(net.core(0).confirmed() > last && net.submit(0, u128::MAX, b"order").is_ok());
+}
+
+#[test]
+fn waiting_orders_are_confirmed_when_a_dead_clerk_is_removed() {
     for members in [2, 3] {
         let mut net = Net::new(members, 4).started();
         net.kill(members - 1);
@@ -112,15 +121,6 @@ fn cut_off_past_retention(seed: u64) -> (Net, Sequence) {
     (net, first)
 }
 
-fn holds(net: &mut Net, node: usize, order: Sequence) -> bool {
-    let mut is_held = false;
-    let read = net.core(node).store_mut().read(NodeId(0), order, &mut |batch| {
-        is_held = batch.header().first <= order;
-        ControlFlow::Break(())
-    });
-    read.is_ok() && is_held
-}
-
 #[test]
 fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good() {
     let (mut net, _) = cut_off_past_retention(7);
@@ -131,73 +131,10 @@ fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good
 }
 
 #[test]
-fn witnesses_fetch_unconfirmed_orders_from_inside_their_gap_before_they_confirm_them() {
-    for restarts in [false, true] {
-        let (mut net, first) = cut_off_past_retention(7);
-        if restarts {
-            net.kill(0);
-            net.start(0);
-        }
-        heal(&mut net);
-        for _ in 0..10_000 {
-            net.run(ms(1));
-            let is_held = holds(&mut net, 4, first) || holds(&mut net, 5, first);
-            assert!(net.core(0).confirmed() <= first || is_held, "{restarts}");
-        }
-        assert!(net.core(0).confirmed() > first + 2, "{restarts}");
-    }
-}
-
-#[test]
-fn a_publisher_that_has_missed_a_change_of_its_witnesses_confirms_nothing_until_it_has_the_roster() {
-    // Three members join, or one takes the place of another that goes on running.
-    for members in [&[0, 1, 2, 3, 4, 5, 6][..], &[0, 1, 3, 4]] {
-        let mut net = Net::new(7, 8);
-        net.roster = roster((0..4).map(member).collect(), Rules::default());
-        (0..4).for_each(|node| net.start(node));
-        net.wait_until_open();
-        split(&mut net, &[&[0, 1, 2]]);
-        net.roster = roster(members.iter().copied().map(member).collect(), Rules::default());
-        for node in 1..4 {
-            let (now, new) = (net.clock(node), net.roster.clone());
-            net.core(node).set_roster(now, new);
-        }
-        let (order, _) = net.publish(0, 1, 10, ms(3000))[0];
-        assert!(net.core(0).confirmed() <= order && !net.core(0).health().confirming);
-        heal(&mut net);
-        members.iter().filter(|&&node| node > 3).for_each(|&node| net.start(node));
-        net.set_roster(net.roster.clone());
-        net.run(ms(5000));
-        assert!(net.core(0).confirmed() > order);
-    }
-}
-
-#[test]
-fn witnesses_that_have_yet_to_take_the_publishers_roster_still_confirm() {
+fn clerks_that_have_yet_to_take_the_publishers_roster_still_confirm() {
     let mut net = Net::new(5, 9).started();
     let now = net.clock(0);
     net.core(0).set_roster(now, roster((0..4).map(member).collect(), Rules::default()));
     let (order, _) = net.publish(0, 1, 10, ms(500))[0];
-    assert!(net.core(0).confirmed() > order);
-}
-
-#[test]
-fn a_publisher_that_has_missed_a_return_to_earlier_witnesses_needs_a_quorum_of_those() {
-    let first = |members| roster((0..members).map(member).collect(), Rules::default());
-    let mut net = Net::new(7, 10);
-    net.roster = first(4);
-    (0..4).for_each(|node| net.start(node));
-    net.wait_until_open();
-    net.set_roster(first(7));
-    (4..7).for_each(|node| net.start(node));
-    net.wait_until_open();
-    let now = net.clock(1);
-    (1..4).for_each(|node| net.core(node).set_roster(now, first(4)));
-    net.passes = Box::new(|from, to| ![from, to].iter().any(|it| [2, 3].contains(it)));
-    let (order, _) = net.publish(0, 1, 10, ms(3000))[0];
-    assert!(net.core(0).confirmed() <= order);
-    heal(&mut net);
-    net.set_roster(first(4));
-    net.run(ms(5000));
     assert!(net.core(0).confirmed() > order);
 }

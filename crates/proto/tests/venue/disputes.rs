@@ -1,9 +1,8 @@
-//! One number is given two meanings, and a node gets the one that the witnesses have not confirmed.
+//! One number is given two meanings, and a node gets the one that is not final.
 
 use evencast_proto::batch::{Batch, Place};
-use evencast_proto::wire::Frame;
-use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, Roster, Rules, Sequence};
+use evencast_proto::{Record, Store};
+use evencast_types::{Roster, Rules, Sequence};
 
 use crate::closings::{barring, tell_of, two_versions};
 use crate::faults::{heal, replace_disk, split};
@@ -14,7 +13,7 @@ use crate::withdrawals::{batch, head, send_copy};
 type Orders = Vec<(Sequence, u128)>;
 
 /// The orders in the chain as it now is.
-fn standing(net: &mut Net, node: usize) -> Orders {
+pub fn standing(net: &mut Net, node: usize) -> Orders {
     let mut orders = Vec::new();
     let mut visit = |batch: Batch| {
         orders.extend(batch.orders().map(|order| (order.sequence, order.id.0)));
@@ -25,7 +24,7 @@ fn standing(net: &mut Net, node: usize) -> Orders {
 }
 
 fn rewinds(net: &Net, node: usize) -> usize {
-    net.records(node).iter().filter(|it| matches!(it, Record::Fork { rewind_to: Some(_), .. })).count()
+    net.records(node).iter().filter(|it| matches!(it, Record::Rewind { .. })).count()
 }
 
 /// Gives `nodes` so many batches after `previous`, of which the first jumps by `jump`.
@@ -66,7 +65,8 @@ fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirme
         heal(&mut net);
         net.run(ms(10_000));
         assert!((1..7).all(|node| standing(&mut net, node) == orders), "{confirmed}, {others}, {jump}");
-        assert_eq!((1..7).map(|node| rewinds(&net, node)).collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);
+        assert_eq!((1..7).map(|node| rewinds(&net, node).min(1)).collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);
+        assert!(net.records(6).iter().filter_map(Record::rewinds_to).all(|end| end > orders[29].0));
         net.nodes[6].disk = net.core(6).store().records.clone();
         let was_barred = net.core(6).peer(id(0)).unwrap().barred;
         net.kill(6);
@@ -91,22 +91,8 @@ fn a_thiefs_version_gives_way_to_the_confirmed_one_after_the_revocation() {
     }
 }
 
-/// Says that it has acknowledged whatever it holds.
-struct Boasting;
-
-impl Conduct<Production> for Boasting {
-    fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
-        if let Output::Frames { frames, .. } = &mut output
-            && let Some(Frame::Compared { after, receipt, .. }) = Frame::decode(&mut &frames[..])
-        {
-            *frames = Frame::Compared { after, receipt, is_acknowledged: true }.to_bytes().repeat(4).into();
-        }
-        out.push(output);
-    }
-}
-
 #[test]
-fn nobody_goes_back_while_neither_version_has_two_thirds_and_the_fetches_die_down() {
+fn an_even_split_ends_with_one_version_and_the_fetches_die_down() {
     let mut net = Net::new(7, 8).started();
     net.publish(0, 3, 10, ms(300));
     net.passes = Box::new(|from, _| from == 0);
@@ -114,17 +100,16 @@ fn nobody_goes_back_while_neither_version_has_two_thirds_and_the_fetches_die_dow
     branch(&mut net, &[1, 2, 3], previous, 0, 5, b"buy");
     branch(&mut net, &[4, 5, 6], previous, 0, 2, b"not");
     net.kill(0);
-    (1..7).for_each(|node| net.core(node).set_conduct(Box::new(Boasting)));
     heal(&mut net);
     net.run(ms(70_000));
     let before = net.core(4).counters().fetches_sent;
     net.run(ms(50_000));
     assert!(net.core(4).counters().fetches_sent - before < 30);
-    assert!((1..7).all(|node| rewinds(&net, node) == 0));
+    assert!((2..7).all(|node| standing(&mut net, node) == standing(&mut net, 1)));
 }
 
 #[test]
-fn a_barred_members_confirmed_order_is_fetched_once_enough_of_its_witnesses_are_back() {
+fn a_barred_members_confirmed_order_is_fetched_by_nodes_that_had_the_proof_first() {
     let mut net = Net::new(7, 9).started();
     split(&mut net, &[&[0, 1, 2, 3, 4]]);
     let orders = net.publish(0, 1, 10, ms(600));
@@ -214,9 +199,10 @@ fn the_version_that_two_thirds_had_prevails_though_one_of_them_loses_its_disk_or
 }
 
 #[test]
-fn a_new_disk_gets_what_two_versions_have_in_common_where_neither_prevails() {
+fn a_new_disk_gets_the_same_chain_as_the_others_after_an_even_split() {
     let (mut net, common) = split_and_barred(3);
     replace_disk(&mut net, 6);
     net.run(ms(40_000));
-    assert_eq!(standing(&mut net, 6), common);
+    let orders = standing(&mut net, 6);
+    assert!(orders.starts_with(&common) && (2..6).all(|node| standing(&mut net, node) == orders));
 }

@@ -1,6 +1,6 @@
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::ForkKind;
-use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead, Recovered};
+use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
 use evencast_types::{Now, OrderId, Refusal, Sequence};
 use proptest::prelude::*;
@@ -139,7 +139,7 @@ proptest! {
     }
 }
 
-/// Says in every pong that each chain is far longer than it is, and that it has promised the last numbers.
+/// Says in every pong that each chain is far longer than it is.
 struct Boast;
 
 impl Conduct<Production> for Boast {
@@ -150,10 +150,6 @@ impl Conduct<Production> for Boast {
                 Some(Frame::Pong { ping, locality, .. }) => {
                     Frame::Pong { ping, locality, heads: (0..14).map(head).collect() }.to_bytes()
                 }
-                Some(Frame::Recovered { answer }) => Frame::Recovered {
-                    answer: Recovered { head: Sequence(1 << 52), promised: Sequence(1 << 52), ..answer },
-                }
-                .to_bytes(),
                 _ => frames.clone(),
             };
         }
@@ -177,7 +173,7 @@ fn false_heads_neither_stall_a_start_nor_slow_a_repair() {
 }
 
 #[test]
-fn several_peers_with_one_false_story_cannot_stop_witnesses_from_attesting() {
+fn several_peers_with_one_false_story_cannot_stop_a_venue_from_starting() {
     let mut net = Net::new(14, 7).started();
     let mut orders = net.publish(1, 1, 10, ms(500));
     for node in 0..14 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use evencast_proto::batch::{Draft, Header, Place};
-use evencast_proto::wire::{Closing, Frame, Piece};
+use evencast_proto::wire::{Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Arrival, Now, OrderId, Replacement, Roster, Rules, Sequence, WallTime};
 
@@ -65,7 +65,7 @@ fn a_kill_as_the_key_is_revoked_loses_no_accepted_order() {
 }
 
 #[test]
-fn a_publisher_with_a_new_key_opens_though_its_last_orders_left_the_witnesses_at_different_heads() {
+fn a_publisher_with_a_new_key_opens_though_its_last_orders_left_its_peers_at_different_heads() {
     let mut net = Net::new(7, 12).started();
     let mut orders = net.publish(0, 1, 10, ms(500));
     // Peers do not reach each other, and each order reaches one fewer of the nearest.
@@ -179,15 +179,8 @@ impl Conduct<Production> for Thief {
                 instant: WallTime::ZERO,
             };
             let forged = draft.sign::<Production>(header, &key(0), "test");
-            match Frame::decode(&mut &frames[..]) {
-                Some(Frame::Repair { .. }) => {
-                    *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
-                }
-                Some(Frame::Closing { closing }) => {
-                    let closing = Closing { place: forged.receipt().place(), ..closing };
-                    *frames = Frame::Closing { closing }.to_bytes().repeat(5).into();
-                }
-                _ => {}
+            if let Some(Frame::Repair { .. }) = Frame::decode(&mut &frames[..]) {
+                *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
             }
         }
         out.push(output);
@@ -243,7 +236,7 @@ fn a_member_that_lacks_a_peers_new_key_still_gets_its_orders() {
 
 fn arrivals(net: &Net, node: usize) -> Vec<Arrival> {
     let arrival = |record: &Record| match record {
-        Record::Batch { arrival, .. } => Some(*arrival),
+        Record::Batch { batch, arrival, .. } if batch.header().count > 0 => Some(*arrival),
         _ => None,
     };
     net.records(node).iter().filter_map(arrival).collect()

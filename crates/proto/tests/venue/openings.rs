@@ -7,14 +7,11 @@ use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Arrival, Now, Sequence, WallTime};
 
 use crate::net::{Net, id, key, ms};
+use crate::withdrawals::{head, send_copy};
 
 fn opening(net: &Net, previous: Place, first: Sequence) -> Batch {
     let header = Header { publisher: id(0), previous, first, count: 0, instant: net.clock(0).wall };
     Draft::default().sign::<Production>(header, &key(0), "test")
-}
-
-fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
-    Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
 }
 
 fn count(net: &Net, node: usize, is_counted: impl Fn(&Record) -> bool) -> usize {
@@ -26,12 +23,15 @@ fn assert_orders_stand(net: &mut Net, orders: &[(Sequence, u128)]) {
     let last = orders.last().unwrap().0;
     assert!(net.core(0).confirmed() > last);
     let withdrawal = opening(net, Place::default(), last + 5);
-    (1..7).for_each(|node| send_copy(net, node, &withdrawal));
+    let offer = Frame::Offer { piece: Piece::cut(&withdrawal).next().unwrap() }.to_bytes();
+    for node in 1..7 {
+        send_copy(net, node, &withdrawal);
+        net.send_frames(0, node, &offer);
+    }
     net.run(ms(5000));
     for node in 1..7 {
         assert_eq!(count(net, node, |it| it.arrival_of(id(0), last + 5).is_some()), 0, "node {node}");
         assert_eq!(count(net, node, |it| matches!(it, Record::Fork { rewind_to: None, .. })), 1);
-        assert_eq!(net.core(node).counters().openings_refused, 1);
     }
     net.assert_everyone_has(0, orders);
 }
@@ -46,22 +46,7 @@ fn a_confirmed_order_stands_and_its_publisher_can_only_build_on_it() {
 }
 
 #[test]
-fn it_stands_though_the_publisher_had_its_numbers_promised_before() {
-    let mut net = Net::new(7, 2).started();
-    (1..7).for_each(|node| {
-        net.send_frames(
-            0,
-            node,
-            &Frame::Recover { proposal: Sequence(1 << 52), head: Sequence::ZERO }.to_bytes(),
-        )
-    });
-    net.run(ms(500));
-    let orders = net.publish(0, 1, 10, ms(500));
-    assert_orders_stand(&mut net, &orders);
-}
-
-#[test]
-fn it_stands_though_every_witness_has_restarted() {
+fn it_stands_though_every_peer_has_restarted() {
     let mut net = Net::new(7, 3).started();
     let orders = net.publish(0, 2, 10, ms(500));
     for node in 1..7 {
@@ -73,7 +58,7 @@ fn it_stands_though_every_witness_has_restarted() {
 }
 
 #[test]
-fn it_stands_though_most_witnesses_had_it_second_hand() {
+fn it_stands_though_most_peers_had_it_second_hand() {
     let mut net = Net::new(7, 4).started();
     net.passes = Box::new(|from, to| from != 0 || to == 2);
     let orders = net.publish(0, 1, 10, ms(200));
@@ -83,36 +68,18 @@ fn it_stands_though_most_witnesses_had_it_second_hand() {
 }
 
 #[test]
-fn it_stands_though_it_came_second_hand_and_the_witnesses_then_restart_in_turn() {
-    for has_logs_of_format_1 in [false, true] {
-        let mut net = Net::new(7, 4).started();
-        net.passes = Box::new(|from, to| from != 0 || to == 2);
-        let orders = net.publish(0, 1, 10, ms(200));
-        net.passes = Box::new(|_, _| true);
-        net.run(ms(1500));
-        net.core(0).set_conduct(Box::new(Unsoliciting));
-        for node in 1..7 {
-            net.kill(node);
-            if has_logs_of_format_1 {
-                net.nodes[node].disk.retain(|record| !matches!(record, Record::Word(_)));
-            }
-            net.start(node);
-            net.run(ms(3000));
-        }
-        assert_orders_stand(&mut net, &orders);
+fn it_stands_though_it_came_second_hand_and_the_peers_then_restart_in_turn() {
+    let mut net = Net::new(7, 4).started();
+    net.passes = Box::new(|from, to| from != 0 || to == 2);
+    let orders = net.publish(0, 1, 10, ms(200));
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(1500));
+    for node in 1..7 {
+        net.kill(node);
+        net.start(node);
+        net.run(ms(3000));
     }
-}
-
-/// Asks its witnesses for nothing, so that they acknowledge nothing afresh.
-struct Unsoliciting;
-
-impl Conduct<Production> for Unsoliciting {
-    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
-        let solicits = |mut frames: &[u8]| matches!(Frame::decode(&mut frames), Some(Frame::Solicit { .. }));
-        if !matches!(&output, Output::Frames { frames, .. } if solicits(frames)) {
-            out.push(output);
-        }
-    }
+    assert_orders_stand(&mut net, &orders);
 }
 
 #[test]
@@ -134,7 +101,7 @@ fn it_stands_though_the_publisher_has_first_made_a_gap_behind_it() {
 }
 
 #[test]
-fn an_honest_opening_is_followed_though_the_stray_spread_after_the_promises() {
+fn a_stray_spreads_no_farther_once_an_opening_has_passed_over_it() {
     let mut net = Net::new(10, 5).started();
     let before = net.publish(0, 1, 10, ms(500));
     net.passes =
@@ -150,7 +117,7 @@ fn an_honest_opening_is_followed_though_the_stray_spread_after_the_promises() {
     net.passes = Box::new(|from, to| from != 0 && to != 0);
     let after = net.publish(0, 1, 10, ms(4000));
     for node in 1..10 {
-        assert_eq!(net.handed_over(node, 0), [before[0], stray[0]]);
+        assert_eq!(net.handed_over(node, 0), [before[0], stray[0]][..1 + usize::from(node == 5)]);
         net.kill(node);
         net.start(node);
     }
@@ -163,7 +130,8 @@ fn an_honest_opening_is_followed_though_the_stray_spread_after_the_promises() {
 #[test]
 fn a_filled_hole_lets_held_openings_through_a_few_at_a_time() {
     let mut net = Net::new(4, 6).started();
-    let first = opening(&net, Place::default(), Sequence(1));
+    let (last, before) = (head(&mut net, 2), net.records(2).len());
+    let first = opening(&net, last, last.end + 1);
     let mut previous = first.receipt().place();
     for _ in 0..3000 {
         let next = opening(&net, previous, previous.end + 1);
@@ -172,12 +140,12 @@ fn a_filled_hole_lets_held_openings_through_a_few_at_a_time() {
         net.run(ms(1));
     }
     send_copy(&mut net, 2, &first);
-    while net.records(2).is_empty() {
+    while net.records(2).len() == before {
         net.run(ms(1) / 20);
     }
     assert!(net.records(2).len() < 200);
     net.run(ms(20));
-    assert_eq!(net.records(2).len(), 3001);
+    assert_eq!(net.records(2).len(), before + 3001);
 }
 
 #[test]
@@ -194,7 +162,8 @@ fn proofs_of_abandonment_keep_to_a_rate_and_the_last_reaches_all() {
     net.run(ms(6000));
     let last = |node| net.records(node).last().cloned();
     for node in 1..7 {
-        assert!(net.records(node).len() <= 9, "{}", net.records(node).len());
+        let proofs = count(&net, node, |it| matches!(it, Record::Fork { .. }));
+        assert!((1..=9).contains(&proofs), "{proofs}");
         assert_eq!(last(node), last(1));
     }
 }

@@ -1,11 +1,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use evencast_proto::Record;
 use evencast_proto::fork::ForkKind;
-use evencast_proto::{Record, Word};
 use rand::Rng;
 
 use evencast_types::Sequence;
 
+use crate::disputes::standing;
 use crate::net::{Net, id, ms};
 
 fn forks(net: &Net, node: usize) -> Vec<ForkKind> {
@@ -83,7 +84,7 @@ fn an_unconfirmed_order_lost_with_its_disk_leaves_proof_everywhere() {
 #[test]
 fn two_lost_disks_in_a_row_lose_no_confirmed_order() {
     let mut net = Net::new(10, 4).started();
-    net.publish(0, 1, 10, ms(500));
+    let confirmed = net.publish(0, 1, 10, ms(500))[0];
     let first = strand_an_order(&mut net, 5, &[]);
     restart(&mut net, 0, 0);
     // The second run reaches node 2 alone: from its first burst on, the others are deaf to it.
@@ -94,12 +95,11 @@ fn two_lost_disks_in_a_row_lose_no_confirmed_order() {
     net.passes = Box::new(|from, to| from != 2 && to != 2);
     restart(&mut net, 0, 0);
     net.run(ms(4000));
-    assert_eq!(net.submit(0, first.1, &[first.1 as u8; 10]), Ok(first.0));
-    assert!(net.core(0).confirmed() > first.0);
+    let retried = (net.submit(0, first.1, &[first.1 as u8; 10]).unwrap(), first.1);
     net.passes = Box::new(|_, _| true);
     net.run(ms(4000));
-    assert!(net.records(2).iter().any(|record| matches!(record, Record::Fork { rewind_to: Some(_), .. })));
-    assert!((0..10).all(|node| net.handed_over(node, 0).last() == Some(&first)));
+    assert!(retried.0 > first.0 && net.core(0).confirmed() > retried.0);
+    assert!((0..10).all(|node| standing(&mut net, node) == [confirmed, retried]));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn random_crashes_and_partitions_lose_no_confirmed_order() {
 }
 
 #[test]
-fn epochs_rise_though_quick_starts_lose_their_disks_and_every_witness_restarts() {
+fn epochs_rise_though_quick_starts_lose_their_disks_and_every_peer_restarts() {
     let mut net = Net::new(7, 5).started();
     net.publish(0, 1, 10, ms(500));
     let start_from_nothing = |net: &mut Net| {
@@ -184,7 +184,6 @@ fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
     restart(&mut net, 0, usize::MAX);
     net.passes = Box::new(|_, _| true);
     net.wait_until_open();
-    assert!(net.handed_over(0, 0).contains(&stray));
     assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
     net.run(ms(4000));
     assert!(net.core(0).confirmed() > sequence);
@@ -200,7 +199,7 @@ fn epochs_that_nobody_heard_of_rise_whatever_the_clocks_do() {
         let mut net = Net::new(7, seed).started();
         let mut epochs = Vec::new();
         for hours in [5, 0, -1, -2] {
-            // Only the witnesses' disks remember the last epoch.
+            // Only the others' disks remember the last epoch.
             for node in 0..7 {
                 net.nodes[node].clock_step_ns = hours * HOUR_NS;
                 restart(&mut net, node, if node == 0 { 0 } else { usize::MAX });
@@ -250,7 +249,7 @@ fn a_minority_of_fast_clocks_neither_raises_a_publishers_numbers_nor_holds_it_up
 }
 
 #[test]
-fn a_peer_that_holds_a_stray_from_a_fast_clock_gets_the_next_epoch_after_the_witnesses_restart() {
+fn a_peer_that_holds_a_stray_from_a_fast_clock_gets_the_next_epoch_after_the_peers_restart() {
     let mut net = Net::new(7, 11).started();
     net.nodes[0].clock_step_ns = HOUR_NS;
     restart(&mut net, 0, 0);
@@ -267,27 +266,4 @@ fn a_peer_that_holds_a_stray_from_a_fast_clock_gets_the_next_epoch_after_the_wit
     net.passes = Box::new(|_, _| true);
     net.run(ms(5000));
     assert!((0..7).all(|node| net.handed_over(node, 0).ends_with(&orders)));
-}
-
-#[test]
-fn a_promise_and_an_acknowledgement_are_on_disk_before_they_count() {
-    let mut net = Net::new(7, 12).started();
-    let keeping = |net: &Net, holds: &dyn Fn(&Word) -> bool| {
-        let has =
-            |record: &Record| matches!(record, Record::Word(word) if word.publisher == id(0) && holds(word));
-        net.nodes.iter().filter(|node| node.disk.iter().any(has)).count()
-    };
-    // Nobody is far, so an answer that did not wait for the disk would be back before the sync ends.
-    net.places_us.fill(0);
-    net.sync_time = ms(50);
-    restart(&mut net, 0, 0);
-    while net.core(0).health().refusal.is_some() {
-        net.run(ms(1) / 4);
-    }
-    let sequence = net.submit(0, 1, b"order").unwrap();
-    assert!(keeping(&net, &|word| word.promised == sequence) >= 4);
-    while net.core(0).confirmed() <= sequence {
-        net.run(ms(1) / 4);
-    }
-    assert!(keeping(&net, &|word| word.acknowledged > sequence) >= 4);
 }

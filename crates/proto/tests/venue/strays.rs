@@ -1,9 +1,11 @@
 //! Unconfirmed orders that few nodes hold when their publisher loses its disk.
 
+use std::sync::Arc;
+
 use evencast_proto::batch::Place;
-use evencast_proto::wire::{Frame, Stance};
-use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, Rules, Sequence};
+use evencast_proto::wire::Frame;
+use evencast_proto::{Conduct, Output, Production, Record};
+use evencast_types::{Now, Refusal, Roster, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
@@ -48,7 +50,7 @@ pub fn assert_all_follow(mut net: Net, order: (Sequence, u128), running: usize) 
 }
 
 #[test]
-fn the_holder_of_a_stray_follows_though_a_witness_has_stopped_and_the_others_have_restarted() {
+fn the_holder_of_a_stray_follows_though_a_clerk_has_stopped_and_the_others_have_restarted() {
     let (mut net, order) = confirm_past_a_stray(5, 1);
     (2..5).for_each(|node| net.kill(node));
     (2..4).for_each(|node| net.start(node));
@@ -56,24 +58,11 @@ fn the_holder_of_a_stray_follows_though_a_witness_has_stopped_and_the_others_hav
 }
 
 #[test]
-fn the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left() {
+fn the_holders_of_a_stray_follow_though_members_that_followed_the_opening_have_left() {
     let (mut net, order) = confirm_past_a_stray(10, 3);
     (8..10).for_each(|node| net.kill(node));
     net.set_roster(roster((0..8).map(member).collect(), Rules::default()));
     assert_all_follow(net, order, 8);
-}
-
-#[test]
-fn the_proof_is_logged_while_an_opening_is_still_contested() {
-    let (mut net, order) = confirm_past_a_stray(7, 1);
-    // Node 1 hears the publisher, but none of the other witnesses.
-    net.passes = Box::new(|from, to| from.min(to) != 1);
-    net.run(ms(5000));
-    assert!(net.records(1).iter().any(|record| matches!(record, Record::Fork { .. })));
-    assert!(!net.handed_over(1, 0).contains(&order));
-    heal(&mut net);
-    net.run(ms(5000));
-    assert!(net.handed_over(1, 0).contains(&order));
 }
 
 /// What it sends is lost, if that begins with such a frame.
@@ -89,91 +78,33 @@ impl Conduct<Production> for Losing {
 }
 
 #[test]
-fn consent_that_comes_while_a_nodes_own_opening_waits_does_not_break_its_chain() {
-    let mut net = Net::new(5, 3).started();
-    let mut orders = net.publish(0, 1, 10, ms(500));
-    split(&mut net, &[&[1, 2, 3, 4]]);
-    orders.extend(net.publish(0, 1, 10, ms(300)));
-    let first_disk = net.core(0).store().records.clone();
-    // It runs on a spare disk, whose opening reaches node 1 alone.
-    open_for(&mut net, &[0, 1, 2, 3, 4], 1);
-    let end = net.core(1).store().last(id(0)).unwrap().header().end();
-    (1..5).for_each(|node| {
-        net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Stance { .. }))))
-    });
-    net.kill(0);
-    net.nodes[0].disk = first_disk;
-    net.passes = Box::new(|from, to| from == 0 || to == 0);
-    net.start(0);
-    while net.core(0).health().refusal.is_some() {
-        net.run(ms(1) / 4);
-    }
-    let consent =
-        Frame::Stance { stance: Stance { publisher: id(0), end, objects: false, is_settled: false } };
-    for node in 1..5 {
-        let mut out = [0; evencast_proto::MAX_DATAGRAM_BYTES];
-        let (_, length) = net.core(node).seal(id(0), &consent.to_bytes(), &mut out).unwrap();
-        net.inject(0, out[..length].to_vec());
-    }
-    for node in 1..5 {
-        net.kill(node);
-        net.start(node);
-    }
-    heal(&mut net);
-    net.run(ms(5000));
-    orders.extend(net.publish(0, 1, 10, ms(5000)));
-    assert!(net.core(0).confirmed() > orders[2].0);
-    assert!(
-        net.records(0).iter().all(|record| record.arrival_of(id(0), end).is_none()),
-        "it took the spare's opening"
-    );
-    net.assert_everyone_has(0, &orders);
-}
-
-/// Node 0 starts on an empty disk among `heard`, and its opening reaches `reached` alone.
-fn open_for(net: &mut Net, heard: &[usize], reached: usize) {
-    split(net, &[heard]);
-    replace_disk(net, 0);
-    while net.core(0).health().refusal.is_some() {
-        net.run(ms(1) / 4);
-    }
-    split(net, &[&[0, reached]]);
-    net.run(ms(300));
-}
-
-#[test]
-fn an_opening_whose_predecessor_is_lost_for_good_does_not_keep_the_true_chain_out() {
-    let mut net = Net::new(10, 4);
-    net.places_us.fill(0);
-    let mut net = net.started();
-    net.publish(0, 1, 10, ms(500));
+fn openings_that_lose_are_never_shown_and_get_nobody_barred() {
+    let mut net = Net::new(10, 4).started();
+    let mut orders = net.publish(0, 1, 10, ms(1000));
     split(&mut net, &[&[0, 1]]);
-    net.publish(0, 1, 10, ms(300));
-    open_for(&mut net, &[0, 2, 4, 5, 6, 7, 8, 9], 2);
-    // The third disk builds on node 1's stray, which it then withholds from node 3.
-    replace_disk(&mut net, 0);
-    net.core(0)
-        .set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. } | Frame::Fetched { .. }))));
-    net.core(3).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Recovered { .. }))));
-    net.passes = Box::new(|from, to| (from == 0 || to == 0) && from.max(to) != 2);
-    while net.core(0).health().refusal.is_some() {
-        net.run(ms(1) / 4);
+    orders.extend(net.publish(0, 1, 10, ms(300)));
+    // Its openings pass over the stray, and reach no clerk but its own until the stray has spread.
+    split(&mut net, &[&[0, 2, 3, 4, 5, 6, 7, 8, 9]]);
+    for hours in [5, -1] {
+        net.nodes[0].clock_step_ns = hours * 3_600_000_000_000;
+        replace_disk(&mut net, 0);
+        net.core(0).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Offer { .. }))));
+        net.run(ms(4000));
+        assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
     }
-    split(&mut net, &[&[0, 3]]);
-    net.run(ms(300));
-    split(&mut net, &[&[0, 2, 4, 5, 6, 7, 8, 9]]);
-    replace_disk(&mut net, 0);
-    net.run(ms(4000));
-    let order = net.publish(0, 1, 10, ms(500))[0];
-    assert!(net.core(0).confirmed() > order.0);
-    net.kill(1);
     heal(&mut net);
-    net.run(ms(15_000));
-    assert_eq!(net.handed_over(3, 0).last(), Some(&order));
+    net.run(ms(4000));
+    net.core(0).set_conduct(Box::new(Losing(|_| false)));
+    net.wait_until_open();
+    assert_eq!(net.submit(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
+    orders.extend(net.publish(0, 1, 10, ms(1000)));
+    net.assert_everyone_has(0, &orders);
+    let is_plain = |record: &Record| matches!(record, Record::Batch { .. } | Record::Signed(_));
+    assert!((0..10).all(|node| net.records(node).iter().all(is_plain)));
 }
 
 #[test]
-fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_witnesses_that_are_left() {
+fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_peers_that_are_left() {
     for (nodes, holders, left) in [(4, 1, 3), (10, 3, 5)] {
         let (mut net, order) = confirm_past_a_stray(nodes, holders);
         (left..nodes).for_each(|node| net.kill(node));
@@ -185,15 +116,13 @@ fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_wi
         net.run(ms(10_000));
         for node in [0, left - 1] {
             assert_eq!(net.handed_over(node, 0).last(), Some(&order), "node {node} of {nodes}");
-            assert!(
-                !net.records(node).iter().any(|it| matches!(it, Record::Fork { rewind_to: Some(_), .. }))
-            );
+            assert!(!net.records(node).iter().any(|it| it.rewinds_to().is_some()));
         }
     }
 }
 
 #[test]
-fn a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness() {
+fn a_new_disk_does_not_stand_by_a_stray_that_its_one_peer_has_given_it() {
     let (mut net, order) = confirm_past_a_stray(4, 1);
     net.kill(3);
     net.set_roster(roster((0..3).map(member).collect(), Rules::default()));
@@ -230,7 +159,7 @@ fn a_refused_opening_does_not_keep_out_a_lower_one_that_is_true() {
 }
 
 #[test]
-fn an_opening_on_disk_outlives_a_stray_though_what_both_build_on_has_been_retired() {
+fn an_accepted_order_outlives_a_stray_though_what_both_build_on_has_been_retired() {
     let mut net = Net::new(7, 6).started();
     net.publish(0, 1, 10, ms(500));
     split(&mut net, &[&[0, 1]]);
@@ -247,31 +176,75 @@ fn an_opening_on_disk_outlives_a_stray_though_what_both_build_on_has_been_retire
     split(&mut net, &[&[0, 1]]);
     net.start(0);
     net.run(ms(4000));
-    assert_eq!(net.handed_over(0, 0).last(), Some(&stray));
+    assert!(!net.handed_over(0, 0).contains(&stray));
     net.core(0).store_mut().retain_last(1);
     heal(&mut net);
     net.wait_until_open();
     assert_all_follow(net, order, 7);
 }
 
+fn first(members: usize) -> Arc<Roster> {
+    roster((0..members).map(member).collect(), Rules::default())
+}
+
 #[test]
-fn a_new_roster_while_an_opening_waits_for_the_disk_binds_no_witness_to_a_stray() {
-    let mut net = Net::new(5, 7).started();
+fn a_final_opening_stays_so_while_the_clerks_replace_their_disks_in_turn() {
+    let (mut net, order) = confirm_past_a_stray(10, 2);
+    net.kill(0);
+    for node in 3..10 {
+        replace_disk(&mut net, node);
+        net.run(ms(5000));
+    }
+    (6..10).for_each(|node| net.kill(node));
+    net.set_roster(first(6));
+    net.kill(5);
+    heal(&mut net);
+    net.run(ms(5000));
+    assert!((1..5).all(|node| net.handed_over(node, 0).last() == Some(&order)));
+}
+
+/// Nodes 1 to `holders` hold a stray, which spreads while node 0's new disk is cut off with the order that is returned.
+pub fn accept_past_a_stray(net: &mut Net, holders: usize) -> (Sequence, u128) {
+    let nodes = net.nodes.len();
+    let (near, far): (Vec<_>, Vec<_>) = (0..nodes).partition(|&node| node <= holders);
+    split(net, &[&near, &far]);
     net.publish(0, 1, 10, ms(500));
-    split(&mut net, &[&[0, 1]]);
-    net.publish(0, 1, 10, ms(300));
-    split(&mut net, &[&[0, 2, 3, 4]]);
-    replace_disk(&mut net, 0);
-    net.slow_disk = Some((0, ms(6000)));
+    split(net, &[&[&[0], &far[..]].concat()]);
+    replace_disk(net, 0);
     while net.core(0).health().refusal.is_some() {
         net.run(ms(1) / 4);
     }
-    heal(&mut net);
-    net.run(ms(2000));
-    assert!((1..5).all(|node| net.handed_over(node, 0).len() == 2));
-    net.set_roster(net.roster.clone());
-    net.slow_disk = None;
-    net.run(ms(8000));
-    let order = net.publish(0, 1, 10, ms(500))[0];
-    assert_all_follow(net, order, 5);
+    split(net, &[&Vec::from_iter(1..nodes)]);
+    net.publish(0, 1, 10, ms(3000))[0]
+}
+
+#[test]
+fn an_accepted_order_outlives_a_stray_though_one_member_leaves_and_another_loses_its_disk() {
+    for (nodes, holders) in [(7, 2), (10, 3)] {
+        let mut net = Net::new(nodes, 5).started();
+        let order = accept_past_a_stray(&mut net, holders);
+        net.kill(nodes - 1);
+        net.set_roster(first(nodes - 1));
+        net.run(ms(5000));
+        replace_disk(&mut net, nodes - 2);
+        net.run(ms(5000));
+        assert_all_follow(net, order, nodes - 1);
+    }
+}
+
+#[test]
+fn an_accepted_order_outlives_a_stray_though_the_venue_doubles() {
+    let mut net = Net::new(16, 6);
+    // The founders that have only promised answer last.
+    net.places_us = (0..16).map(|node| if (3..7).contains(&node) { 50_000 } else { 0 }).collect();
+    net.roster = first(7);
+    (0..7).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let order = accept_past_a_stray(&mut net, 2);
+    for node in 7..16 {
+        net.set_roster(first(node + 1));
+        net.start(node);
+        net.run(ms(3000));
+    }
+    assert_all_follow(net, order, 16);
 }

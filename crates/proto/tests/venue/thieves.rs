@@ -1,7 +1,6 @@
 //! What the thief of a key has sent before the revocation does not bind the new holder.
 
-use evencast_proto::Store;
-use evencast_proto::wire::Frame;
+use evencast_proto::wire::{Frame, Piece};
 use evencast_types::{Replacement, Roster, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
@@ -9,18 +8,14 @@ use crate::keys::{NEW_KEY, revoke, with_keys};
 use crate::net::{Net, id, key, ms};
 use crate::withdrawals::{batch, head, send_copy};
 
-/// Node 0 starts, is promised a number above `ceiling`, and starts again before it has opened.
-fn stop_between_promise_and_opening(net: &mut Net, ceiling: Sequence) {
-    let promised = |net: &mut Net, node: usize| {
-        net.core(node).store().words().iter().find(|it| it.publisher == id(0)).unwrap().promised
-    };
-    let before = promised(net, 1).max(ceiling);
+/// Node 0 starts, and starts again as soon as a peer has its opening.
+fn stop_before_the_first_order(net: &mut Net) {
+    let before = head(net, 2);
     net.kill(0);
     net.start(0);
-    while (1..5).any(|node| promised(net, node) <= before) {
+    while head(net, 2) == before {
         net.run(ms(1));
     }
-    assert!(net.core(0).health().refusal.is_some());
     net.kill(0);
     net.run(ms(100));
     net.start(0);
@@ -32,12 +27,12 @@ fn a_thief_leaves_the_new_holder_numbers_however_high_it_goes() {
 }
 
 #[test]
-fn a_new_holder_above_its_thiefs_ceiling_outbids_the_promises_of_its_own_unfinished_starts() {
+fn a_new_holder_above_its_thiefs_ceiling_passes_its_own_unfinished_starts() {
     follow_a_thief_to_the_ceiling(true);
 }
 
 fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
-    for (has_signers, signs) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (has_signers, is_timed) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut net = Net::new(5, 1);
         if has_signers {
             net.roster = Roster::clone(&net.roster).with_history(0, Vec::new()).into();
@@ -47,15 +42,13 @@ fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
         let ceiling = Sequence(Sequence::LIMIT.0 / 4 * 3 + (33 << 44));
         for number in [ceiling - 1, Sequence::LIMIT - (1 << 17)] {
             let previous = head(&mut net, 1);
-            let (stolen, recover) = (
-                batch(&net, previous, number, b"stolen"),
-                Frame::Recover { proposal: number, head: previous.end },
-            );
+            let stolen = batch(&net, previous, number, b"stolen");
+            let offer = Frame::Offer { piece: Piece::cut(&stolen).next().unwrap() };
             for node in 1..5 {
-                if signs {
+                if is_timed {
                     send_copy(&mut net, node, &stolen)
                 } else {
-                    net.send_frames(0, node, &recover.to_bytes())
+                    net.send_frames(0, node, &offer.to_bytes())
                 }
             }
             net.run(ms(500));
@@ -68,17 +61,17 @@ fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
         replace_disk(&mut net, 0);
         for _ in 0..2 {
             if has_unfinished_starts {
-                stop_between_promise_and_opening(&mut net, ceiling);
+                stop_before_the_first_order(&mut net);
             }
             net.wait_until_open();
             let (order, _) = net.publish(0, 1, 10, ms(1000))[0];
-            assert!(order > ceiling && net.core(0).confirmed() > order, "{has_signers}, {signs}");
+            assert!(order > ceiling && net.core(0).confirmed() > order, "{has_signers}, {is_timed}");
         }
     }
 }
 
 #[test]
-fn an_opening_that_waits_for_consent_is_not_followed_once_its_key_is_revoked() {
+fn an_opening_that_passes_over_a_stray_is_not_followed_once_its_key_is_revoked() {
     let mut net = Net::new(7, 2).started();
     net.publish(0, 1, 10, ms(500));
     let previous = head(&mut net, 1);

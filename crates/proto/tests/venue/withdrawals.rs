@@ -4,8 +4,9 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Fetched, Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, OrderId, Refusal, Roster, Rules, Sequence};
+use evencast_types::{Now, OrderId, Refusal, Rules, Sequence};
 
+use crate::disputes::standing;
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, key, member, ms, roster};
@@ -43,7 +44,7 @@ pub fn assert_withdrawal_fails(net: &mut Net, orders: &[(Sequence, u128)]) {
 }
 
 #[test]
-fn witnesses_that_have_replaced_their_disks_in_turn_defend_a_silent_publishers_orders() {
+fn peers_that_have_replaced_their_disks_in_turn_keep_a_silent_publishers_orders() {
     let mut net = Net::new(4, 1);
     net.places_us.fill(0);
     let mut net = net.started();
@@ -54,26 +55,6 @@ fn witnesses_that_have_replaced_their_disks_in_turn_defend_a_silent_publishers_o
         net.run(ms(4000));
     }
     assert_withdrawal_fails(&mut net, &orders);
-}
-
-#[test]
-fn witnesses_that_a_new_seed_has_drawn_stand_by_a_silent_publishers_orders() {
-    const NODES: usize = 80;
-    let mut net = Net::new(NODES, 2);
-    net.is_tapped = false;
-    let mut net = net.started();
-    let (order, _) = net.publish(0, 1, 10, ms(500))[0];
-    let members = (0..NODES).map(member).collect();
-    split(&mut net, &[&(1..NODES).collect::<Vec<_>>()]);
-    net.set_roster(
-        Roster::new("test".into(), [8; 32], Rules::default(), members, Vec::new()).unwrap().into(),
-    );
-    net.run(ms(2000));
-    for node in 1..NODES {
-        let stands_by =
-            net.core(node).store().words().iter().any(|it| it.publisher == id(0) && it.acknowledged > order);
-        assert!(stands_by || !net.core(0).peer(id(node)).unwrap().witness, "node {node}");
-    }
 }
 
 #[test]
@@ -93,7 +74,7 @@ fn a_late_node_that_was_given_a_false_opening_first_goes_back_for_the_confirmed_
     assert!((1..6).all(|node| net.handed_over(node, 0) == orders));
     let Header { first, .. } = *withdrawal.header();
     let refused = evencast_proto::store::Refused { after: previous.end, first, end: first + 1 };
-    assert!(net.core(6).store().words().iter().any(|word| word.refused == refused));
+    assert!(net.records(6).contains(&Record::Rewind { publisher: id(0), to: previous, refused }));
 }
 
 #[test]
@@ -160,41 +141,51 @@ impl Conduct<Production> for Forgetful {
 fn a_gap_that_a_publisher_makes_in_its_chain_hides_no_earlier_order_from_a_late_node() {
     let mut net = Net::new(7, 6).started();
     split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
-    let mut orders = net.publish(0, 3, 10, ms(500));
+    let orders = net.publish(0, 3, 10, ms(500));
     let missing = Place { end: orders[2].0 + 2, hash: [0; 32] };
     let beyond = batch(&net, missing, missing.end, b"beyond");
     net.core(0).set_conduct(Box::new(Forgetful(missing.end)));
     (1..6).for_each(|node| send_copy(&mut net, node, &beyond));
     net.run(ms(15_000));
-    assert!((1..6).all(|node| net.core(node).counters().gaps == 1));
+    assert!((1..6).all(|node| net.core(node).counters().gaps == 0));
     net.kill(0);
     heal(&mut net);
     net.run(ms(10_000));
-    orders.push((missing.end, 1));
     net.assert_everyone_has(0, &orders);
 }
 
 #[test]
-fn a_publisher_whose_opening_is_refused_stops_taking_orders_and_goes_back_at_its_next_start() {
+fn a_publisher_that_another_process_has_superseded_confirms_nothing_more_until_its_next_start() {
     let mut net = Net::new(5, 8).started();
-    let mut orders = net.publish(0, 2, 10, ms(500));
-    // It runs once on an empty disk, with a roster that lists it alone, and hears nobody.
-    split(&mut net, &[&[1, 2, 3, 4]]);
-    net.run(ms(200));
-    let whole = std::mem::replace(&mut net.roster, roster(vec![member(0)], Rules::default()));
-    replace_disk(&mut net, 0);
-    net.wait_until_open();
-    net.publish(0, 1, 10, ms(500));
-    heal(&mut net);
-    net.set_roster(whole);
-    net.publish(0, 1, 10, ms(8000));
-    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
-    net.nodes[0].disk = net.core(0).store().records.clone();
+    let mut orders = net.publish(0, 2, 10, ms(1000));
+    let previous = head(&mut net, 1);
+    let rival = batch(&net, previous, previous.end + (1 << 20), b"rival");
+    (1..5).for_each(|node| send_copy(&mut net, node, &rival));
+    let (lost, _) = net.publish(0, 1, 10, ms(8000))[0];
+    assert!(net.core(0).is_superseded() && net.core(0).confirmed() <= lost);
+    assert_eq!(net.submit(0, 2, b"order"), Err(Refusal::CatchingUp));
     net.kill(0);
     net.start(0);
     net.wait_until_open();
     assert_eq!(net.submit(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
+    orders.push((rival.header().first, 1));
     orders.extend(net.publish(0, 1, 10, ms(2000)));
-    assert!(net.core(0).confirmed() > orders[2].0);
-    assert!((1..5).all(|node| net.handed_over(node, 0) == orders));
+    assert!(net.core(0).confirmed() > orders[3].0);
+    assert!((0..5).all(|node| standing(&mut net, node) == orders));
+}
+
+#[test]
+fn members_that_triple_a_venue_keep_a_silent_publishers_orders() {
+    let first = |members| roster((0..members).map(member).collect(), Rules::default());
+    let mut net = Net::new(14, 2);
+    net.places_us.fill(0);
+    net.roster = first(4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let orders = net.publish(0, 1, 10, ms(500));
+    net.kill(0);
+    net.set_roster(first(14));
+    (4..14).for_each(|node| net.start(node));
+    net.run(ms(5000));
+    assert_withdrawal_fails(&mut net, &orders);
 }

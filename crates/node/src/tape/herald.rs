@@ -1,0 +1,102 @@
+//! Tells the core what is final, from the replica's archive, as fast as the core takes it.
+//!
+//! After a power cut a final batch may be in no log. So a start goes back in the archive for what this node's lacks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc::{SyncSender, TrySendError};
+
+use evencast_proto::{Final, Link};
+use evencast_replica::Reader;
+use evencast_tape::Ledger;
+use evencast_types::{NodeId, Sequence};
+
+/// The core takes no more than this between two looks at its socket.
+const LINKS_PER_TURN: usize = 128;
+
+pub(super) struct Herald {
+    archive: Reader,
+    core: SyncSender<Final>,
+    untold: VecDeque<Final>,
+    /// The first block that has not been read.
+    next: u64,
+    /// The ledger at the start, and where each chain in the log ended then. None once that ledger has been told.
+    start: Option<(Ledger, BTreeMap<NodeId, Sequence>)>,
+}
+
+impl Herald {
+    pub fn new(
+        archive: Reader,
+        core: SyncSender<Final>,
+        ledger: &Ledger,
+        log_ends: &[(NodeId, Sequence)],
+    ) -> Self {
+        let ends = BTreeMap::from_iter(log_ends.iter().copied());
+        let base = |number| Ledger::decode(&archive.base(number).ok()?.read().ok()?);
+        let oldest = base(archive.numbers().start);
+        let has_news = |ledger: &Ledger| {
+            ledger.cut().heads().any(|(id, head)| {
+                let archived_from = oldest.as_ref().map(|it| it.cut().end(id));
+                Some(head.end) > ends.get(&id).copied().max(archived_from)
+            })
+        };
+        let earlier =
+            |later: &Ledger| later.blocks().checked_sub(1).filter(|_| has_news(later)).and_then(base);
+        let next = std::iter::successors(Some(ledger.clone()), earlier).last().map_or(0, |it| it.blocks());
+        Self { archive, core, untold: VecDeque::new(), next, start: Some((ledger.clone(), ends)) }
+    }
+
+    /// True if it has told the core anything.
+    pub fn tell(&mut self, ledger: &Ledger) -> bool {
+        let mut has_told = false;
+        if self.untold.is_empty() {
+            self.read(ledger);
+        }
+        while let Some(news) = self.untold.pop_front() {
+            if let Err(TrySendError::Full(news)) = self.core.try_send(news) {
+                self.untold.push_front(news);
+                break;
+            }
+            has_told = true;
+        }
+        has_told
+    }
+
+    pub fn has_unread(&self, ledger: &Ledger) -> bool {
+        self.untold.is_empty() && (self.start.is_some() || self.next < ledger.blocks())
+    }
+
+    pub fn awaits_core(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
+    fn read(&mut self, ledger: &Ledger) {
+        if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next) {
+            return self.queue(at_start.as_final());
+        }
+        if self.next >= ledger.blocks() {
+            return;
+        }
+        // Past a checkpoint, or damage, the heads are enough for the core to fetch the rest.
+        let Ok(entry) = self.archive.entry(self.next) else {
+            (self.next, self.start) = (ledger.blocks(), None);
+            return self.queue(ledger.as_final());
+        };
+        let mut news = entry.as_final();
+        self.next = entry.certified.tip().blocks;
+        if let Some((_, ends)) = &self.start {
+            news.links.retain(|it| Some(&it.place.end) > ends.get(&it.publisher));
+            if news.links.is_empty() {
+                return;
+            }
+        }
+        self.queue(news);
+    }
+
+    fn queue(&mut self, mut news: Final) {
+        let whole_turns = news.links.len().saturating_sub(1) / LINKS_PER_TURN;
+        let mut links = std::mem::take(&mut news.links).into_iter();
+        let mut turn = || links.by_ref().take(LINKS_PER_TURN).collect::<Vec<Link>>();
+        self.untold.extend((0..whole_turns).map(|_| Final { links: turn(), ..Final::default() }));
+        self.untold.push_back(Final { links: turn(), ..news });
+    }
+}
