@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::crypto::{Hash, Suite};
 use crate::finality::{Closure, Link};
 use crate::store::{Record, Refused, Store, Unreadable, Word};
-use crate::wire::batch::{Header, Place, Receipt};
+use crate::wire::batch::{Batch, Header, Place, Receipt};
 use crate::wire::fork::Fork;
 
 /// Several seconds of the busiest publisher's batches.

@@ -7,7 +7,7 @@ use rand::Rng;
 use evencast_types::Sequence;
 
 use crate::disputes::standing;
-use crate::net::{Net, id, ms};
+use crate::net::{Net, ms};
 
 fn forks(net: &Net, node: usize) -> Vec<ForkKind> {
     let kind = |record: &Record| match record {

@@ -9,7 +9,7 @@ use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
 use crate::old_rosters::{grown_to_seven, signed};
 use crate::strays::{accept_past_a_stray, confirm_past_a_stray};
-use crate::withdrawals::{batch, head, send_copy};
+use crate::withdrawals::{batch, head};
 
 /// Node 0 comes back with a new key and a new disk while node 4 is down.
 fn return_with_nothing(net: &mut Net) {
