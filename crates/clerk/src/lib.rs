@@ -55,6 +55,12 @@ pub enum Input {
         batch: Batch,
         arrived: WallTime,
     },
+    /// A well-signed batch that its publisher has sent to the clerks alone.
+    Offer {
+        batch: Batch,
+    },
+    /// All the members of whose equivocation the node holds proof.
+    Accused(Vec<NodeId>),
     Roster(Arc<Roster>),
     /// The node has synced these blocks, whoever gave them to it. They come in order.
     Stored(Arc<Certified>),

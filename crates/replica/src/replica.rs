@@ -284,7 +284,7 @@ impl<S: Suite> Replica<S> {
             return Entry::decode(bytes).map(Some).ok_or(Malformed);
         }
         let brief =
-            Entry::decode_brief(bytes).filter(|it| it.first() == self.ledger.blocks()).ok_or(Malformed)?;
+            Entry::decode_brief(bytes).filter(|it| it.0.first() == self.ledger.blocks()).ok_or(Malformed)?;
         Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
     }
 

@@ -120,6 +120,7 @@ impl Proposal {
                 roster: bundle.roster(bench, tip.roster),
                 hold_us: bundle.hold_us(bench),
                 entries,
+                closed: bundle.closed(bench, &cut),
             };
             block.sort();
             cut.advance(&block);

@@ -1,14 +1,16 @@
 //! A report: what one clerk saw in one slot.
 
+use std::collections::BTreeSet;
+
 use evencast_proto::batch::Place;
 use evencast_proto::crypto::Hash;
-use evencast_proto::{SecretKey, Suite};
-use evencast_types::{NodeId, Sequence};
+use evencast_proto::{Closure, SecretKey, Suite};
+use evencast_types::{NodeId, Roster, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
 use crate::slot::Slot;
-use crate::{Bench, RosterMark, Signature};
+use crate::{Bench, Cut, RosterMark, Signature};
 
 /// Names one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,11 +34,29 @@ pub struct Wish {
 }
 
 /// What a clerk says about the venue, apart from its batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stance {
     pub roster: RosterMark,
     pub hold_us: u32,
     pub wish: Option<Wish>,
+    /// The chains that it would have the tape close, in rising order.
+    pub closing: Vec<(NodeId, Closure)>,
+}
+
+const MOST_CLOSING: usize = 64;
+
+impl Stance {
+    /// The first chains that `cut` has yet to close, of members that have left `roster` or are proven cheats.
+    pub fn chains_to_close(roster: &Roster, accused: &[NodeId], cut: &Cut) -> Vec<(NodeId, Closure)> {
+        let left = roster.retired_ids().iter().map(|&id| (id, Closure::Left));
+        let all = left.chain(accused.iter().map(|&id| (id, Closure::Barred)));
+        let open: BTreeSet<_> = all.filter(|&(id, _)| cut.closure(id).is_none()).collect();
+        open.into_iter().take(MOST_CLOSING).collect()
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.closing.len() <= MOST_CLOSING && self.closing.is_sorted_by(|a, b| a < b)
+    }
 }
 
 /// What a clerk saw in `slot`. It also says that it has nothing to report for the slots from `since` until then, so
@@ -82,6 +102,7 @@ impl Report {
     pub fn is_sound<S: Suite>(&self, bench: &Bench, seat: usize) -> bool {
         let Sighting { since, slot, on_time, late } = &self.sighting;
         since <= slot
+            && self.stance.is_sound()
             && self.sighting.rows() <= most_rows(bench)
             && [on_time, late].iter().all(|rows| rows.is_sorted_by(|a, b| a < b))
             && bench.is_signed::<S>(

@@ -52,6 +52,7 @@ pub struct Clerk<S, D> {
     roster: Arc<Roster>,
     rng: ChaCha20Rng,
     hold_us: u32,
+    accused: Vec<NodeId>,
     is_caught_up: bool,
     /// Since when the node has been in touch with every member of this roster.
     hears_everyone: Option<Instant>,
@@ -104,6 +105,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             secret,
             roster,
             hold_us: 0,
+            accused: Vec::new(),
             is_caught_up: false,
             hears_everyone: None,
             stored: ledger.blocks(),
@@ -173,6 +175,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.shelf.offer(&row, &batch);
                 self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
+            Input::Offer { batch } => {
+                let hash = batch.receipt().hash();
+                self.desk.offer(batch, hash, now.wall);
+            }
+            Input::Accused(accused) => self.accused = accused,
             Input::Roster(roster) => {
                 (self.roster, self.hears_everyone) = (roster, self.hears_everyone.and(Some(now.mono)));
                 self.reseat();
@@ -304,7 +311,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let Some(bench) = &self.bench else { return };
         while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
             let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
-            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono) };
+            let closing = Stance::chains_to_close(&self.roster, &self.accused, self.ledger.cut());
+            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), closing };
             self.reports.add_own(Report::sign::<S>(sighting, stance, bench, &self.secret));
         }
     }

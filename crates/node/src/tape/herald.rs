@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{SyncSender, TrySendError};
 
-use evencast_proto::{Final, Link};
+use evencast_proto::Final;
 use evencast_replica::Reader;
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence};
@@ -95,8 +95,15 @@ impl Herald {
     fn queue(&mut self, mut news: Final) {
         let whole_turns = news.links.len().saturating_sub(1) / LINKS_PER_TURN;
         let mut links = std::mem::take(&mut news.links).into_iter();
-        let mut turn = || links.by_ref().take(LINKS_PER_TURN).collect::<Vec<Link>>();
-        self.untold.extend((0..whole_turns).map(|_| Final { links: turn(), ..Final::default() }));
-        self.untold.push_back(Final { links: turn(), ..news });
+        let mut seams = std::mem::take(&mut news.seams);
+        let mut turn = || Final {
+            roster: news.roster,
+            links: links.by_ref().take(LINKS_PER_TURN).collect(),
+            seams: std::mem::take(&mut seams),
+            closed: Vec::new(),
+        };
+        self.untold.extend((0..whole_turns).map(|_| turn()));
+        let last = turn();
+        self.untold.push_back(Final { closed: news.closed, ..last });
     }
 }

@@ -100,7 +100,7 @@ pub(super) fn run(
             roster,
             peers: Vec::new(),
             own_reach: Duration::ZERO,
-            is_caught_up: false,
+            has_met_peers: false,
             is_behind: false,
             has_posts: false,
             accused: Vec::new(),
@@ -140,7 +140,7 @@ impl Stream for Logged<'_> {
     }
 
     fn has_started(&self) -> bool {
-        self.1.is_caught_up
+        self.1.has_met_peers
     }
 
     fn has_room(&self) -> bool {

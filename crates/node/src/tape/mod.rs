@@ -46,7 +46,7 @@ struct Outlook {
     /// Those that have a session, with their round trips.
     peers: Vec<(NodeId, Duration)>,
     own_reach: Duration,
-    is_caught_up: bool,
+    has_met_peers: bool,
     is_behind: bool,
     has_posts: bool,
     accused: Vec<NodeId>,
@@ -119,7 +119,7 @@ pub struct Tape {
     finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
     told_at: Instant,
-    /// How many sessions had been made then, whether the stream had caught up, and the roster's number.
+    /// How many sessions had been made then, whether the stream had met its peers, and the roster's number.
     told: (u64, bool, u32),
     bytes_received: u64,
     bytes_sent: u64,
@@ -200,7 +200,7 @@ impl Tape {
         if now < self.told_at + TELL_SOONEST {
             return;
         }
-        let news = (core.counters().sessions, core.health().caught_up, core.roster().number());
+        let news = (core.counters().sessions, core.has_met_peers(), core.roster().number());
         if news == self.told && now < self.told_at + TELL_EVERY {
             return;
         }
@@ -209,7 +209,7 @@ impl Tape {
             roster: Arc::clone(core.roster()),
             peers: core.round_trips().collect(),
             own_reach: core.own_reach(),
-            is_caught_up: news.1,
+            has_met_peers: news.1,
             is_behind: core.is_behind(),
             has_posts: core.has_posts(),
             accused: core.accused(),

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, Now, Sequence};
+use evencast_types::{Instant, Now, Sequence, WallTime};
 use rand::Rng;
 
 use super::Core;
@@ -95,11 +95,16 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.start = Start::Final(last, now.mono + SPREADS_IN.min(self.hold()));
                 self.try_to_open(now);
             }
+            Start::Offered(opening) if opening.header().inherits() && last.end > Sequence::ZERO => {
+                self.start = Start::Unsigned;
+            }
             Start::Offered(opening) if opening.header().previous == head && last.end <= head.end => {
                 self.give_up_broken_tail(last);
             }
             &Start::Final(opening, at) if opening == head => {
-                if self.publisher.read_past(now, me, &self.streams) && self.publisher.rest_until(now.mono, at)
+                if !self.repair.is_fetching_final()
+                    && self.publisher.read_past(now, me, &self.streams)
+                    && self.publisher.rest_until(now.mono, at)
                 {
                     self.publisher.open(opening, opening.end);
                     (self.start, self.confirmed) = (Start::Open, opening.end);
@@ -132,7 +137,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             return;
         }
         let first = self.first_number(now, head.end.max(self.publisher.unsent_end()));
-        self.start = Start::Offered(self.publisher.sign_opening::<S>(now, &self.context, head, first));
+        let inherits =
+            head.end > Sequence::ZERO && self.streams.final_head(self.context.me).end == Sequence::ZERO;
+        let instant = if inherits { WallTime::ZERO } else { now.wall };
+        self.start = Start::Offered(self.publisher.sign_opening::<S>(instant, &self.context, head, first));
         self.offers.handle_released(now.mono);
         self.offer(now);
     }
@@ -160,6 +168,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let after = self.streams.final_head(me).end;
         let kept = self.offers.choose(now.mono, &self.streams.store, me, after, clerks);
         let batches = match &self.start {
+            Start::Offered(opening) if opening.header().inherits() => vec![opening.clone()],
             Start::Offered(opening) => {
                 let signed = kept.iter().map(|batch| self.publisher.sign_again::<S>(&self.context, batch));
                 signed.chain([opening.clone()]).collect()

@@ -15,7 +15,7 @@ use crate::publish::offers;
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Header};
 use crate::wire::notice::Notice;
 use crate::wire::{Frame, Piece};
 
@@ -65,6 +65,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
             self.streams.settle::<S>(now, &mut self.context, &link);
         }
+        news.seams.iter().for_each(|&(publisher, seam)| self.streams.add_seam(publisher, seam));
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);
@@ -81,6 +82,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
+    }
+
+    /// Since its start, the node has compared its chains and its roster with its peers'.
+    pub fn has_met_peers(&self) -> bool {
+        !self.anti_entropy.is_sweeping()
     }
 
     /// The members of whose equivocation this node holds proof, under a key that its roster lists.
@@ -157,7 +163,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         let last = self.streams.final_head(from).end;
         let batch = self.assembly.handle_piece(now, from, piece);
-        let Some(batch) = batch.filter(|it| it.header().previous.end >= last) else { return };
+        // No block shows what was confirmed before the tape, so there this node's log stands in for it.
+        let may_attach = |header: &Header| match header.inherits() {
+            true => self.has_started && header.previous == self.streams.head(from),
+            false => header.previous.end >= last,
+        };
+        let Some(batch) = batch.filter(|it| may_attach(it.header())) else { return };
         let (receipt, roster) = (batch.receipt(), &self.context.roster);
         if !(receipt.is_signed::<S>(roster) && is_under_ceiling(roster, from, piece.end)) {
             self.context.counters.dropped_bad_signature += 1;

@@ -262,12 +262,12 @@ impl Publisher {
 
     pub fn sign_opening<S: Suite>(
         &self,
-        now: Now,
+        instant: WallTime,
         context: &Context,
         previous: Place,
         first: Sequence,
     ) -> Batch {
-        let header = Header { publisher: context.me, previous, first, count: 0, instant: now.wall };
+        let header = Header { publisher: context.me, previous, first, count: 0, instant };
         Draft::default().sign::<S>(header, &self.secret, context.roster.name())
     }
 

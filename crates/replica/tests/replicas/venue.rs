@@ -189,8 +189,15 @@ impl Venue {
             });
             self.log.batches.insert(self.head.end, batch);
         }
-        let block =
-            Block { number: tip.blocks, end, parent: tip.hash, roster: tip.roster, hold_us: 0, entries };
+        let block = Block {
+            number: tip.blocks,
+            end,
+            parent: tip.hash,
+            roster: tip.roster,
+            hold_us: 0,
+            entries,
+            closed: Vec::new(),
+        };
         let mut cut = self.ledger.cut().clone();
         cut.advance(&block);
         let certificate = self

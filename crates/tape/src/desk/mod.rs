@@ -2,7 +2,7 @@
 
 mod pending;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Header, Place};
@@ -24,6 +24,7 @@ const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
+    closed: BTreeSet<NodeId>,
     bytes: usize,
     room: usize,
     /// When to ask again for batches that were refused. None if there are none.
@@ -50,6 +51,7 @@ impl Desk {
         let (publishers, timely) = Default::default();
         let mut desk = Self {
             publishers,
+            closed: ledger.cut().closed().map(|(publisher, _)| publisher).collect(),
             bytes: 0,
             room: MOST_BYTES,
             next_want: None,
@@ -108,8 +110,22 @@ impl Desk {
         self.keep(batch, hash, now, false);
     }
 
+    /// Takes a batch that its publisher has sent to the clerks alone.
+    pub fn offer(&mut self, batch: Batch, hash: Hash, now: WallTime) {
+        let header = *batch.header();
+        let pending = self.publishers.entry(header.publisher).or_default();
+        // What fills the desk may be waiting for this very batch.
+        if self.bytes <= self.room + self.room / 4 {
+            pending.offered = (header.end(), hash);
+            self.hold(batch, hash, now);
+        }
+    }
+
     fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, is_timely: bool) -> bool {
         let Header { publisher, instant, .. } = *batch.header();
+        if self.closed.contains(&publisher) {
+            return false;
+        }
         // A late batch takes the end of its block for its time, so that block must not end before the batch came.
         let earliest = if is_timely { instant } else { arrived + self.lead };
         let due = slot::of(if instant > arrived + FARTHEST_AHEAD { earliest } else { earliest.max(instant) });
@@ -154,6 +170,12 @@ impl Desk {
     pub fn advance(&mut self, block: &Block) {
         for entry in &block.entries {
             self.set_head(entry.publisher, entry.place());
+        }
+        for &(publisher, _) in &block.closed {
+            self.closed.insert(publisher);
+            let pending = self.publishers.entry(publisher).or_default();
+            self.bytes -= pending.bytes();
+            pending.give_up();
         }
         (self.taped, self.moved) = (slot::of(block.end), self.next);
     }
