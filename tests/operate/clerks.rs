@@ -78,3 +78,26 @@ fn a_running_tape_passes_to_the_named_clerks_and_takes_up_new_terms() {
     venue.publish("a", "after");
     venue.wait_for_tape(&["a", "b", "d"], &["before", "after"]);
 }
+
+#[test]
+fn in_a_venue_with_auctions_every_instant_lies_on_the_grid() {
+    let venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue export --editable next.toml");
+    venue.shell("printf '[tape]\\nhold_ms = 100\\nauction_ms = 3000\\n' >> next.toml");
+    assert!(venue.fails("venue propose from next.toml").contains("auction_ms must be from 0 to 1000"));
+    venue.shell("sed -i 's/auction_ms = 3000/auction_ms = 300/' next.toml");
+    venue.enact_alone("from next.toml");
+    assert!(venue.ok("venue list").contains("auction_ms = 300"));
+    for name in ["a", "b", "c"] {
+        wait_until(|| venue.status(name)["tape"]["hold_us"].as_u64() >= Some(100_000));
+        venue.publish(name, name);
+    }
+    let blocks = venue.blocks("b", 3);
+    let orders: Vec<_> = blocks.iter().flat_map(|block| block["orders"].as_array().unwrap()).collect();
+    assert_eq!(orders.len(), 3);
+    for order in orders {
+        let [instant, time] = ["instant_ns", "time_ns"]
+            .map(|it| order[it].to_string().trim_matches('"').parse::<u64>().unwrap());
+        assert!(instant % 300_000_000 == 0 && time >= instant, "{order}");
+    }
+}

@@ -15,6 +15,7 @@ pub(crate) struct WrittenTape {
     clerks: Option<Spanned<Vec<NodeId>>>,
     receipt_lead_ms: Option<Spanned<u32>>,
     hold_ms: Option<Spanned<u32>>,
+    auction_ms: Option<Spanned<u32>>,
 }
 
 impl WrittenTape {
@@ -23,7 +24,8 @@ impl WrittenTape {
         let clerks = roster.names_clerks().then(|| unplaced(roster.clerks().to_vec()));
         let (rules, ms) = (roster.tape(), |time: Duration| unplaced(time.as_millis() as u32));
         let lead = Some(rules.receipt_lead).filter(|&it| it != TapeRules::default().receipt_lead);
-        Some(Self { clerks, receipt_lead_ms: lead.map(ms), hold_ms: rules.hold.map(ms) })
+        let auction_ms = Some(rules.auction).filter(|it| !it.is_zero()).map(ms);
+        Some(Self { clerks, receipt_lead_ms: lead.map(ms), hold_ms: rules.hold.map(ms), auction_ms })
             .filter(|it| *it != Self::default())
     }
 
@@ -46,10 +48,12 @@ impl WrittenTape {
         let lead =
             source.within(&self.receipt_lead_ms, "receipt_lead_ms", 1..=TapeRules::LONGEST_MS)?.map(ms);
         let hold = source.within(&self.hold_ms, "hold_ms", 0..=TapeRules::LONGEST_MS)?.map(ms);
+        let auction =
+            source.within(&self.auction_ms, "auction_ms", 0..=TapeRules::LONGEST_AUCTION_MS)?.map(ms);
         Ok(roster.with_tape(TapeRules {
             receipt_lead: lead.unwrap_or(default.receipt_lead),
             hold,
-            ..default
+            auction: auction.unwrap_or(default.auction),
         }))
     }
 }

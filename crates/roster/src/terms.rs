@@ -363,11 +363,13 @@ impl Terms {
             }
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 let longest = TapeRules::LONGEST_MS;
-                if receipt_lead_ms == 0 || receipt_lead_ms.max(auction_ms).max(hold_ms.unwrap_or(0)) > longest
-                {
+                if receipt_lead_ms == 0 || receipt_lead_ms.max(hold_ms.unwrap_or(0)) > longest {
                     return Err(format!(
                         "receipts need a lead, and no term of the tape may be over {longest} ms"
                     ));
+                }
+                if auction_ms > TapeRules::LONGEST_AUCTION_MS {
+                    return Err(format!("an auction may last {} ms at most", TapeRules::LONGEST_AUCTION_MS));
                 }
                 let ms = |ms: u32| Duration::from_millis(ms.into());
                 self.tape = TapeRules {

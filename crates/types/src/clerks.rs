@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{Member, NodeId, PublicKey};
+use crate::{Member, NodeId, PublicKey, WallTime};
 
 /// A roster that names no clerks has its founders for them, up to this many, the lowest ids first.
 pub const USUAL_CLERKS: usize = 31;
@@ -47,6 +47,14 @@ pub struct TapeRules {
 impl TapeRules {
     /// No term is longer, so that a slip of the unit cannot stop a venue for hours.
     pub const LONGEST_MS: u32 = 5000;
+    /// A longer auction would make no race fairer, since no hold on Earth comes near it.
+    pub const LONGEST_AUCTION_MS: u32 = 1000;
+
+    /// The first instant from `time` on that lies on the grid, which counts from the Unix epoch.
+    pub fn next_auction(&self, time: WallTime) -> WallTime {
+        let step = (self.auction.as_nanos() as u64).max(1);
+        WallTime::from_nanos(time.as_nanos().checked_next_multiple_of(step).unwrap_or(u64::MAX))
+    }
 }
 
 impl Default for TapeRules {

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::suite::Switched;
-use crate::{Conduct, Plan, Venue};
+use crate::{Conduct, News, Plan, Races, Venue};
 
 const FALSE_SHARE: f64 = 0.15;
 /// Finality is taken at so many members.
@@ -35,6 +35,8 @@ pub enum Scenario {
     QuorumReturns,
     /// Every clerk loses power for 5 s
     PowerCut,
+    /// A cheat beside every clerk skips its hold, and races an honest member once for each of `--seconds`
+    SkipHold,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -58,6 +60,9 @@ pub struct Options {
     pub profile: ProfileName,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The venue's `auction_ms`
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=i64::from(TapeRules::LONGEST_AUCTION_MS)))]
+    pub auction_ms: u32,
     /// Sign with Ed25519, which takes longer, and report the processor time
     #[arg(long)]
     pub real_signatures: bool,
@@ -70,6 +75,8 @@ pub struct Figures {
     pub late: u64,
     pub missing_batches: usize,
     pub races: (usize, usize),
+    /// Of answers to an order, and to news from outside the venue.
+    pub skipped_holds: Option<[Races; 2]>,
     /// From the return of the quorum until every order that had landed by then was final.
     pub recovery_ms: Option<u64>,
     pub epochs: u64,
@@ -100,7 +107,8 @@ fn found(options: &Options, rng: &mut ChaCha8Rng) -> Venue {
     let to_clerks =
         |&from| seats[..clerks].iter().map(|&to| network.one_way_ns(from, to) as f64 / 1e6).collect();
     let delays: Vec<Vec<f64>> = seats.iter().map(to_clerks).collect();
-    let terms = TapeRules::default();
+    let terms =
+        TapeRules { auction: Duration::from_millis(options.auction_ms.into()), ..TapeRules::default() };
     let longest = delays.iter().flatten().copied().fold(0.0, f64::max);
     Venue::new(Plan {
         seed: options.seed,
@@ -190,7 +198,8 @@ pub fn run(options: &Options) -> Figures {
 
     let honest = || venue.record.batches.values().filter(|it| !backdaters.contains(&it.publisher));
     let (member_bytes, member_cpu) = follow(&venue, shuffled[clerks - 1]);
-    Figures {
+    let figures = Figures {
+        skipped_holds: None,
         finality: finality(&venue, &members[..SAMPLED], &backdaters, clerks, &mut rng),
         orders: honest().map(|it| u64::from(it.orders)).sum(),
         late: honest().filter(|it| it.is_late).map(|it| u64::from(it.orders)).sum(),
@@ -202,7 +211,13 @@ pub fn run(options: &Options) -> Figures {
         largest_log,
         member_bytes_per_s: member_bytes as f64 / options.seconds as f64,
         cores: options.real_signatures.then(|| (cpu, member_cpu.as_secs_f64() / options.seconds as f64)),
-    }
+    };
+    let skipped_holds = (options.scenario == Scenario::SkipHold).then(|| {
+        venue.orders_per_s = options.rate.into();
+        let racers = std::array::from_fn(|at| backdaters[at]);
+        [News::Order, News::Outside].map(|news| venue.race(news, racers, options.seconds as u32))
+    });
+    Figures { skipped_holds, ..figures }
 }
 
 /// So far, at the mean honest clerk that has run.
@@ -286,6 +301,10 @@ impl fmt::Display for Figures {
         writeln!(f, "new epochs         {}", self.epochs)?;
         if self.races.1 > 0 {
             writeln!(f, "backdaters first   {} of {}", self.races.0, self.races.1)?;
+        }
+        if let Some([to_order, to_outside]) = self.skipped_holds {
+            writeln!(f, "answers to orders  {to_order}")?;
+            writeln!(f, "to outside news    {to_outside}")?;
         }
         if let Some(ms) = self.recovery_ms {
             writeln!(f, "live again after   {ms} ms")?;

@@ -7,6 +7,7 @@ pub mod benchmark;
 mod disk;
 mod flow;
 mod host;
+mod race;
 mod record;
 mod signers;
 mod suite;
@@ -14,6 +15,7 @@ mod venue;
 
 pub use disk::SimDisk;
 pub use host::{Conduct, Host};
+pub use race::{News, Races};
 pub use record::Record;
 pub use signers::Signers;
 pub use venue::{Plan, Venue};

@@ -16,6 +16,7 @@ pub struct Taped {
     pub block: u64,
     /// Its place among all the batches.
     pub rank: usize,
+    pub time: WallTime,
     pub is_late: bool,
     pub lands: u64,
 }
@@ -69,6 +70,7 @@ impl Record {
                 orders: header.count,
                 block: block.number,
                 rank,
+                time: entry.time,
                 is_late,
                 lands: sent.lands,
             };

@@ -20,8 +20,10 @@ use crate::{Conduct, Host, Record, Signers, SimDisk};
 
 /// A node asks its peers for blocks when its own clerk has given it none for so long.
 const QUIET_MS: u64 = 300;
+/// Publishers sign their batches for an auction in the last so long that their hold allows.
+const AUCTION_CLOSING_MS: u64 = 50;
 /// A colluder reads an order so much before the honest do.
-const HEAD_START_MS: u64 = 3;
+pub(crate) const HEAD_START_MS: u64 = 3;
 
 pub struct Plan {
     pub seed: u64,
@@ -50,7 +52,7 @@ pub struct Venue {
     pub hosts: Vec<Host>,
     pub signers: Signers,
     roster: Arc<Roster>,
-    publishers: Vec<Publisher>,
+    pub(crate) publishers: Vec<Publisher>,
     /// The members that publish, with the running total of their shares.
     shares: Vec<(NodeId, f64)>,
     waiting: Vec<NodeId>,
@@ -197,7 +199,7 @@ impl Venue {
         }
     }
 
-    fn post(&mut self, at: usize, when: u64, event: Event) {
+    pub(crate) fn post(&mut self, at: usize, when: u64, event: Event) {
         self.posted += 1;
         if self.hosts[at].is_up() {
             self.hosts[at].inbox.insert((when, self.posted), event);
@@ -214,6 +216,10 @@ impl Venue {
             self.waiting.extend((publisher.waiting == 0).then_some(publisher.id));
             publisher.waiting += 1;
         }
+        let soonest = self.now + self.plan.hold_ms;
+        if self.next_auction(soonest) > soonest + AUCTION_CLOSING_MS {
+            return;
+        }
         for id in std::mem::take(&mut self.waiting) {
             if self.publishers[id.index()].free_at <= self.now {
                 self.publishers[id.index()].free_at = self.now + BATCH_EVERY.as_millis() as u64;
@@ -229,11 +235,17 @@ impl Venue {
         }
     }
 
+    /// The first instant from `ms` on that an order may have.
+    pub(crate) fn next_auction(&self, ms: u64) -> u64 {
+        (self.plan.terms.next_auction(BEGINNING + Duration::from_millis(ms)) - BEGINNING).as_millis() as u64
+    }
+
     /// A reaction is made `early` before the batches that are signed now will land, and is dated just before them.
-    fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
-        let lands = self.now + self.plan.hold_ms;
+    pub(crate) fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
+        let lands = self.next_auction(self.now + self.plan.hold_ms);
+        let within_us = if self.plan.terms.auction.is_zero() { 500 } else { 0 };
         let instant =
-            BEGINNING + Duration::from_millis(lands) + Duration::from_micros(early.map_or(500, |_| 499));
+            BEGINNING + Duration::from_micros(lands * 1000 + within_us - u64::from(early.is_some()));
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         for at in 0..self.hosts.len() {

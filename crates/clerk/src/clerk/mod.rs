@@ -97,7 +97,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     pub fn new(Setup { me, secret, roster, ledger, seed }: Setup, disk: D, now: Now) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (log, store, found) = Log::open(disk);
-        let mut desk = Desk::new(&ledger, roster.tape().receipt_lead);
+        let mut desk = Desk::new(&ledger, roster.tape());
         let mut clerk = Self {
             me,
             public: secret.public(),

@@ -40,7 +40,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.bench = self.ledger.bench(&self.roster);
         let clerks = self.bench.iter().flat_map(Bench::ids).chain(self.roster.clerks().iter().copied());
         self.links.set_peers(&clerks.filter(|&id| id != self.me).collect::<Vec<_>>());
-        self.desk.set_lead(self.roster.tape().receipt_lead);
+        self.desk.set_rules(self.roster.tape());
         self.next_hello = Instant::ZERO;
     }
 

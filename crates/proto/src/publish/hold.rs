@@ -3,21 +3,32 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use evencast_types::{NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
-use crate::publish::planner::Planner;
+use crate::publish::planner::{Planner, Route};
 use crate::wire::Frame;
 use crate::wire::batch::Receipt;
 use crate::wire::notice::Notice;
 
 /// For a notice's jitter, and for its way out of this host.
 const NOTICE_SLACK: Duration = Duration::from_millis(2);
+/// A batch closes this much before it has to for its auction, in case the core wakes late.
+const CLOSING_SLACK: Duration = Duration::from_millis(3);
 /// Up to this many clerks, each gets a notice twice. So few cannot spare one that has lost it.
 const TWICE_UP_TO: usize = 10;
 /// More than one turn of a driver can bring.
 const MOST_OWN_NOTICES: usize = 1024;
+
+/// When a batch that closes now is to land.
+pub(crate) struct Landing {
+    /// How much of the wait the wire does not need.
+    pub spare: Duration,
+    pub instant: Instant,
+    /// What its header calls that instant.
+    pub stamp: WallTime,
+}
 
 #[derive(Default)]
 pub(crate) struct Hold {
@@ -42,6 +53,54 @@ impl Hold {
         let reach = roster.tape().hold.unwrap_or(agreed.min(roster.rules().max_delay));
         let delays = self.clerks.iter().map(|&id| planner.audience.known_delay(id));
         delays.fold(reach, Duration::max) + Self::margin(context)
+    }
+
+    /// `ready` is how long the batch will take to reach the disk.
+    pub fn landing(
+        &self,
+        now: Now,
+        ready: Duration,
+        route: Route,
+        context: &Context,
+        planner: &Planner,
+    ) -> Landing {
+        let soonest = self.soonest(now, ready, route, context, planner);
+        let stamp = context.roster.tape().next_auction(soonest.stamp);
+        if stamp == soonest.stamp {
+            return soonest;
+        }
+        let spare =
+            (soonest.instant - now.mono + (stamp - soonest.stamp)).saturating_sub(planner.lead(route));
+        Landing { spare, instant: planner.forecast(now.mono + spare, route), stamp }
+    }
+
+    fn soonest(
+        &self,
+        now: Now,
+        ready: Duration,
+        route: Route,
+        context: &Context,
+        planner: &Planner,
+    ) -> Landing {
+        let named_sooner = now.wall - planner.stamp(now, now.mono);
+        let spare = match self.length(context, planner) {
+            Duration::ZERO => Duration::ZERO,
+            hold => (hold + named_sooner).saturating_sub(planner.lead(route)),
+        };
+        let instant = planner.forecast(now.mono + ready.max(spare), route);
+        Landing { spare, instant, stamp: planner.stamp(now, instant) }
+    }
+
+    /// Until when a draft that begins now can stay open, and still make the same auction. Each batch costs a copy to
+    /// every peer, and all of an auction's copies to one peer fall due together.
+    pub fn last_call(&self, now: Now, ready: Duration, context: &Context, planner: &Planner) -> Instant {
+        let rules = context.roster.tape();
+        if rules.auction.is_zero() {
+            return Instant::ZERO;
+        }
+        let slowest = if planner.borrowing.is_some() { Route::Split } else { Route::Relayed };
+        let stamp = self.soonest(now, ready, slowest, context, planner).stamp;
+        now.mono + (rules.next_auction(stamp) - stamp).saturating_sub(CLOSING_SLACK)
     }
 
     pub fn announce<S: Suite>(

@@ -15,7 +15,7 @@ use crate::publish::aged::AgedAtPeers;
 use crate::publish::audience::RELEASE_GUARD;
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
-use crate::publish::hold::Hold;
+use crate::publish::hold::{Hold, Landing};
 use crate::publish::order_ids::OrderIds;
 use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
@@ -294,6 +294,12 @@ impl Publisher {
         if self.draft.count() == 0 {
             // A node that is behind batches more. Others have the same flow to read, and no ration comes as soon.
             self.turn = turn.max(self.closed_at + signing.context.lag / 4);
+            self.turn = self.turn.max(self.hold.last_call(
+                signing.now,
+                self.sync_time,
+                signing.context,
+                &self.planner,
+            ));
         }
         let bytes = order.len() + ORDER_OVERHEAD_BYTES;
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
@@ -363,15 +369,10 @@ impl Publisher {
         self.throttle.charge(now.mono, cost::of_batch(BATCH_OVERHEAD_BYTES));
         self.planner.refresh(context, *estimator);
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
-        let named_sooner = now.wall - self.planner.stamp(*now, now.mono);
-        let spare = match self.hold.length(context, &self.planner) {
-            Duration::ZERO => Duration::ZERO,
-            hold => (hold + named_sooner).saturating_sub(self.planner.lead(route)),
-        };
-        let instant = self.planner.forecast(now.mono + self.sync_time.max(spare), route);
+        let Landing { spare, instant, stamp } =
+            self.hold.landing(*now, self.sync_time, route, context, &self.planner);
         let first = self.first.expect("only an open publisher has a draft");
         // Readers sort by instant, and a batch is never booked ahead of the one before it.
-        let stamp = self.planner.stamp(*now, instant);
         self.stamped = if self.stamped - stamp < CLOCK_STEP { stamp.max(self.stamped) } else { stamp };
         let header =
             Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Header, Place};
 use evencast_proto::crypto::Hash;
-use evencast_types::{NodeId, Sequence, WallTime};
+use evencast_types::{NodeId, Sequence, TapeRules, WallTime};
 
 use crate::slot::{self, GRACE, HEARTBEAT, STUCK, Slot};
 use crate::{Block, Ledger, Links, Row, Sighting};
@@ -30,8 +30,7 @@ pub struct Desk {
     next_want: Option<WallTime>,
     /// The batches that came in time, by the slot of their instant. A slot with only a notice has an empty list.
     timely: BTreeMap<Slot, Vec<Row>>,
-    /// How long before its instant a notice must come.
-    lead: Duration,
+    rules: TapeRules,
     /// The first slot that the tape has not decided.
     taped: Slot,
     /// What `next` was when the tape last moved.
@@ -46,7 +45,7 @@ pub struct Desk {
 
 impl Desk {
     /// A desk needs no log. One that starts afresh has seen nothing on time, as if its clerk had been away.
-    pub fn new(ledger: &Ledger, lead: Duration) -> Self {
+    pub fn new(ledger: &Ledger, rules: TapeRules) -> Self {
         let (publishers, timely) = Default::default();
         let mut desk = Self {
             publishers,
@@ -55,7 +54,7 @@ impl Desk {
             next_want: None,
             moved: 0,
             timely,
-            lead,
+            rules,
             taped: 0,
             next: 0,
             quiet_since: 0,
@@ -70,8 +69,8 @@ impl Desk {
         Self { room: bytes, ..self }
     }
 
-    pub fn set_lead(&mut self, lead: Duration) {
-        self.lead = lead;
+    pub fn set_rules(&mut self, rules: TapeRules) {
+        self.rules = rules;
     }
 
     /// `seal` is the salted hash of a batch that is yet to come.
@@ -82,8 +81,14 @@ impl Desk {
         }
     }
 
+    /// The earliest time on the tape for a batch of which nothing was known before `arrived`.
+    fn soonest(&self, arrived: WallTime) -> WallTime {
+        self.rules.next_auction(arrived + self.rules.receipt_lead)
+    }
+
     fn is_ahead(&self, instant: WallTime, arrived: WallTime) -> bool {
-        (arrived + self.lead..=arrived + FARTHEST_AHEAD).contains(&instant)
+        (self.soonest(arrived)..=arrived + FARTHEST_AHEAD).contains(&instant)
+            && self.rules.next_auction(instant) == instant
     }
 
     /// Takes a batch as the node hands it over, which is in its publisher's sequence.
@@ -111,7 +116,7 @@ impl Desk {
     fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, is_timely: bool) -> bool {
         let Header { publisher, instant, .. } = *batch.header();
         // A late batch takes the end of its block for its time, so that block must not end before the batch came.
-        let earliest = if is_timely { instant } else { arrived + self.lead };
+        let earliest = if is_timely { instant } else { self.soonest(arrived) };
         let due = slot::of(if instant > arrived + FARTHEST_AHEAD { earliest } else { earliest.max(instant) });
         let pending = self.publishers.entry(publisher).or_default();
         self.bytes -= pending.bytes();

@@ -178,5 +178,5 @@ fn sightings(desk: &mut Desk, slots: std::ops::RangeInclusive<Slot>) -> Vec<Sigh
 fn desk(tape: &mut Tape) -> Desk {
     tape.slot = SLOT - 1;
     tape.decide(&[], &[], &Held::default());
-    Desk::new(&tape.ledger, LEAD)
+    Desk::new(&tape.ledger, evencast_types::TapeRules { receipt_lead: LEAD, ..Default::default() })
 }

@@ -1,5 +1,6 @@
 //! The real engine under faults, on fixed seeds.
 
+mod auctions;
 mod batches;
 mod calm;
 mod changes;

@@ -90,7 +90,7 @@ impl Clerks {
         let news = nodes.take_tape_news(id);
         let roster = nodes.core(id).expect("it is running").roster();
         let blank = || Clerk {
-            desk: Desk::new(&self.ledger, roster.tape().receipt_lead),
+            desk: Desk::new(&self.ledger, roster.tape()),
             reports: Series::default(),
             records_read: 0,
         };
