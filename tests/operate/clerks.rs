@@ -82,6 +82,7 @@ fn a_running_tape_passes_to_the_named_clerks_and_takes_up_new_terms() {
 #[test]
 fn in_a_venue_with_auctions_every_instant_lies_on_the_grid() {
     let venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
     venue.ok("venue export --editable next.toml");
     venue.shell("printf '[tape]\\nhold_ms = 100\\nauction_ms = 3000\\n' >> next.toml");
     assert!(venue.fails("venue propose from next.toml").contains("auction_ms must be from 0 to 1000"));

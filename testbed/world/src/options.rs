@@ -66,6 +66,9 @@ pub struct RunOptions {
     /// The most orders a second that the venue's rules allow one member, and so all that `stuff` can add
     #[arg(long, value_name = "ORDERS", value_parser = clap::value_parser!(u32).range(1..))]
     pub max_rate: Option<u32>,
+    /// Hold an auction every so many ms. Its wait is part of the added delay, so compare a run that has none
+    #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(evencast_types::TapeRules::LONGEST_AUCTION_MS)))]
+    pub auction_ms: u32,
     /// Have the venue file pin each member's true subnet, and credit nobody outside one. With --vouch all, it lists every site
     #[arg(long)]
     pub pin_subnets: bool,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use evencast_netmodel::{HostId, Map, Network};
 use evencast_proto::crypto::SecretKey;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules, TapeRules};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
@@ -214,8 +214,10 @@ impl Venue {
                 note.clone_from(misstated);
             }
         }
+        let auction = Duration::from_millis(self.options.auction_ms.into());
         Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
+            .with_tape(TapeRules { auction, ..TapeRules::default() })
     }
 
     /// Fails with the scenario's line if `check` refuses an attack that it names.
@@ -244,6 +246,7 @@ impl Venue {
             ("seconds", Some((self.duration_ns as f64 / 1e9).to_string())),
             ("last links vouched for", Some(options.vouch.to_string())),
             ("most credit for another last link", options.max_last_link.map(|ms| format!("{ms} ms"))),
+            ("auctions", (options.auction_ms > 0).then(|| format!("every {} ms", options.auction_ms))),
             ("pinned subnets", options.pin_subnets.then(|| "all".into())),
             (
                 "districts",

@@ -51,6 +51,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             let mut out = Vec::new();
             step(conduct.as_mut(), &mut out);
             self.conducted.extend(out);
+            self.publisher.hold.is_skipped = !conduct.holds();
         }
     }
 }

@@ -24,6 +24,11 @@ pub trait Conduct<S: Suite>: Send {
         true
     }
 
+    /// Whether the core waits for the venue-wide hold before it books a batch.
+    fn holds(&self) -> bool {
+        true
+    }
+
     fn poll_timeout(&self) -> Instant {
         Instant::NEVER
     }

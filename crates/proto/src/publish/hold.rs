@@ -38,6 +38,8 @@ pub(crate) struct Hold {
     pub own_notices: VecDeque<(Now, Box<Notice>)>,
     /// The roster's clerks, and any others that the tape still has in office.
     pub clerks: Vec<NodeId>,
+    /// Only a test network's colluder does that.
+    pub is_skipped: bool,
 }
 
 impl Hold {
@@ -48,7 +50,7 @@ impl Hold {
 
     /// From a batch's close until its instant. It is longer here if a clerk is beyond the venue's reach.
     pub fn length(&self, context: &Context, planner: &Planner) -> Duration {
-        let Some(agreed) = self.venue_reach else { return Duration::ZERO };
+        let Some(agreed) = self.venue_reach.filter(|_| !self.is_skipped) else { return Duration::ZERO };
         let roster = &context.roster;
         let reach = roster.tape().hold.unwrap_or(agreed.min(roster.rules().max_delay));
         let delays = self.clerks.iter().map(|&id| planner.audience.known_delay(id));
@@ -66,7 +68,7 @@ impl Hold {
     ) -> Landing {
         let soonest = self.soonest(now, ready, route, context, planner);
         let stamp = context.roster.tape().next_auction(soonest.stamp);
-        if stamp == soonest.stamp {
+        if stamp == soonest.stamp || self.is_skipped {
             return soonest;
         }
         let spare =
@@ -95,7 +97,7 @@ impl Hold {
     /// every peer, and all of an auction's copies to one peer fall due together.
     pub fn last_call(&self, now: Now, ready: Duration, context: &Context, planner: &Planner) -> Instant {
         let rules = context.roster.tape();
-        if rules.auction.is_zero() {
+        if rules.auction.is_zero() || self.is_skipped {
             return Instant::ZERO;
         }
         let slowest = if planner.borrowing.is_some() { Route::Split } else { Route::Relayed };

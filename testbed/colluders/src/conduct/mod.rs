@@ -200,6 +200,10 @@ impl<S: Suite> Conduct<S> for Cheat {
         !self.plot.plays(Tactic::CryOverload)
     }
 
+    fn holds(&self) -> bool {
+        !self.plot.plays(Tactic::SkipHold)
+    }
+
     fn poll_timeout(&self) -> Instant {
         self.snoop.poll_timeout().min(self.junk.poll_timeout())
     }
