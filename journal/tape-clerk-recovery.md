@@ -38,6 +38,8 @@ Waiting for all would let one absent firm keep a bad clerk in office.
 
 ## Clerks that are gone
 
+This rule forked a tape, and [another](tape-clerks-that-leave.md) has replaced it.
+
 The trial's rule has the old clerks sign the handover. But the usual reason to remove a member is that it is dead, and in a venue of three the tape would then stop for good. The same goes for a lost key.
 
 - A seat accepts any key that its member has had since the committee was named. The signers can name the clerks anyway, so this trusts nobody new.

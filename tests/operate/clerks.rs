@@ -102,3 +102,22 @@ fn in_a_venue_with_auctions_every_instant_lies_on_the_grid() {
         assert!(instant % 300_000_000 == 0 && time >= instant, "{order}");
     }
 }
+
+#[test]
+fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
+    let mut venue = Venue::new(&["a", "b", "c"]);
+    venue.ok("venue clerks c");
+    ["a", "b", "c"].iter().for_each(|name| venue.start(name));
+    venue.wait_until_healthy("a");
+    venue.publish("a", "before");
+    venue.wait_for_tape(&["a", "b"], &["before"]);
+    venue.stop("c", "KILL");
+    venue.ok("venue clerks a b");
+    venue.ok("venue remove c");
+    let end = |name| Some(venue.status(name)["tape"].clone()).filter(|it| it["needs_restart"] == true);
+    wait_until(|| end("a").zip(end("b")).is_some_and(|(a, b)| a["hash"] == b["hash"]));
+
+    venue.restart_tape("a");
+    venue.publish("a", "after");
+    venue.wait_for_tape(&["a", "b"], &["before", "after"]);
+}

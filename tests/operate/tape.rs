@@ -35,6 +35,14 @@ impl Venue {
         names[1..].iter().for_each(|name| assert_eq!(self.blocks(name, orders.len()), blocks, "{name}"));
     }
 
+    /// Waits until the node's status advises a restart, and follows that.
+    #[track_caller]
+    pub fn restart_tape(&self, name: &str) {
+        wait_until(|| self.status(name)["tape"]["needs_restart"] == true);
+        let advice = self.status(name)["tape"]["stopped_because"].to_string();
+        self.ok(advice.split('`').nth(1).unwrap().strip_prefix("evencast ").unwrap());
+    }
+
     #[track_caller]
     fn wait_until_voting(&self, name: &str) {
         wait_until(|| self.status(name)["tape"]["clerk"]["voting"] == true);
@@ -169,7 +177,7 @@ fn a_joiner_is_no_clerk_and_starts_from_a_checkpoint_once_the_first_blocks_are_g
 }
 
 #[test]
-fn the_tape_begins_in_a_venue_whose_founders_have_all_left() {
+fn the_signers_begin_the_tape_of_a_venue_whose_founders_have_all_left() {
     let mut venue = Venue::new(&NAMES[..2]);
     venue.ok("venue found");
     let names = &NAMES[2..];
@@ -177,6 +185,7 @@ fn the_tape_begins_in_a_venue_whose_founders_have_all_left() {
     NAMES[..2].iter().for_each(|name| drop(venue.ok(&format!("venue remove {name}"))));
     names.iter().for_each(|name| venue.start(name));
     names.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.restart_tape("lon");
     venue.publish("lon", "first");
     venue.wait_for_tape(names, &["first"]);
 }

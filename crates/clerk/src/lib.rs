@@ -92,6 +92,7 @@ pub enum Standing {
     AwaitingQuorum,
     AwaitingEveryone,
     AwaitingMembers,
+    AwaitingSigners,
     Failed(String),
 }
 
@@ -107,7 +108,10 @@ impl fmt::Display for Standing {
             Self::AwaitingEveryone => {
                 "a clerk has lost votes from its disk, so this one waits to hear from every clerk"
             }
-            Self::AwaitingMembers => "the clerks that were removed may have made more blocks, so it waits to hear from every member",
+            Self::AwaitingMembers => {
+                "too many clerks have lost their disks, so it waits to hear from every member"
+            }
+            Self::AwaitingSigners => "too few of the clerks in office are left, so it waits for the signers",
             Self::Failed(why) => why,
         })
     }

@@ -53,6 +53,10 @@ pub enum Trouble {
         "the clerks have certified a block {0} that does not follow this node's last, so a third of them have lied or lost their disks"
     )]
     Fork(u64),
+    #[error(
+        "the signers have restarted it without this node's last blocks; if they mean to give those up, stop the node and delete its folder `tape`"
+    )]
+    GivenUp,
 }
 
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
@@ -151,7 +155,11 @@ impl<S: Suite> Replica<S> {
     }
 
     pub fn trouble(&self) -> Option<&Trouble> {
-        self.trouble.as_ref()
+        if self.ledger.tip().is_given_up(&self.roster) {
+            Some(&Trouble::GivenUp)
+        } else {
+            self.trouble.as_ref()
+        }
     }
 
     pub fn feed(&self) -> Option<NodeId> {

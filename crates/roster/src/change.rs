@@ -118,6 +118,12 @@ pub enum Change {
     SetClerks {
         ids: Vec<u16>,
     },
+    /// This roster's clerks make block `next`, and no earlier clerks' block from there on stands.
+    RestartTape {
+        next: u64,
+        #[serde(with = "hex")]
+        parent: [u8; 32],
+    },
     SetTape {
         receipt_lead_ms: u32,
         hold_ms: Option<u32>,
@@ -144,6 +150,7 @@ impl Change {
         match (self, other) {
             (Self::SetRules { .. }, Self::SetRules { .. })
             | (Self::SetClerks { .. }, Self::SetClerks { .. })
+            | (Self::RestartTape { .. }, Self::RestartTape { .. })
             | (Self::SetTape { .. }, Self::SetTape { .. })
             | (Self::SetSigners { .. }, Self::SetSigners { .. }) => true,
             (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
@@ -224,6 +231,11 @@ impl fmt::Display for Change {
                 f.write_str("names as the clerks the nodes")?;
                 ids.iter().try_for_each(|id| write!(f, " {id}"))
             }
+            Self::RestartTape { next, parent } => write!(
+                f,
+                "restarts the tape at block {next}, after the hash {}, and GIVES UP any later block that was final",
+                hex::encode(parent)
+            ),
             Self::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 write!(f, "sets receipt_lead_ms = {receipt_lead_ms}")?;
                 hold_ms.iter().try_for_each(|ms| write!(f, ", hold_ms = {ms}"))?;

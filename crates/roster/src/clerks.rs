@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use evencast_types::{Clerk, Committee, MAX_CLERKS, Member, NodeId, Roster, USUAL_CLERKS};
+use evencast_types::{Clerk, Committee, MAX_CLERKS, Member, NodeId, Roster, TapeEnd, USUAL_CLERKS};
 
 use crate::change::Change;
 
@@ -13,6 +13,8 @@ pub(crate) struct Clerks {
     named: Option<BTreeSet<NodeId>>,
     founders: BTreeSet<NodeId>,
     committees: Vec<Committee>,
+    /// Of the roster that is not yet settled.
+    restart: Option<TapeEnd>,
 }
 
 impl Clerks {
@@ -21,6 +23,7 @@ impl Clerks {
             named: roster.names_clerks().then(|| roster.clerks().iter().copied().collect()),
             founders: roster.ids().iter().copied().collect(),
             committees: roster.committees().to_vec(),
+            restart: None,
         }
     }
 
@@ -39,6 +42,16 @@ impl Clerks {
         }
         self.named = Some(named);
         Ok(())
+    }
+
+    pub fn restart(&mut self, end: TapeEnd) {
+        self.restart = Some(end);
+    }
+
+    /// None unless the last roster of `target` restarts the tape, and these terms lack that.
+    pub fn restart_to(&self, target: &Self) -> Option<Change> {
+        let last = target.committees.last().filter(|it| !self.committees.contains(it))?;
+        last.restart.map(|TapeEnd { next, parent }| Change::RestartTape { next, parent })
     }
 
     /// None if `target` names no clerks, or only those of these that stay.
@@ -67,8 +80,10 @@ impl Clerks {
                 return Err("it removes the last clerk; name others in the same roster".into());
             }
         }
-        if !clerks.is_empty() && self.committees.last().is_none_or(|it| it.clerks != clerks) {
-            self.committees.push(Committee { from: number, clerks });
+        let restart = self.restart.take();
+        let is_new = restart.is_some() || self.committees.last().is_none_or(|it| it.clerks != clerks);
+        if is_new && !clerks.is_empty() {
+            self.committees.push(Committee { from: number, clerks, restart });
         }
         Ok(())
     }

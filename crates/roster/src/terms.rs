@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
     Departure, Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
-    TapeRules,
+    TapeEnd, TapeRules,
 };
 use ipnet::Ipv4Net;
 
@@ -259,6 +259,7 @@ impl Terms {
         changes.extend((target.rules != self.rules).then(|| target.rules.into()));
         changes.extend((target.tape != self.tape).then(|| target.tape.into()));
         changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
+        changes.extend(self.clerks.restart_to(&target.clerks));
         changes.extend((target.seed != self.seed).then_some(Change::Reseed { seed: target.seed }));
         let signers = (target.signers != self.signers).then(|| target.signers.clone());
         changes.extend(signers.map(|signers| Change::SetSigners { signers }));
@@ -361,6 +362,7 @@ impl Terms {
                 ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
                 self.clerks.name(&ids)?;
             }
+            Change::RestartTape { next, parent } => self.clerks.restart(TapeEnd { next, parent }),
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 let longest = TapeRules::LONGEST_MS;
                 if receipt_lead_ms == 0 || receipt_lead_ms.max(hold_ms.unwrap_or(0)) > longest {

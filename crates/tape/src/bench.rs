@@ -2,7 +2,7 @@
 
 use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
-use evencast_types::{Committee, NodeId, PublicKey, Roster};
+use evencast_types::{Committee, Ending, NodeId, PublicKey, Roster};
 
 use crate::Signature;
 use crate::codec::hash_of;
@@ -10,11 +10,19 @@ use crate::codec::hash_of;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seat {
     pub id: NodeId,
-    /// The keys that the committee was named with, and any that the member has had since. So a clerk that changes
+    /// The keys that the committee was named with, and any that their holder has changed to. So a clerk that changes
     /// its key can still help to end the committee that names the old one.
     pub keys: Vec<PublicKey>,
-    /// The member has been removed from the venue, so the others no longer wait for it.
-    pub has_left: bool,
+    /// The roster that removed the member or replaced its key. A new holder never gets the seat, since the old one may
+    /// still be voting in it.
+    left_at: Option<u32>,
+}
+
+impl Seat {
+    /// The others no longer wait for it.
+    pub fn has_left(&self) -> bool {
+        self.left_at.is_some()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,30 +59,20 @@ impl Bench {
         let replaced =
             roster.committees().iter().map(|it| it.from).find(|&it| it > committee).unwrap_or(u32::MAX);
         for seat in &mut bench.seats {
-            seat.has_left &=
-                roster.key_spans(seat.id).iter().all(|it| it.end.is_some_and(|it| it.roster <= replaced));
+            seat.left_at.take_if(|it| *it > replaced);
         }
         Some(bench)
     }
 
-    /// The committee that acts for `committee`. That is itself, unless all of its clerks have left the venue.
-    pub fn acting(roster: &Roster, committee: u32) -> Option<Self> {
-        let from_there = roster.committees().iter().skip_while(|it| it.from != committee);
-        from_there.map(|it| Self::new(roster, it)).find(|it| it.staying() > 0)
-    }
-
     fn new(roster: &Roster, committee: &Committee) -> Self {
         let seats = committee.clerks.iter().map(|clerk| {
-            let member = roster.member(clerk.id);
-            let later = roster.key_spans(clerk.id).iter().filter(|it| it.from > committee.from);
+            let spans = roster.key_spans(clerk.id);
+            let ends = spans.iter().filter_map(|it| it.end).filter(|it| it.cause != Ending::Rotated);
+            let left_at = ends.map(|it| it.roster).filter(|&it| it > committee.from).min();
+            let held = committee.from + 1..left_at.unwrap_or(u32::MAX);
+            let later = spans.iter().filter(|it| held.contains(&it.from)).map(|it| &it.key);
             // The key that is most likely in use comes first.
-            let mut keys = member.map_or_else(Vec::new, |it| it.keys.clone());
-            for key in clerk.keys.iter().chain(later.map(|it| &it.key)) {
-                if !keys.contains(key) {
-                    keys.push(*key);
-                }
-            }
-            Seat { id: clerk.id, keys, has_left: member.is_none() }
+            Seat { id: clerk.id, keys: clerk.keys.iter().chain(later).rev().copied().collect(), left_at }
         });
         Self { committee: committee.from, venue: venue_of(roster), seats: seats.collect() }
     }
@@ -96,9 +94,9 @@ impl Bench {
         self.seats.binary_search_by_key(&id, |it| it.id).ok()
     }
 
-    /// The clerks that are still in the venue.
+    /// The clerks that still have their seats.
     pub fn ids(&self) -> impl Iterator<Item = NodeId> {
-        self.seats.iter().filter(|it| !it.has_left).map(|it| it.id)
+        self.seats.iter().filter(|it| !it.has_left()).map(|it| it.id)
     }
 
     fn staying(&self) -> usize {
@@ -115,19 +113,29 @@ impl Bench {
         quorum_of(self.seats.len())
     }
 
-    /// A quorum of the clerks that are still in the venue.
+    /// How many of [`Self::ids`] must sign.
     pub fn quorum(&self) -> usize {
-        quorum_of(self.staying())
+        self.staying().clamp(self.third(), self.full_quorum())
     }
 
-    /// Whether these seats, which must be in rising order, are a quorum of either kind.
+    /// The clerks that have left are a quorum by themselves, so the rest cannot tell where the tape ends.
+    pub fn is_stranded(&self) -> bool {
+        self.staying() < self.third()
+    }
+
+    /// Whether these seats, which must be in rising order, are a full quorum, or all that some roster left if those were
+    /// a third. Any two such sets share a seat, whichever rosters their clerks have heard of.
     pub fn is_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
-        let (mut all, mut staying, mut next) = (0, 0, 0);
-        for at in seats {
-            let Some(seat) = self.seats.get(at).filter(|_| at >= next) else { return false };
-            (all, staying, next) = (all + 1, staying + usize::from(!seat.has_left), at + 1);
+        let (mut seats, mut present, mut last_left_at) = (seats.peekable(), 0, 0);
+        let left_at = |seat: &Seat| seat.left_at.unwrap_or(u32::MAX);
+        for (at, seat) in self.seats.iter().enumerate() {
+            match seats.next_if_eq(&at) {
+                Some(_) => present += 1,
+                None => last_left_at = last_left_at.max(left_at(seat)),
+            }
         }
-        all >= self.full_quorum() || staying >= self.quorum()
+        let staying_then = self.seats.iter().filter(|it| left_at(it) > last_left_at).count();
+        seats.next().is_none() && (present >= self.full_quorum() || staying_then >= self.third())
     }
 
     /// Whether a quorum has signed the digest.

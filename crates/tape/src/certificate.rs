@@ -2,7 +2,7 @@
 
 use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
-use evencast_types::{Roster, WallTime};
+use evencast_types::{Roster, TapeEnd, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode, hash_of};
@@ -41,6 +41,22 @@ impl Tip {
         self.next.as_ref().map_or((self.epoch, self.committee), |next| (self.epoch + 1, next.committee))
     }
 
+    /// The epoch in which `committee` would make the next block. After a restart, that is above any that earlier clerks
+    /// can have reached.
+    pub fn epoch_of(&self, committee: u32) -> u64 {
+        if committee == self.term().1 { self.term().0 } else { u64::from(committee) << 32 }
+    }
+
+    pub fn place(&self) -> TapeEnd {
+        TapeEnd { next: self.blocks, parent: self.hash }
+    }
+
+    /// Whether the signers have since restarted the tape without this block.
+    pub fn is_given_up(&self, roster: &Roster) -> bool {
+        let last = restarts(roster, self.committee).next();
+        last.is_some_and(|(_, end)| self.blocks >= end.next && self.place() != end)
+    }
+
     /// Whether `blocks` are linked by their hashes, and end here.
     pub(crate) fn ends(&self, blocks: &[Block]) -> bool {
         let mut expected = (self.blocks, self.hash);
@@ -50,6 +66,12 @@ impl Tip {
             fits
         })
     }
+}
+
+/// The committees after `committee` that the signers put in office, and where. The latest comes first.
+pub(crate) fn restarts(roster: &Roster, committee: u32) -> impl Iterator<Item = (u32, TapeEnd)> {
+    let later = roster.committees().iter().rev().take_while(move |it| it.from > committee);
+    later.filter_map(|it| Some((it.from, it.restart?)))
 }
 
 /// What the consensus engine votes on. A member sees a proposal only in this form, without its reports.
@@ -106,7 +128,9 @@ impl Certificate {
 
     /// Whether a quorum of the committee that it names has signed it. A roster that is too old to know them says no.
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        Bench::when_replaced(roster, self.tip().committee).is_some_and(|it| self.is_signed_by::<S>(&it))
+        !self.tip().is_given_up(roster)
+            && Bench::when_replaced(roster, self.tip().committee)
+                .is_some_and(|it| self.is_signed_by::<S>(&it))
     }
 
     pub(crate) fn is_signed_by<S: Suite>(&self, bench: &Bench) -> bool {

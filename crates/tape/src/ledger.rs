@@ -5,6 +5,7 @@ use evencast_types::{Roster, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::venue_of;
+use crate::certificate::restarts;
 use crate::codec::{decode, encode};
 use crate::{Bench, Block, Certificate, Certified, Cut, RosterMark, Tip};
 
@@ -63,9 +64,12 @@ impl Ledger {
         self.certificate.as_ref()
     }
 
-    /// The clerks who make the next block. None if `roster` is too old to name them.
+    /// The clerks who make the next block. None if `roster` is too old to name them, or restarts the tape elsewhere.
     pub fn bench(&self, roster: &Roster) -> Option<Bench> {
-        Bench::acting(roster, self.tip.term().1)
+        match restarts(roster, self.tip.committee).next() {
+            Some((committee, end)) => Bench::of(roster, committee).filter(|_| end == self.tip.place()),
+            None => Bench::of(roster, self.tip.term().1),
+        }
     }
 
     /// Checks the stretch and appends it. Returns the blocks that were new.
@@ -77,11 +81,15 @@ impl Ledger {
         if self.unseen(certified)?.is_empty() {
             return Ok(&[]);
         }
-        let ((epoch, committee), tip) = (self.tip.term(), certified.tip());
-        let acting = self.bench(roster).filter(|_| tip.committee <= roster.number());
-        let in_office = committee..=acting.ok_or(Rejection::RosterBehind)?.committee();
-        let bench = Bench::of(roster, tip.committee)
-            .filter(|_| tip.epoch == epoch && in_office.contains(&tip.committee));
+        let tip = certified.tip();
+        if tip.committee > roster.number() {
+            return Err(Rejection::RosterBehind);
+        }
+        let is_in_office = tip.committee == self.tip.term().1
+            || restarts(roster, self.tip.committee).any(|it| it == (tip.committee, self.tip.place()));
+        let bench = Bench::of(roster, tip.committee).filter(|_| {
+            is_in_office && tip.epoch == self.tip.epoch_of(tip.committee) && !tip.is_given_up(roster)
+        });
         if !tip.ends(&certified.blocks)
             || !bench.is_some_and(|it| certified.certificate.is_signed_by::<S>(&it))
         {

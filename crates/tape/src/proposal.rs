@@ -62,7 +62,7 @@ pub struct Parent<'a> {
 impl Proposal {
     /// The ballot from which `bench` goes on after `ledger`, if it has made no block yet in this epoch.
     pub fn opening(ledger: &Ledger, bench: &Bench) -> Ballot {
-        let (epoch, committee) = (ledger.tip().term().0, bench.committee());
+        let (epoch, committee) = (ledger.tip().epoch_of(bench.committee()), bench.committee());
         let tip = Tip { epoch, committee, next: None, ..ledger.tip().clone() };
         Ballot { height: 0, parent: [0; 32], grounds: [0; 32], tip }
     }

@@ -71,6 +71,16 @@ impl Tray {
         self.0.values_mut().for_each(|it| it.forget_before(slot));
     }
 
+    /// Drops the reports that may bear a key which `new` does not know. A leader asks for them again.
+    pub fn reseat(&mut self, old: &Bench, new: &Bench) {
+        for seat in old.seats() {
+            let keys = new.seat_of(seat.id).map_or(&[][..], |at| &new.seats()[at].keys);
+            if !seat.keys.iter().all(|it| keys.contains(it)) {
+                self.0.remove(&seat.id);
+            }
+        }
+    }
+
     pub fn covers(&self, clerk: NodeId, slot: Slot) -> bool {
         self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
     }
@@ -86,7 +96,7 @@ impl Tray {
     ) -> Vec<Bundle> {
         let (mut bundles, mut rows) = (Vec::new(), 0);
         while bundles.len() < MOST_BLOCKS && rows < FULL_ROWS {
-            let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left);
+            let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left());
             let covering = staying.filter_map(|(at, seat)| {
                 let series = if seat.id == me { own } else { self.0.get(&seat.id)? };
                 Some((at, series.covering(first)?))

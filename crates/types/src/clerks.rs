@@ -24,13 +24,23 @@ impl From<&Member> for Clerk {
     }
 }
 
-/// The clerks and their keys, from one roster until the next that changes either.
+/// The clerks and their keys, from one roster until the next that changes either, or restarts the tape.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     /// The number of the first roster that has them.
     pub from: u32,
     /// In order of id. It is never empty.
     pub clerks: Vec<Clerk>,
+    /// Present if the signers put these clerks in office there, without the last ones' certificate.
+    pub restart: Option<TapeEnd>,
+}
+
+/// Where a tape ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TapeEnd {
+    /// The number of the next block, and the hash that it names as its parent.
+    pub next: u64,
+    pub parent: [u8; 32],
 }
 
 /// The terms of the tape, which hold for the whole venue.

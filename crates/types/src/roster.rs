@@ -233,7 +233,10 @@ impl Roster {
     fn with_first_committee(self, ids: &[NodeId]) -> Self {
         let clerks: Vec<_> = self.members().filter(|it| ids.contains(&it.id)).map(Into::into).collect();
         self.with_committees(
-            (!clerks.is_empty()).then_some(Committee { from: 0, clerks }).into_iter().collect(),
+            (!clerks.is_empty())
+                .then_some(Committee { from: 0, clerks, restart: None })
+                .into_iter()
+                .collect(),
         )
     }
 

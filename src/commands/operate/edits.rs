@@ -83,6 +83,18 @@ pub enum Edit {
         #[arg(required = true)]
         members: Vec<String>,
     },
+    /// Go on with the tape although too few of its clerks are left to hand over
+    ///
+    /// Take both values from `evencast status` at the node that has the most blocks. Any later block is given up, with
+    /// its orders, even if it was final.
+    RestartTape {
+        /// The number of the next block
+        #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
+        next: u64,
+        /// The hash of the block before it
+        #[arg(value_parser = block_hash)]
+        parent: [u8; 32],
+    },
     /// Name the signers. Each must then sign, and from then on every change needs enough of their signatures
     Signers {
         /// How many must sign: more than half
@@ -208,6 +220,7 @@ impl Edit {
                 edit.set_clerks(&ids)?;
                 format!("named {}", counted(ids.len(), "clerk"))
             }
+            Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Signers { threshold, keys, pinned_only } => {
                 let keys = keys.into_iter().map(Into::into).collect();
                 edit.set_signers(&Signers { threshold, keys }, pinned_only)?;
@@ -272,6 +285,11 @@ fn vouched(roster: &Roster, prefix: Ipv4Net) -> String {
 
 fn public_key(text: &str) -> Result<PublicKey, &'static str> {
     text.parse().map_err(|_| "a public key is 64 hex digits; `evencast pubkey FILE` prints a key file's")
+}
+
+fn block_hash(text: &str) -> Result<[u8; 32], &'static str> {
+    hex::FromHex::from_hex(text)
+        .map_err(|_| "a block's hash is 64 hex digits, as `evencast status` prints it")
 }
 
 fn subnet(text: &str) -> Result<Ipv4Net, &'static str> {

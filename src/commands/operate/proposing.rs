@@ -105,6 +105,10 @@ impl Open {
     }
 
     fn with_edit(mut self, edit: Edit) -> anyhow::Result<(Self, String)> {
+        if let Edit::RestartTape { next, parent } = edit {
+            self.changes.push(Change::RestartTape { next, parent });
+            return Ok((self, format!("the roster's clerks go on from block {next}")));
+        }
         let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
         let draft = scratch.path().join("draft.toml");
         write_draft(&draft, &start)?;

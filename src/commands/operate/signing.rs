@@ -261,10 +261,20 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
         if chain.is_draft() || after.clerks() != roster.clerks() {
             lines.push(format!("the clerks will be {}", list::clerks(&after)));
         }
+        lines.extend(strands(&roster, &after).filter(|_| !chain.is_draft()).map(str::to_owned));
         lines.extend(terms.signers().weakness().filter(|_| chain.is_draft() || terms.signers() != signers));
     }
     lines.extend(chain.suspicions(amendment).iter().map(|it| format!("WARNING: {it}")));
     lines.join("\n")
+}
+
+/// Says so if `after` leaves too few of the last clerks to hand over.
+pub fn strands(before: &Roster, after: &Roster) -> Option<&'static str> {
+    let bench = evencast_tape::Bench::of(after, before.committees().last()?.from)?;
+    (bench.is_stranded() && after.committees().last()?.restart.is_none()).then_some(
+        "this leaves too few clerks to hand over, so the tape STOPS until `evencast venue restart-tape`; `evencast \
+         status` then says where",
+    )
 }
 
 /// Says which of the rules a change alters, and what they were.

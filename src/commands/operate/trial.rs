@@ -14,7 +14,7 @@ use evencast_roster::{Chain, Change, Founding, Signers, Terms};
 use super::edits::Edit;
 use super::files::VenueFiles;
 use super::proposing::Open;
-use super::signing::remember_signing;
+use super::signing::{remember_signing, strands};
 
 const NAME_SIGNERS: &str = "it names no signers, and only they can revoke a key or change a venue that has run. If the \
     venue is yours alone, run `evencast venue found`. If not, its members name signers with `evencast venue signers`, in \
@@ -45,7 +45,7 @@ impl VenueFiles {
                 true
             }
             // Nodes that had run elsewhere would refuse the file, and go on trusting the stolen key.
-            Edit::Revoke { .. } => false,
+            Edit::Revoke { .. } | Edit::RestartTape { .. } => false,
             _ => !has_run_here && !is_marked_as_run(&self.venue, &venue.roster),
         };
         if !is_of_the_founding {
@@ -101,6 +101,7 @@ impl VenueFiles {
             enact(&mut chain, Vec::new())?;
         }
         let (changes, done) = make(&chain)?;
+        let before = chain.terms().roster();
         if !changes.is_empty() {
             let amendment = enact(&mut chain, changes)?;
             remember_signing(&file, &chain, &amendment, false).with_context(|| {
@@ -108,6 +109,7 @@ impl VenueFiles {
             })?;
         }
         write_chain(&self.venue, &chain)?;
+        strands(&before, &chain.terms().roster()).inspect(|it| eprintln!("note: {it}"));
         let next = if is_founding {
             "give this file once to every node and post that does not read it"
         } else {

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use evencast_proto::SecretKey;
-use evencast_types::{Committee, Ending, KeyEnd, KeySpan, Member, NodeId, Roster, Rules, TapeRules};
+use evencast_types::{Committee, Ending, KeyEnd, KeySpan, Member, NodeId, Roster, Rules, TapeEnd, TapeRules};
 
 pub struct Signers {
     /// By id, how often the member's key has been replaced. None once it has left.
@@ -14,14 +14,23 @@ pub struct Signers {
     spans: Vec<KeySpan>,
     committees: Vec<Committee>,
     digests: Vec<[u8; 32]>,
+    /// Where the next roster restarts the tape.
+    pub restart: Option<TapeEnd>,
 }
 
 impl Signers {
     pub(crate) fn found(members: usize, clerks: usize, terms: TapeRules) -> Self {
         let (spans, committees, digests) = Default::default();
         let clerks = (0..clerks as u16).map(NodeId).collect();
-        let mut signers =
-            Self { generations: vec![Some(0); members], clerks, terms, spans, committees, digests };
+        let mut signers = Self {
+            generations: vec![Some(0); members],
+            clerks,
+            terms,
+            spans,
+            committees,
+            digests,
+            restart: None,
+        };
         (0..members as u16).for_each(|id| signers.open_span(NodeId(id)));
         signers
     }
@@ -76,8 +85,8 @@ impl Signers {
             Roster::new("clerks".to_owned(), [0; 32], Rules::default(), members.collect(), Vec::new());
         let roster = roster.expect("the members are distinct");
         let clerks: Vec<_> = self.clerks.iter().filter_map(|&id| roster.member(id)).map(Into::into).collect();
-        if self.committees.last().is_none_or(|it| it.clerks != clerks) {
-            self.committees.push(Committee { from: number, clerks });
+        if self.restart.is_some() || self.committees.last().is_none_or(|it| it.clerks != clerks) {
+            self.committees.push(Committee { from: number, clerks, restart: self.restart.take() });
         }
         self.digests.push(blake3::hash(&number.to_le_bytes()).into());
         let roster = roster.with_history(number, self.spans.clone()).with_committees(self.committees.clone());

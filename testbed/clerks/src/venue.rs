@@ -164,8 +164,13 @@ impl Venue {
 
     /// Signs the changes made through [`Self::signers`]. Each host has the roster within 300 ms.
     pub fn sign_roster(&mut self) {
+        self.sign_roster_for(0..self.hosts.len());
+    }
+
+    /// The same, but the other hosts never hear of it.
+    pub fn sign_roster_for(&mut self, hosts: impl IntoIterator<Item = usize>) {
         self.roster = self.signers.sign();
-        for at in 0..self.hosts.len() {
+        for at in hosts {
             let when = self.now + self.rng.random_range(1..300);
             self.post(at, when, Event::Input(Input::Roster(self.roster.clone())));
         }
@@ -374,6 +379,11 @@ impl Venue {
         let blocks = match host.ledger.append::<Switched>(&certified, &host.roster) {
             Ok([]) | Err(Rejection::Gap | Rejection::RosterBehind) => return,
             Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
+            Err(Rejection::Uncertified)
+                if [certified.tip(), host.ledger.tip()].iter().any(|it| it.is_given_up(&host.roster)) =>
+            {
+                return;
+            }
             appended => appended.unwrap_or_else(|why| panic!("host {at} refused blocks: {why}")),
         };
         if host.conduct == Conduct::Honest {

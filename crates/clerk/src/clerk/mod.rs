@@ -53,8 +53,7 @@ pub struct Clerk<S, D> {
     rng: ChaCha20Rng,
     hold_us: u32,
     is_caught_up: bool,
-    /// Since when the node has been in touch with every member of this roster.
-    hears_everyone: Option<Instant>,
+    hears_everyone: bool,
 
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
@@ -105,7 +104,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             roster,
             hold_us: 0,
             is_caught_up: false,
-            hears_everyone: None,
+            hears_everyone: false,
             stored: ledger.blocks(),
             stored_at: now.mono,
             ledger,
@@ -174,14 +173,12 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
             Input::Roster(roster) => {
-                (self.roster, self.hears_everyone) = (roster, self.hears_everyone.and(Some(now.mono)));
+                self.roster = roster;
                 self.reseat();
             }
             Input::Stored(certified) => self.take_stored(&certified, now.mono),
             Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
-            Input::HearsEveryone(is_so) => {
-                self.hears_everyone = is_so.then(|| self.hears_everyone.unwrap_or(now.mono))
-            }
+            Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
             Input::Hold { us } => self.hold_us = us,
         }
     }
@@ -229,7 +226,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     fn take_stored(&mut self, certified: &Certified, now: Instant) {
         if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
             (self.stored, self.stored_at) = (certified.tip().blocks, now);
-            self.recall.stored(self.stored);
+            self.recall.stored(certified.tip());
             self.shelf.stored(self.stored, now);
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
         }
@@ -250,6 +247,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.engine.iter().for_each(|it| it.set_final_blocks(self.ledger.blocks()));
         if let Some(handover) = &certified.tip().next {
             self.recall.handed_over(&handover.welcomed, now);
+        }
+        if certified.tip().next.is_some()
+            || self.bench.as_ref().is_none_or(|it| it.committee() != certified.tip().committee)
+        {
             self.reseat();
         }
         Ok(blocks)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::{Bench, Hash, Patience, Proposal, Wish, decode, encode};
+use evencast_tape::{Bench, Hash, Patience, Proposal, Tray, Wish, decode, encode};
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
@@ -14,9 +14,6 @@ use crate::engine::{self, Engine, Start};
 use crate::message::Office;
 use crate::store::Disk;
 
-/// When the clerks that have left are a quorum by themselves, any member may hold blocks of theirs that the rest lack. So
-/// the rest go on only after being in touch with every member for so long, in which each gets the roster and is asked.
-const INTERREGNUM: Duration = Duration::from_secs(10);
 /// After a failure, the engine is started again so much later.
 const PAUSE: Duration = Duration::from_secs(1);
 /// The engine keeps each block until the node has stored it, so it is stopped if the node stores none for so long.
@@ -26,8 +23,8 @@ const MOST_FAILURES: u32 = 3;
 
 impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn office(&self) -> Office {
-        let (epoch, named) = self.ledger.tip().term();
-        Office { epoch, committee: self.bench.as_ref().map_or(named, Bench::committee) }
+        let committee = self.bench.as_ref().map_or(self.ledger.tip().term().1, Bench::committee);
+        Office { epoch: self.ledger.tip().epoch_of(committee), committee }
     }
 
     /// How old an honest leader's blocks are at most when its proposal comes: the reports' way and its own.
@@ -37,7 +34,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Call it when the roster or the epoch has changed.
     pub(super) fn reseat(&mut self) {
-        self.bench = self.ledger.bench(&self.roster);
+        let old = std::mem::replace(&mut self.bench, self.ledger.bench(&self.roster));
+        match old.as_ref().zip(self.bench.as_ref()) {
+            Some((old, new)) => self.reports.tray.reseat(old, new),
+            None => self.reports.tray = Tray::default(),
+        }
         let clerks = self.bench.iter().flat_map(Bench::ids).chain(self.roster.clerks().iter().copied());
         self.links.set_peers(&clerks.filter(|&id| id != self.me).collect::<Vec<_>>());
         self.desk.set_rules(self.roster.tape());
@@ -71,25 +72,24 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     fn seat(&mut self, now: Instant) -> Result<(Bench, usize), Standing> {
         let bench = self.bench.clone().ok_or(Standing::CatchingUp)?;
+        if bench.is_stranded() {
+            return Err(Standing::AwaitingSigners);
+        }
         let is_mine =
-            |&at: &usize| !bench.seats()[at].has_left && bench.seats()[at].keys.contains(&self.public);
+            |&at: &usize| !bench.seats()[at].has_left() && bench.seats()[at].keys.contains(&self.public);
         let seat = bench.seat_of(self.me).filter(is_mine).ok_or(Standing::Unseated)?;
         let idle = now - self.moved;
-        let may_have_rivals = bench.committee() != self.ledger.tip().term().1
-            || bench.full_quorum() + bench.quorum() <= bench.seats().len();
-        // The founders of an old venue may have left before there was a tape, and some member is always away.
-        let heard = if self.ledger.blocks() == 0 { Some(self.moved) } else { self.hears_everyone };
-        if may_have_rivals && heard.is_none_or(|it| idle.min(now - it) < INTERREGNUM) {
-            return Err(Standing::AwaitingMembers);
-        }
         if !self.recall.is_sure() && !self.is_caught_up {
             return Err(Standing::CatchingUp);
         }
-        self.recall.decide::<S>((&bench, seat), &self.ledger, idle, now).map_err(|wait| match wait {
+        let decided = self.recall.decide::<S>((&bench, seat), &self.ledger, idle, self.hears_everyone, now);
+        decided.map_err(|wait| match wait {
             Wait::LostBlocks => Standing::LostBlocks,
             Wait::NewEpoch => Standing::AwaitingEpoch,
             Wait::Quorum => Standing::AwaitingQuorum,
             Wait::Everyone => Standing::AwaitingEveryone,
+            Wait::Members => Standing::AwaitingMembers,
+            Wait::Signers => Standing::AwaitingSigners,
         })?;
         // An engine starts from the ledger and forgets all before, so the node must have that on its disk.
         if self.stored < self.ledger.blocks() {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::{Bench, Ledger, decode, encode};
+use evencast_tape::{Bench, Ledger, Tip, decode, encode};
 use evencast_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +46,8 @@ struct Own {
     health: Health,
     /// The epoch and view of its highest vote.
     voted: (u64, u64),
-    /// How many blocks the node has said that it stored.
-    stored: u64,
+    /// The committee of the last block that the node has said that it stored, and how many blocks that made.
+    stored: (u32, u64),
 }
 
 /// Why a clerk does not vote yet.
@@ -58,6 +58,8 @@ pub enum Wait {
     NewEpoch,
     Quorum,
     Everyone,
+    Members,
+    Signers,
 }
 
 pub struct Recall {
@@ -116,8 +118,8 @@ impl Recall {
         self.change(Own { voted: self.own.voted.max(rank(vote)), ..self.own });
     }
 
-    pub fn stored(&mut self, blocks: u64) {
-        self.change(Own { stored: self.own.stored.max(blocks), ..self.own });
+    pub fn stored(&mut self, tip: &Tip) {
+        self.change(Own { stored: self.own.stored.max((tip.committee, tip.blocks)), ..self.own });
     }
 
     /// The vote is not checked here, since a false one harms only the clerk that sent it.
@@ -184,13 +186,14 @@ impl Recall {
         (bench, seat): (&Bench, usize),
         ledger: &Ledger,
         idle: Duration,
+        hears_every_member: bool,
         now: Instant,
     ) -> Result<(), Wait> {
-        if ledger.blocks() < self.own.stored {
+        if (bench.committee(), ledger.blocks()) < self.own.stored {
             return Err(Wait::LostBlocks);
         }
         let Some(nonce) = self.nonce else { return Ok(()) };
-        let office = Office { epoch: ledger.tip().term().0, committee: bench.committee() };
+        let office = Office { epoch: ledger.tip().epoch_of(bench.committee()), committee: bench.committee() };
         let others = || bench.ids().filter(|&id| id != bench.seats()[seat].id);
         let hellos = others().filter_map(|id| self.hello(id, now)).filter(|it| it.office == office);
         let answers: Vec<_> =
@@ -226,6 +229,20 @@ impl Recall {
             && !is_everyone
         {
             return Err(if answers.len() + 1 < bench.quorum() { Wait::Quorum } else { Wait::Everyone });
+        }
+        // A quorum may have signed a block that none of these clerks remembers. Any member could hold it, and so could
+        // a clerk that has left, whom nobody can ask.
+        let has_voted = certificate.is_some() || self.own.health == Health::Forgetful;
+        let is_restart = office.committee != ledger.tip().term().1;
+        if has_voted
+            && !is_restart
+            && witnesses + usize::from(self.own.health == Health::Whole) < bench.third()
+        {
+            if bench.seats().iter().any(|it| it.has_left()) {
+                return Err(Wait::Signers);
+            } else if !hears_every_member {
+                return Err(Wait::Members);
+            }
         }
         self.assure();
         Ok(())

@@ -114,11 +114,11 @@ impl<S: Suite> Scheme<S> {
         self.0.labels[seat].clone()
     }
 
-    /// The engine's quorum is fixed for an epoch. When clerks have left the venue, and a quorum of the rest is smaller,
+    /// The engine's quorum is fixed for an epoch. When clerks have left the venue, and the rest are fewer,
     /// these of their seats make up the difference by echoing this clerk's votes. No certificate counts them.
     pub fn stand_ins(&self) -> impl Iterator<Item = usize> {
         let bench = self.bench();
-        let left = bench.seats().iter().enumerate().filter(|it| it.1.has_left).map(|it| it.0);
+        let left = bench.seats().iter().enumerate().filter(|it| it.1.has_left()).map(|it| it.0);
         left.take(bench.full_quorum() - bench.quorum())
     }
 

@@ -52,6 +52,10 @@ impl Clerking {
         self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
     }
 
+    pub fn awaits_signers(&self) -> bool {
+        self.office.as_ref().is_some_and(|it| it.clerk.status().standing == Standing::AwaitingSigners)
+    }
+
     pub fn status(&self) -> Option<ClerkStatus> {
         let failed =
             self.failure.as_ref().map(|(why, _)| ClerkStatus { voting: false, detail: Some(why.clone()) });

@@ -322,6 +322,10 @@ impl Keeper {
         }
         self.desk.status.store(Arc::new(TapeStatus {
             stopped_because: trouble,
+            next: self.replica.ledger().blocks(),
+            hash: hex::encode(self.replica.ledger().tip().hash),
+            needs_restart: bench.as_ref().is_some_and(|it| it.is_stranded())
+                || self.clerking.awaits_signers(),
             ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),

@@ -11,6 +11,10 @@ pub struct TapeStatus {
     /// The node holds the blocks `first..next`.
     pub first: u64,
     pub next: u64,
+    /// What block `next` will name as its parent.
+    pub hash: String,
+    /// Too few of the clerks in office are left to go on from there.
+    pub needs_restart: bool,
     /// How long ago the last block ended. With no block, it is how long the node has waited for one.
     pub lag_ms: u64,
     /// How far the last block ends in the future, after the clerks' clocks were ahead. Every order is late until then.
@@ -43,7 +47,15 @@ pub struct ClerkStatus {
 impl TapeStatus {
     pub(super) fn completed(self, now: Instant, tape: &Reader, hold: Duration) -> Self {
         let (numbers, lag) = (tape.numbers(), tape.lag(now));
+        let is_stopped = lag > STOPPED_AFTER && tape.is_still(now);
         let no_quorum = || {
+            if self.needs_restart {
+                return format!(
+                    "too many clerks were removed or replaced before they had handed over; if no node has more \
+                     blocks, the signers can go on with `evencast venue restart-tape {} {}`",
+                    self.next, self.hash
+                );
+            }
             format!(
                 "it needs {} of its {} clerks, running and in touch, and all of them if one has lost its disk",
                 self.quorum, self.clerks
@@ -51,10 +63,9 @@ impl TapeStatus {
         };
         Self {
             first: numbers.start,
-            next: numbers.end,
+            needs_restart: self.needs_restart && is_stopped,
             lag_ms: lag.as_millis() as u64,
-            stopped_because: (lag > STOPPED_AFTER && tape.is_still(now))
-                .then(|| self.stopped_because.clone().unwrap_or_else(no_quorum)),
+            stopped_because: is_stopped.then(|| self.stopped_because.clone().unwrap_or_else(no_quorum)),
             hold_us: hold.as_micros() as u64,
             ..self
         }

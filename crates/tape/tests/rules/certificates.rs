@@ -80,7 +80,7 @@ fn a_brief_expands_to_its_blocks_only_with_the_tapes_own_batches() {
 }
 
 #[test]
-fn the_last_founder_in_the_venue_cannot_sign_a_proof_for_the_founders_alone() {
+fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
     let tape = Tape::new(4);
     // Rosters 1, 2 and 3 have each removed one founder.
     let span = |id: u32| KeySpan {
@@ -88,13 +88,17 @@ fn the_last_founder_in_the_venue_cannot_sign_a_proof_for_the_founders_alone() {
         ..KeySpan::open(NodeId(id as u16), key(id as usize).public(), 0)
     };
     let founders = &tape.roster.committees()[0].clerks;
-    let committees = (0..4).map(|from| Committee { from, clerks: founders[..4 - from as usize].to_vec() });
+    let committees =
+        (0..4).map(|from| Committee { from, clerks: founders[..4 - from as usize].to_vec(), restart: None });
     let now =
         roster("venue", 1).with_history(3, (0..4).map(span).collect()).with_committees(committees.collect());
     let now = now.with_digests(vec![tape.roster.digest(); 4]);
     assert!(tape.certify(&one_block(&tape), 0..3).is_genuine::<Production>(&now));
-    let alone = tape.certify(&one_block(&tape), 0..1);
-    assert!(!alone.is_genuine::<Production>(&now));
-    // A node whose tape the founders have never handed over must take it, or the tape would stop for good.
-    assert!(tape.ledger.clone().append::<Production>(&alone, &now).is_ok());
+    let append = |seats: &[usize]| {
+        let certified = tape.certify(&one_block(&tape), seats.iter().copied());
+        assert!(!certified.is_genuine::<Production>(&now));
+        tape.ledger.clone().append::<Production>(&certified, &now).is_ok()
+    };
+    // The two that roster 2 left are in every quorum of the four.
+    assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(append), [true, false, false]);
 }

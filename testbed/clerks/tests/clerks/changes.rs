@@ -66,27 +66,108 @@ fn a_power_cut_at_any_moment_of_a_handover_costs_only_time() {
 
 #[test]
 fn the_rest_go_on_once_the_signers_remove_dead_clerks() {
-    for (clerks, dead, ms) in [(2, 1, 4000), (3, 1, 4000), (4, 2, 4000), (7, 5, 13_000)] {
+    for (clerks, dead) in [(2, 1), (3, 1), (3, 2), (4, 2), (7, 4)] {
         let mut venue = running(33, clerks, clerks);
         (0..dead).for_each(|at| venue.kill(at));
         venue.run(3000);
         (0..dead).for_each(|id| venue.signers.remove(id as u16));
         venue.sign_roster();
-        assert_live(&mut venue, ms);
+        assert_live(&mut venue, 4000);
         venue.run(2000);
         assert_eq!(committee(&venue, dead), 1);
     }
 }
 
-#[test]
-fn new_clerks_take_over_when_all_the_old_ones_are_removed_at_once() {
-    let mut venue = running(34, 1, 3);
-    venue.signers.remove(0);
-    venue.signers.set_clerks(1..3);
+/// No block is made for a minute. The signers then name the end of this host's tape, and it goes on from there.
+#[track_caller]
+fn assert_needs_restart(venue: &mut Venue, at: usize) {
+    venue.run(5000);
+    let end = venue.hosts[at].ledger.tip().place();
+    venue.orders_per_s = 5.0;
+    venue.run(60_000);
+    assert_eq!(venue.hosts[at].ledger.tip().place(), end);
+    assert_eq!(venue.status(at).unwrap().standing, Standing::AwaitingSigners);
+    venue.signers.restart = Some(end);
     venue.sign_roster();
-    venue.run(300);
-    venue.kill(0);
-    assert_live(&mut venue, 13_000);
+    assert_live(venue, 6000);
+}
+
+#[test]
+fn only_the_signers_restart_a_tape_whose_removed_clerks_are_a_quorum() {
+    for (clerks, removed) in [(1, 1), (3, 3), (4, 3), (7, 5)] {
+        let mut venue = running(34, clerks, clerks + 2);
+        (0..removed).for_each(|id| venue.signers.remove(id));
+        venue.signers.set_clerks(removed..clerks as u16 + 2);
+        venue.sign_roster();
+        venue.run(300);
+        (0..removed).for_each(|id| venue.kill(id.into()));
+        // The signers fetch the last blocks from the removed clerks' disks.
+        let longest = venue.hosts.iter().max_by_key(|it| it.ledger.blocks()).unwrap().tape.clone();
+        venue.kill(clerks);
+        venue.hosts[clerks].tape = longest;
+        venue.hosts[clerks].cut_tape(usize::MAX);
+        venue.start(clerks);
+        assert_needs_restart(&mut venue, clerks);
+    }
+}
+
+#[test]
+fn the_last_clerk_does_not_go_on_alone_if_it_has_lost_its_disk() {
+    let mut venue = running(37, 3, 4);
+    venue.kill(1);
+    venue.run(2000);
+    [0, 2].into_iter().for_each(|at| venue.kill(at));
+    venue.swap_disk(0, Default::default());
+    venue.hosts[0].cut_tape(0);
+    (1..3).for_each(|id| venue.signers.remove(id));
+    venue.sign_roster();
+    venue.start(0);
+    assert_needs_restart(&mut venue, 0);
+}
+
+#[test]
+fn new_holders_of_a_quorums_keys_make_no_blocks_beside_the_old_ones() {
+    for (clerks, replaced) in [(1, 1), (3, 3), (4, 3)] {
+        let mut venue = running(38, clerks, clerks);
+        (0..replaced).for_each(|at| venue.signers.replace_key(at as u16));
+        venue.sign_roster_for(replaced..clerks);
+        (replaced..clerks).for_each(|at| venue.hosts[at].side = 1);
+        for at in 0..replaced {
+            let new = venue.add_twin(at);
+            (venue.hosts[at].conduct, venue.hosts[new].conduct) = (Conduct::Honest, Conduct::Honest);
+            // It is restored from a backup of the old holder.
+            (venue.hosts[new].tape, venue.hosts[new].side) = (venue.hosts[at].tape.clone(), 1);
+            venue.hosts[new].cut_tape(usize::MAX);
+            venue.swap_disk(new, venue.hosts[at].disk.copy());
+            venue.start(new);
+        }
+        venue.run(20_000);
+        assert!(venue.hosts[0].ledger.blocks() > venue.hosts[clerks].ledger.blocks() + 100);
+        assert_eq!(venue.status(clerks).unwrap().standing, Standing::AwaitingSigners);
+    }
+}
+
+#[test]
+fn a_restart_that_names_too_early_a_block_stops_the_tape_until_another_names_the_last() {
+    let mut venue = running(39, 4, 5);
+    let early = venue.hosts[0].ledger.tip().place();
+    venue.run(1000);
+    (2..4).for_each(|at| venue.kill(at));
+    venue.run(2000);
+    let blocks = venue.record.blocks.len();
+    venue.signers.restart = Some(early);
+    venue.sign_roster();
+    (2..4).for_each(|at| venue.start(at));
+    venue.run(10_000);
+    assert_eq!(venue.record.blocks.len(), blocks);
+    venue.signers.restart = Some(venue.hosts[0].ledger.tip().place());
+    venue.sign_roster();
+    assert_live(&mut venue, 6000);
+    // A new disk follows the tape past both.
+    venue.kill(4);
+    venue.hosts[4].cut_tape(0);
+    venue.start(4);
+    assert_live(&mut venue, 3000);
 }
 
 #[test]
@@ -115,7 +196,6 @@ fn a_clerk_that_is_cut_off_does_not_go_on_alone_when_its_signers_remove_the_othe
     venue.run(300);
     (1..4).for_each(|at| venue.kill(at));
     venue.run(30_000);
-    assert_eq!(venue.status(0).unwrap().standing, Standing::AwaitingMembers);
     venue.hosts[0].side = 0;
-    assert_live(&mut venue, 14_000);
+    assert_needs_restart(&mut venue, 0);
 }
