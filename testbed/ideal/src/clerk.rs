@@ -17,7 +17,7 @@ pub struct Clerk {
 impl Clerk {
     /// It is given what its node's log holds past the cut.
     pub fn new<S: Suite, L: Store>(now: WallTime, core: &Core<S, L>, ledger: &Ledger) -> Self {
-        let mut desk = Desk::new(ledger, core.roster().tape().receipt_lead);
+        let mut desk = Desk::new(ledger, core.roster().tape());
         for publisher in (0..core.roster().id_limit()).map(|id| NodeId(id as u16)) {
             let _ = core.store().read(publisher, ledger.cut().end(publisher), &mut |batch| {
                 let hash = batch.receipt().hash();

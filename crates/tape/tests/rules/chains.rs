@@ -1,6 +1,7 @@
 //! Forks, openings, and batches that only a successor proves.
 
 use evencast_proto::Closure;
+use evencast_types::Sequence;
 
 use super::*;
 
