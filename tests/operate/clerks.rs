@@ -78,3 +78,46 @@ fn a_running_tape_passes_to_the_named_clerks_and_takes_up_new_terms() {
     venue.publish("a", "after");
     venue.wait_for_tape(&["a", "b", "d"], &["before", "after"]);
 }
+
+#[test]
+fn in_a_venue_with_auctions_every_instant_lies_on_the_grid() {
+    let venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
+    venue.ok("venue export --editable next.toml");
+    venue.shell("printf '[tape]\\nhold_ms = 100\\nauction_ms = 3000\\n' >> next.toml");
+    assert!(venue.fails("venue propose from next.toml").contains("auction_ms must be from 0 to 1000"));
+    venue.shell("sed -i 's/auction_ms = 3000/auction_ms = 300/' next.toml");
+    venue.enact_alone("from next.toml");
+    assert!(venue.ok("venue list").contains("auction_ms = 300"));
+    for name in ["a", "b", "c"] {
+        wait_until(|| venue.status(name)["tape"]["hold_us"].as_u64() >= Some(100_000));
+        venue.publish(name, name);
+    }
+    let blocks = venue.blocks("b", 3);
+    let orders: Vec<_> = blocks.iter().flat_map(|block| block["orders"].as_array().unwrap()).collect();
+    assert_eq!(orders.len(), 3);
+    for order in orders {
+        let [instant, time] = ["instant_ns", "time_ns"]
+            .map(|it| order[it].to_string().trim_matches('"').parse::<u64>().unwrap());
+        assert!(instant % 300_000_000 == 0 && time >= instant, "{order}");
+    }
+}
+
+#[test]
+fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
+    let mut venue = Venue::new(&["a", "b", "c"]);
+    venue.ok("venue clerks c");
+    ["a", "b", "c"].iter().for_each(|name| venue.start(name));
+    venue.wait_until_healthy("a");
+    venue.publish("a", "before");
+    venue.wait_for_tape(&["a", "b"], &["before"]);
+    venue.stop("c", "KILL");
+    venue.ok("venue clerks a b");
+    venue.ok("venue remove c");
+    let end = |name| Some(venue.status(name)["tape"].clone()).filter(|it| it["needs_restart"] == true);
+    wait_until(|| end("a").zip(end("b")).is_some_and(|(a, b)| a["hash"] == b["hash"]));
+
+    venue.restart_tape("a");
+    venue.publish("a", "after");
+    venue.wait_for_tape(&["a", "b"], &["before", "after"]);
+}

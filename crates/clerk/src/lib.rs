@@ -55,6 +55,12 @@ pub enum Input {
         batch: Batch,
         arrived: WallTime,
     },
+    /// A well-signed batch that its publisher has sent to the clerks alone.
+    Offer {
+        batch: Batch,
+    },
+    /// All the members of whose equivocation the node holds proof.
+    Accused(Vec<NodeId>),
     Roster(Arc<Roster>),
     /// The node has synced these blocks, whoever gave them to it. They come in order.
     Stored(Arc<Certified>),
@@ -92,6 +98,7 @@ pub enum Standing {
     AwaitingQuorum,
     AwaitingEveryone,
     AwaitingMembers,
+    AwaitingSigners,
     Failed(String),
 }
 
@@ -107,7 +114,10 @@ impl fmt::Display for Standing {
             Self::AwaitingEveryone => {
                 "a clerk has lost votes from its disk, so this one waits to hear from every clerk"
             }
-            Self::AwaitingMembers => "the clerks that were removed may have made more blocks, so it waits to hear from every member",
+            Self::AwaitingMembers => {
+                "too many clerks have lost their disks, so it waits to hear from every member"
+            }
+            Self::AwaitingSigners => "too few of the clerks in office are left, so it waits for the signers",
             Self::Failed(why) => why,
         })
     }

@@ -1,5 +1,6 @@
 //! The short form of a stretch of blocks, for a member that has their batches already.
 
+use evencast_proto::Closure;
 use evencast_proto::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ struct ShortBlock {
     /// For each entry, in order of publisher: the step from the last publisher, then the step from that publisher's
     /// last end, with the entry's timing in its low bits.
     steps: Vec<u64>,
+    closed: Vec<(NodeId, Closure)>,
 }
 
 /// It takes about two bytes for each batch, where a [`Certified`] takes fifty.
@@ -41,6 +43,7 @@ impl Brief {
                 roster: (block.roster != roster).then_some(block.roster),
                 hold_us: block.hold_us,
                 steps: steps_of(block, &cut, &instant_of),
+                closed: block.closed.clone(),
             };
             cut.advance(block);
             roster = block.roster;
@@ -71,7 +74,15 @@ impl Brief {
         for (number, short) in (before.blocks()..).zip(&self.blocks) {
             roster = short.roster.unwrap_or(roster);
             let entries = entries_of(short, &cut, &mut batch_of)?;
-            let mut block = Block { number, end: short.end, parent, roster, hold_us: short.hold_us, entries };
+            let mut block = Block {
+                number,
+                end: short.end,
+                parent,
+                roster,
+                hold_us: short.hold_us,
+                entries,
+                closed: short.closed.clone(),
+            };
             block.sort();
             cut.advance(&block);
             parent = block.hash();

@@ -19,6 +19,7 @@ mod ledger;
 mod patience;
 mod proposal;
 mod report;
+mod seams;
 pub mod slot;
 mod tray;
 

@@ -20,8 +20,10 @@ use crate::{Conduct, Host, Record, Signers, SimDisk};
 
 /// A node asks its peers for blocks when its own clerk has given it none for so long.
 const QUIET_MS: u64 = 300;
+/// Publishers sign their batches for an auction in the last so long that their hold allows.
+const AUCTION_CLOSING_MS: u64 = 50;
 /// A colluder reads an order so much before the honest do.
-const HEAD_START_MS: u64 = 3;
+pub(crate) const HEAD_START_MS: u64 = 3;
 
 pub struct Plan {
     pub seed: u64,
@@ -50,7 +52,7 @@ pub struct Venue {
     pub hosts: Vec<Host>,
     pub signers: Signers,
     roster: Arc<Roster>,
-    publishers: Vec<Publisher>,
+    pub(crate) publishers: Vec<Publisher>,
     /// The members that publish, with the running total of their shares.
     shares: Vec<(NodeId, f64)>,
     waiting: Vec<NodeId>,
@@ -162,8 +164,13 @@ impl Venue {
 
     /// Signs the changes made through [`Self::signers`]. Each host has the roster within 300 ms.
     pub fn sign_roster(&mut self) {
+        self.sign_roster_for(0..self.hosts.len());
+    }
+
+    /// The same, but the other hosts never hear of it.
+    pub fn sign_roster_for(&mut self, hosts: impl IntoIterator<Item = usize>) {
         self.roster = self.signers.sign();
-        for at in 0..self.hosts.len() {
+        for at in hosts {
             let when = self.now + self.rng.random_range(1..300);
             self.post(at, when, Event::Input(Input::Roster(self.roster.clone())));
         }
@@ -197,7 +204,7 @@ impl Venue {
         }
     }
 
-    fn post(&mut self, at: usize, when: u64, event: Event) {
+    pub(crate) fn post(&mut self, at: usize, when: u64, event: Event) {
         self.posted += 1;
         if self.hosts[at].is_up() {
             self.hosts[at].inbox.insert((when, self.posted), event);
@@ -214,6 +221,10 @@ impl Venue {
             self.waiting.extend((publisher.waiting == 0).then_some(publisher.id));
             publisher.waiting += 1;
         }
+        let soonest = self.now + self.plan.hold_ms;
+        if self.next_auction(soonest) > soonest + AUCTION_CLOSING_MS {
+            return;
+        }
         for id in std::mem::take(&mut self.waiting) {
             if self.publishers[id.index()].free_at <= self.now {
                 self.publishers[id.index()].free_at = self.now + BATCH_EVERY.as_millis() as u64;
@@ -229,11 +240,17 @@ impl Venue {
         }
     }
 
+    /// The first instant from `ms` on that an order may have.
+    pub(crate) fn next_auction(&self, ms: u64) -> u64 {
+        (self.plan.terms.next_auction(BEGINNING + Duration::from_millis(ms)) - BEGINNING).as_millis() as u64
+    }
+
     /// A reaction is made `early` before the batches that are signed now will land, and is dated just before them.
-    fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
-        let lands = self.now + self.plan.hold_ms;
+    pub(crate) fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
+        let lands = self.next_auction(self.now + self.plan.hold_ms);
+        let within_us = if self.plan.terms.auction.is_zero() { 500 } else { 0 };
         let instant =
-            BEGINNING + Duration::from_millis(lands) + Duration::from_micros(early.map_or(500, |_| 499));
+            BEGINNING + Duration::from_micros(lands * 1000 + within_us - u64::from(early.is_some()));
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         for at in 0..self.hosts.len() {
@@ -362,6 +379,11 @@ impl Venue {
         let blocks = match host.ledger.append::<Switched>(&certified, &host.roster) {
             Ok([]) | Err(Rejection::Gap | Rejection::RosterBehind) => return,
             Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
+            Err(Rejection::Uncertified)
+                if [certified.tip(), host.ledger.tip()].iter().any(|it| it.is_given_up(&host.roster)) =>
+            {
+                return;
+            }
             appended => appended.unwrap_or_else(|why| panic!("host {at} refused blocks: {why}")),
         };
         if host.conduct == Conduct::Honest {

@@ -17,7 +17,7 @@ pub struct Clerk {
 impl Clerk {
     /// It is given what its node's log holds past the cut.
     pub fn new<S: Suite, L: Store>(now: WallTime, core: &Core<S, L>, ledger: &Ledger) -> Self {
-        let mut desk = Desk::new(ledger, core.roster().tape().receipt_lead);
+        let mut desk = Desk::new(ledger, core.roster().tape());
         for publisher in (0..core.roster().id_limit()).map(|id| NodeId(id as u16)) {
             let _ = core.store().read(publisher, ledger.cut().end(publisher), &mut |batch| {
                 let hash = batch.receipt().hash();
@@ -34,7 +34,7 @@ impl Clerk {
                 TapeNews::Notice(it) => self.desk.notice(it.publisher, it.instant, it.seal, arrived.wall),
                 TapeNews::Offer(batch) => {
                     let hash = batch.receipt().hash();
-                    self.desk.hold(batch, hash, arrived.wall);
+                    self.desk.offer(batch, hash, arrived.wall);
                 }
                 _ => {}
             }
@@ -59,13 +59,14 @@ impl Clerk {
         let stance = Stance {
             roster: RosterMark { number: roster.number(), digest: roster.digest() },
             hold_us: 0,
+            closing: Stance::chains_to_close(roster, &core.accused(), ledger.cut()),
             wish: successor.map(|committee| Wish { epoch: ledger.tip().term().0, committee }),
         };
         while let Some(mut sighting) = self.desk.sighting(now, most_rows(bench)) {
             if colludes {
                 (sighting.on_time, sighting.late) = Default::default();
             }
-            self.reports.add(Report::sign::<S>(sighting, stance, bench, key));
+            self.reports.add(Report::sign::<S>(sighting, stance.clone(), bench, key));
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use evencast_proto::Final;
 use evencast_proto::batch::Batch;
-use evencast_proto::{Final, Link};
 use evencast_tape::{Block, Certified, Entry, Ledger, Placed};
 use evencast_types::Instant;
 
@@ -55,10 +55,7 @@ impl Reel {
 
     pub fn append(&mut self, now: Instant, certified: Certified, batch_of: impl Fn(&Entry) -> Batch) {
         self.ledger.replay(&certified).expect("a proposal follows its parent");
-        let link =
-            |it: &Entry| Link { publisher: it.publisher, place: it.place(), batch: Some(batch_of(it)) };
-        let links = certified.blocks.iter().flat_map(|it| &it.entries).map(link).collect();
-        let news = Final { roster: self.ledger.tip().roster.number, links, ..Final::default() };
+        let news = Block::as_final(&certified.blocks, |entry| Some(batch_of(entry)));
         let bytes = news.links.iter().flat_map(|it| &it.batch).map(|it| it.bytes().len() as u64).sum();
         let is_due = !news.links.is_empty()
             && self.checkpoints.last().is_some_and(|last| now >= last.at + CHECKPOINT_EVERY);
@@ -69,10 +66,7 @@ impl Reel {
     }
 
     fn add_checkpoint(&mut self) {
-        let links =
-            self.ledger.cut().heads().map(|(publisher, place)| Link { publisher, place, batch: None });
-        let cut =
-            Final { roster: self.ledger.tip().roster.number, links: links.collect(), ..Final::default() };
+        let cut = self.ledger.as_final();
         let at = self.stretches.last().map_or(Instant::ZERO, |it| it.at);
         self.checkpoints.push(Checkpoint { next: self.len(), cut, at });
     }

@@ -52,9 +52,9 @@ pub struct Clerk<S, D> {
     roster: Arc<Roster>,
     rng: ChaCha20Rng,
     hold_us: u32,
+    accused: Vec<NodeId>,
     is_caught_up: bool,
-    /// Since when the node has been in touch with every member of this roster.
-    hears_everyone: Option<Instant>,
+    hears_everyone: bool,
 
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
@@ -97,15 +97,16 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     pub fn new(Setup { me, secret, roster, ledger, seed }: Setup, disk: D, now: Now) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (log, store, found) = Log::open(disk);
-        let mut desk = Desk::new(&ledger, roster.tape().receipt_lead);
+        let mut desk = Desk::new(&ledger, roster.tape());
         let mut clerk = Self {
             me,
             public: secret.public(),
             secret,
             roster,
             hold_us: 0,
+            accused: Vec::new(),
             is_caught_up: false,
-            hears_everyone: None,
+            hears_everyone: false,
             stored: ledger.blocks(),
             stored_at: now.mono,
             ledger,
@@ -173,15 +174,18 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.shelf.offer(&row, &batch);
                 self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
+            Input::Offer { batch } => {
+                let hash = batch.receipt().hash();
+                self.desk.offer(batch, hash, now.wall);
+            }
+            Input::Accused(accused) => self.accused = accused,
             Input::Roster(roster) => {
-                (self.roster, self.hears_everyone) = (roster, self.hears_everyone.and(Some(now.mono)));
+                self.roster = roster;
                 self.reseat();
             }
             Input::Stored(certified) => self.take_stored(&certified, now.mono),
             Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
-            Input::HearsEveryone(is_so) => {
-                self.hears_everyone = is_so.then(|| self.hears_everyone.unwrap_or(now.mono))
-            }
+            Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
             Input::Hold { us } => self.hold_us = us,
         }
     }
@@ -229,7 +233,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     fn take_stored(&mut self, certified: &Certified, now: Instant) {
         if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
             (self.stored, self.stored_at) = (certified.tip().blocks, now);
-            self.recall.stored(self.stored);
+            self.recall.stored(certified.tip());
             self.shelf.stored(self.stored, now);
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
         }
@@ -250,6 +254,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.engine.iter().for_each(|it| it.set_final_blocks(self.ledger.blocks()));
         if let Some(handover) = &certified.tip().next {
             self.recall.handed_over(&handover.welcomed, now);
+        }
+        if certified.tip().next.is_some()
+            || self.bench.as_ref().is_none_or(|it| it.committee() != certified.tip().committee)
+        {
             self.reseat();
         }
         Ok(blocks)
@@ -304,7 +312,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let Some(bench) = &self.bench else { return };
         while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
             let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
-            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono) };
+            let closing = Stance::chains_to_close(&self.roster, &self.accused, self.ledger.cut());
+            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), closing };
             self.reports.add_own(Report::sign::<S>(sighting, stance, bench, &self.secret));
         }
     }

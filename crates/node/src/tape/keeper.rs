@@ -7,13 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::{Production, SecretKey};
+use evencast_proto::{Final, Production, SecretKey};
 use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_sys::host::clock;
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
+use super::herald::Herald;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
 use crate::clocks::Clocks;
 
@@ -49,6 +50,7 @@ struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
+    herald: Herald,
     terms: Terms,
     time: VenueTime,
     claims: Claims,
@@ -61,7 +63,12 @@ struct Keeper {
     tended_at: Instant,
 }
 
-pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) {
+pub(super) fn run(
+    setup: Setup,
+    desk: Arc<Desk>,
+    inbox: &mpsc::Receiver<Input>,
+    core: mpsc::SyncSender<Final>,
+) {
     let open = || -> std::io::Result<_> {
         let untaped = untaped::load_or_note(&setup.dir, setup.log_ends.clone())?;
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
@@ -93,10 +100,12 @@ pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) 
             roster,
             peers: Vec::new(),
             own_reach: Duration::ZERO,
-            is_caught_up: false,
+            has_met_peers: false,
             is_behind: false,
             has_posts: false,
+            accused: Vec::new(),
         },
+        herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         clerking: Clerking::new(untaped),
         setup,
         desk,
@@ -131,7 +140,7 @@ impl Stream for Logged<'_> {
     }
 
     fn has_started(&self) -> bool {
-        self.1.is_caught_up
+        self.1.has_met_peers
     }
 
     fn has_room(&self) -> bool {
@@ -233,7 +242,11 @@ impl Keeper {
             self.publish_status();
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
-        match (has_more || has_batches, self.replica.is_waiting()) {
+        if self.herald.tell(self.replica.ledger()) {
+            self.desk.shared.waker.wake();
+        }
+        let has_more = has_more || has_batches || self.herald.has_unread(self.replica.ledger());
+        match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,
@@ -311,6 +324,7 @@ impl Keeper {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
         clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.accuse(&outlook.accused);
         clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
     }
 
@@ -322,6 +336,10 @@ impl Keeper {
         }
         self.desk.status.store(Arc::new(TapeStatus {
             stopped_because: trouble,
+            next: self.replica.ledger().blocks(),
+            hash: hex::encode(self.replica.ledger().tip().hash),
+            needs_restart: bench.as_ref().is_some_and(|it| it.is_stranded())
+                || self.clerking.awaits_signers(),
             ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),

@@ -1,7 +1,7 @@
 //! The core's part in the tape. It sends notices and offers to the clerks, and holds its chains to what is final. The
 //! rest it only carries, since clerking and checking certificates are slow work, for other threads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,12 +10,12 @@ use evencast_types::{NodeId, Now};
 use super::Core;
 use crate::admission::cost;
 use crate::crypto::Suite;
-use crate::finality::Final;
+use crate::finality::{Closure, Final, Link};
 use crate::publish::offers;
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Header};
 use crate::wire::notice::Notice;
 use crate::wire::{Frame, Piece};
 
@@ -35,12 +35,17 @@ pub enum TapeNews {
 }
 
 #[derive(Default)]
-pub(super) struct Carried(VecDeque<(Now, TapeNews)>);
+pub(super) struct Carried {
+    news: VecDeque<(Now, TapeNews)>,
+    /// The last that the tape has said of each chain, while that waits for a roster.
+    deferred: BTreeMap<NodeId, Link>,
+    closed: BTreeMap<NodeId, Closure>,
+}
 
 impl Carried {
     fn push(&mut self, arrived: Now, news: TapeNews) {
-        if self.0.len() < MOST_WAITING {
-            self.0.push_back((arrived, news));
+        if self.news.len() < MOST_WAITING {
+            self.news.push_back((arrived, news));
         }
     }
 }
@@ -55,15 +60,25 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        // Subscribers are told of a new holder before its first order, and only the roster knows of one.
+        let lacks_roster = news.roster > self.context.roster.number();
+        while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
+            self.streams.settle::<S>(now, &mut self.context, &link);
+        }
         news.seams.iter().for_each(|&(publisher, seam)| self.streams.add_seam(publisher, seam));
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);
+            } else if lacks_roster {
+                self.tape.deferred.insert(link.publisher, link.clone());
             } else {
                 self.streams.settle::<S>(now, &mut self.context, link);
             }
         }
-        news.closed.iter().for_each(|&(publisher, closure)| self.streams.close(publisher, closure));
+        self.tape.closed.extend(news.closed.iter().copied());
+        while !lacks_roster && let Some((publisher, closure)) = self.tape.closed.pop_first() {
+            self.streams.close(publisher, closure);
+        }
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
@@ -106,7 +121,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if let Some((now, notice)) = self.publisher.hold.own_notices.pop_front() {
             return Some((now, TapeNews::Notice(notice)));
         }
-        self.tape.0.pop_front()
+        self.tape.news.pop_front()
     }
 
     pub fn send_tape_note(&mut self, to: NodeId, note: &[u8]) {
@@ -148,7 +163,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         let last = self.streams.final_head(from).end;
         let batch = self.assembly.handle_piece(now, from, piece);
-        let Some(batch) = batch.filter(|it| it.header().previous.end >= last) else { return };
+        // No block shows what was confirmed before the tape, so there this node's log stands in for it.
+        let may_attach = |header: &Header| match header.inherits() {
+            true => self.has_started && header.previous == self.streams.head(from),
+            false => header.previous.end >= last,
+        };
+        let Some(batch) = batch.filter(|it| may_attach(it.header())) else { return };
         let (receipt, roster) = (batch.receipt(), &self.context.roster);
         if !(receipt.is_signed::<S>(roster) && is_under_ceiling(roster, from, piece.end)) {
             self.context.counters.dropped_bad_signature += 1;

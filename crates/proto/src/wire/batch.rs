@@ -48,6 +48,11 @@ impl Header {
         self.first > self.previous.end
     }
 
+    /// An opening with no instant brings a chain onto the tape that was confirmed before there was one.
+    pub fn inherits(&self) -> bool {
+        self.count == 0 && self.instant == WallTime::ZERO
+    }
+
     /// Whether this opening jumps over the batch that ends at `end`.
     pub fn passes_over(&self, end: Sequence) -> bool {
         self.previous.end < end && end < self.first
@@ -113,6 +118,14 @@ impl Receipt {
             roster.name(),
             roster.member(self.header.publisher).into_iter().flat_map(|it| &it.keys),
         )
+    }
+
+    /// By any key that its publisher has had.
+    pub fn was_signed<S: Suite>(&self, roster: &Roster) -> bool {
+        let id = self.header.publisher;
+        let ended = roster.key_spans(id).iter().filter(|span| span.end.is_some()).map(|span| &span.key);
+        self.is_signed::<S>(roster)
+            || self.is_signed_by::<S>(roster.name(), ended.chain(roster.former_keys(id)))
     }
 
     pub fn is_signed_by<'a, S: Suite>(

@@ -108,10 +108,11 @@ fn a_proposal_with_any_byte_changed_gets_no_vote() {
 fn a_roster_a_hold_and_a_handover_each_need_a_third() {
     let tape = Tape::new(7);
     let roster = RosterMark { number: 3, digest: [3; 32] };
-    let eager = Stance { roster, hold_us: 900, wish: Some(Wish { epoch: 0, committee: 3 }) };
+    let eager =
+        Stance { roster, hold_us: 900, wish: Some(Wish { epoch: 0, committee: 3 }), closing: Vec::new() };
     for (backers, is_agreed) in [(2, false), (3, true)] {
         let sighting = Sighting { slot: SLOT, ..Sighting::default() };
-        let stance = |seat| if seat < backers { eager } else { Stance::default() };
+        let stance = |seat| if seat < backers { eager.clone() } else { Stance::default() };
         let signed =
             |seat| Report::sign::<Production>(sighting.clone(), stance(seat), &tape.bench, &key(seat));
         let reports: Vec<_> = (0..5).map(signed).collect();
