@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use evencast_proto::SecretKey;
 use evencast_proto::batch::Batch;
-use evencast_tape::{Certified, Hash, Ledger};
+use evencast_tape::{Certified, Hash, Ledger, Row};
 use evencast_types::{NodeId, Roster, Sequence, WallTime};
 
 pub use clerk::Clerk;
@@ -32,6 +32,8 @@ pub struct Setup {
     pub roster: Arc<Roster>,
     /// The end of the tape on the node's disk.
     pub ledger: Ledger,
+    /// As in [`Input::Inheritance`]. The first report must have it.
+    pub inheritance: Vec<Row>,
     /// It must be drawn afresh at every start.
     pub seed: [u8; 32],
 }
@@ -61,6 +63,8 @@ pub enum Input {
     },
     /// All the members of whose equivocation the node holds proof.
     Accused(Vec<NodeId>),
+    /// What the log now holds from before the tape, by [`evencast_tape::Cut::to_inherit`].
+    Inheritance(Vec<Row>),
     Roster(Arc<Roster>),
     /// The node has synced these blocks, whoever gave them to it. They come in order.
     Stored(Arc<Certified>),

@@ -47,6 +47,8 @@ pub struct Block {
     pub hold_us: u32,
     /// In the tape's order.
     pub entries: Vec<Entry>,
+    /// New heads for chains that have had no entry. Their orders stand, but are from before the tape, and in no block.
+    pub inherited: Vec<Row>,
     /// The chains to which no later block adds, in order of publisher.
     pub closed: Vec<(NodeId, Closure)>,
 }
@@ -71,9 +73,11 @@ impl Block {
     /// What the core is told of `blocks`. `batch_of` is asked for each entry in turn.
     pub fn as_final(blocks: &[Self], mut batch_of: impl FnMut(&Entry) -> Option<Batch>) -> Final {
         let link = |it: &Entry| Link { publisher: it.publisher, place: it.place(), batch: batch_of(it) };
+        let inherited = blocks.iter().flat_map(|it| &it.inherited);
+        let heads = inherited.map(|it| Link { publisher: it.publisher, place: it.place(), batch: None });
         Final {
             roster: blocks.last().map_or(0, |it| it.roster.number),
-            links: blocks.iter().flat_map(|it| &it.entries).map(link).collect(),
+            links: heads.chain(blocks.iter().flat_map(|it| &it.entries).map(link)).collect(),
             closed: blocks.iter().flat_map(|it| &it.closed).copied().collect(),
             seams: Vec::new(),
         }

@@ -6,7 +6,7 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
-use crate::{Block, Certificate, Certified, Cut, Entry, Ledger, RosterMark};
+use crate::{Block, Certificate, Certified, Cut, Entry, Ledger, RosterMark, Row};
 
 /// The two low bits of an entry's second number.
 const ON_TIME: u64 = 0;
@@ -23,6 +23,7 @@ struct ShortBlock {
     /// For each entry, in order of publisher: the step from the last publisher, then the step from that publisher's
     /// last end, with the entry's timing in its low bits.
     steps: Vec<u64>,
+    inherited: Vec<Row>,
     closed: Vec<(NodeId, Closure)>,
 }
 
@@ -43,6 +44,7 @@ impl Brief {
                 roster: (block.roster != roster).then_some(block.roster),
                 hold_us: block.hold_us,
                 steps: steps_of(block, &cut, &instant_of),
+                inherited: block.inherited.clone(),
                 closed: block.closed.clone(),
             };
             cut.advance(block);
@@ -81,6 +83,7 @@ impl Brief {
                 roster,
                 hold_us: short.hold_us,
                 entries,
+                inherited: short.inherited.clone(),
                 closed: short.closed.clone(),
             };
             block.sort();

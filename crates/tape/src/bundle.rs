@@ -149,6 +149,13 @@ impl Bundle {
         votes.into_iter().filter(|it| it.1 >= self.third(bench)).map(|it| it.0).collect()
     }
 
+    /// The heads that its block inherits after `cut`. Numbers rise from epoch to epoch, so the highest is no stray.
+    pub(crate) fn inherited(&self, bench: &Bench, cut: &Cut) -> Vec<Row> {
+        let agreed = self.agreed(bench, |it| it.inherited.clone());
+        let highest = agreed.chunk_by(|a, b| a.publisher == b.publisher).filter_map(<[_]>::last).copied();
+        highest.filter(|it| !cut.has_begun(it.publisher) && it.end > cut.end(it.publisher)).collect()
+    }
+
     /// The chains that its block closes after `cut`.
     pub(crate) fn closed(&self, bench: &Bench, cut: &Cut) -> Vec<(NodeId, Closure)> {
         let gravest = BTreeMap::from_iter(self.agreed(bench, |it| it.closing.clone()));

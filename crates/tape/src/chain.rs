@@ -16,13 +16,13 @@ pub trait Links {
 
 /// Whether the batch may come straight after `head`.
 pub(crate) fn attaches(header: &Header, head: Place) -> bool {
-    header.previous == head || header.inherits() && head == Place::default()
+    header.previous == head
 }
 
 /// Whether a walk back from this batch needs no earlier one. Once that is so it stays so, whatever becomes final. So a
 /// row that an honest clerk could decide when it reported can always be decided from that clerk's batches.
 pub(crate) fn is_last_needed(header: &Header, head: Place) -> bool {
-    header.previous.end <= head.end || header.inherits()
+    header.previous.end <= head.end
 }
 
 /// The batches that lead from `head` to `row`, and their instants. There are none if it is behind the head, or on

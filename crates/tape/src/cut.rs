@@ -1,20 +1,22 @@
 //! The last batch of each publisher that is on the tape.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use evencast_proto::batch::Place;
+use evencast_proto::batch::{Batch, Place};
 use evencast_proto::crypto::Hash;
 use evencast_proto::{Closure, Seam};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Roster, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::Block;
 use crate::seams::Seams;
+use crate::{Block, Row};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     heads: BTreeMap<NodeId, (Sequence, Hash)>,
+    /// The chains whose head is from before the tape.
+    inherited: BTreeSet<NodeId>,
     closed: BTreeMap<NodeId, Closure>,
     seams: Arc<Seams>,
 }
@@ -34,6 +36,24 @@ impl Cut {
         self.heads.iter().map(|(&publisher, &(end, hash))| (publisher, Place { end, hash }))
     }
 
+    /// Whether any block has an entry of the publisher's.
+    pub fn has_begun(&self, publisher: NodeId) -> bool {
+        self.heads.contains_key(&publisher) && !self.inherited.contains(&publisher)
+    }
+
+    /// What a clerk's log holds from before the tape: the `last` batch of each chain that has not begun, unless the tape
+    /// has come as far.
+    pub fn to_inherit(&self, roster: &Roster, last: impl Fn(NodeId) -> Option<Batch>) -> Vec<Row> {
+        let publishers = roster.ids().iter().chain(roster.retired_ids()).filter(|&&id| !self.has_begun(id));
+        let later = publishers.filter_map(|&id| last(id).filter(|it| it.header().end() > self.end(id)));
+        let row = |it: Batch| Row {
+            publisher: it.header().publisher,
+            end: it.header().end(),
+            hash: it.receipt().hash(),
+        };
+        later.map(row).collect()
+    }
+
     pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
         self.closed.get(&publisher).copied()
     }
@@ -45,11 +65,15 @@ impl Cut {
     pub fn advance(&mut self, block: &Block) {
         self.closed.extend(block.closed.iter().copied());
         let mut seams = Vec::new();
+        for row in &block.inherited {
+            self.heads.insert(row.publisher, (row.end, row.hash));
+            self.inherited.insert(row.publisher);
+        }
         for entry in &block.entries {
+            self.inherited.remove(&entry.publisher);
             // No batch has so many orders, so this is an opening.
-            if let Some((end, hash)) = self.heads.insert(entry.publisher, (entry.end, entry.hash))
-                && entry.end.since(end) > u16::MAX.into()
-            {
+            let (end, hash) = self.heads.insert(entry.publisher, (entry.end, entry.hash)).unwrap_or_default();
+            if entry.end.since(end) > u16::MAX.into() {
                 seams.push((entry.publisher, Seam { last: Place { end, hash }, next: entry.end }));
             }
         }
@@ -63,7 +87,7 @@ impl Cut {
     }
 
     pub fn hash(&self) -> Hash {
-        let mut bytes = crate::encode(&(&self.closed, self.seams.hash()));
+        let mut bytes = crate::encode(&(&self.inherited, &self.closed, self.seams.hash()));
         bytes.reserve(self.heads.len() * 42);
         for (publisher, (end, hash)) in &self.heads {
             bytes.extend(publisher.0.to_le_bytes());

@@ -106,7 +106,9 @@ impl Proposal {
                 break;
             }
             let end = slot::end(bundle.slot());
-            let entries = chain::entries(&bundle.tally(bench), &cut, end, links).map_err(|mut missing| {
+            let (inherited, mut counted) = (bundle.inherited(bench, &cut), bundle.tally(bench));
+            counted.retain(|it| inherited.iter().all(|head| head.publisher != it.row.publisher));
+            let entries = chain::entries(&counted, &cut, end, links).map_err(|mut missing| {
                 // Those of the later bundles are fetched in the same round trip.
                 let later = bundles[at + 1..].iter().flat_map(|it| it.tally(bench)).map(|it| it.row);
                 missing
@@ -120,6 +122,7 @@ impl Proposal {
                 roster: bundle.roster(bench, tip.roster),
                 hold_us: bundle.hold_us(bench),
                 entries,
+                inherited,
                 closed: bundle.closed(bench, &cut),
             };
             block.sort();

@@ -39,23 +39,37 @@ pub struct Stance {
     pub roster: RosterMark,
     pub hold_us: u32,
     pub wish: Option<Wish>,
-    /// The chains that it would have the tape close, in rising order.
+    /// Heads in its log from before the tape, and the chains that it would have the tape close, both in rising order.
+    pub inherited: Vec<Row>,
     pub closing: Vec<(NodeId, Closure)>,
 }
 
+const MOST_INHERITED: usize = 128;
 const MOST_CLOSING: usize = 64;
 
 impl Stance {
-    /// The first chains that `cut` has yet to close, of members that have left `roster` or are proven cheats.
-    pub fn chains_to_close(roster: &Roster, accused: &[NodeId], cut: &Cut) -> Vec<(NodeId, Closure)> {
-        let left = roster.retired_ids().iter().map(|&id| (id, Closure::Left));
-        let all = left.chain(accused.iter().map(|&id| (id, Closure::Barred)));
+    /// On the first chains that `cut` has yet to inherit, or to close because their members have left `roster` or are
+    /// proven cheats. A chain is not closed while there may be more of it to inherit.
+    pub fn on_chains(roster: &Roster, inheritance: &[Row], accused: &[NodeId], cut: &Cut) -> Self {
+        let due =
+            || inheritance.iter().filter(|it| !cut.has_begun(it.publisher) && it.end > cut.end(it.publisher));
+        let left =
+            roster.retired_ids().iter().filter(|&&id| cut.has_begun(id)).map(|&id| (id, Closure::Left));
+        let barred = accused.iter().filter(|&&id| due().all(|it| it.publisher != id));
+        let all = left.chain(barred.map(|&id| (id, Closure::Barred)));
         let open: BTreeSet<_> = all.filter(|&(id, _)| cut.closure(id).is_none()).collect();
-        open.into_iter().take(MOST_CLOSING).collect()
+        Self {
+            inherited: BTreeSet::from_iter(due().take(MOST_INHERITED).copied()).into_iter().collect(),
+            closing: open.into_iter().take(MOST_CLOSING).collect(),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn is_sound(&self) -> bool {
-        self.closing.len() <= MOST_CLOSING && self.closing.is_sorted_by(|a, b| a < b)
+        self.inherited.len() <= MOST_INHERITED
+            && self.inherited.is_sorted_by(|a, b| a < b)
+            && self.closing.len() <= MOST_CLOSING
+            && self.closing.is_sorted_by(|a, b| a < b)
     }
 }
 

@@ -129,7 +129,14 @@ impl Venue {
             );
         }
         let (me, secret, roster) = (host.id, self.signers.key(host.id), host.roster.clone());
-        let setup = Setup { me, secret, roster, ledger: host.ledger.clone(), seed: self.rng.random() };
+        let setup = Setup {
+            me,
+            secret,
+            roster,
+            ledger: host.ledger.clone(),
+            inheritance: Vec::new(),
+            seed: self.rng.random(),
+        };
         host.inbox.clear();
         host.clerk = Some(Clerk::new(setup, host.disk.clone(), host.clocks(now)));
         self.post(at, now + 2 * self.plan.hold_ms + 100, Event::Input(Input::CaughtUp(true)));

@@ -58,9 +58,8 @@ impl Clerk {
         let successor = roster.committees().last().map(|it| it.from).filter(|&it| it > bench.committee());
         let stance = Stance {
             roster: RosterMark { number: roster.number(), digest: roster.digest() },
-            hold_us: 0,
-            closing: Stance::chains_to_close(roster, &core.accused(), ledger.cut()),
             wish: successor.map(|committee| Wish { epoch: ledger.tip().term().0, committee }),
+            ..Stance::on_chains(roster, &self.desk.inheritance, &core.accused(), ledger.cut())
         };
         while let Some(mut sighting) = self.desk.sighting(now, most_rows(bench)) {
             if colludes {

@@ -79,6 +79,10 @@ impl Consensus {
             let is_level = copies.length(id) == reel.len();
             if is_level || self.clerks.0.contains_key(&id) {
                 let clerk = self.clerks.0.entry(id).or_insert_with(|| Clerk::new(wall, core, reel.ledger()));
+                if self.habits.inherits {
+                    clerk.desk.inheritance =
+                        reel.ledger().cut().to_inherit(core.roster(), |id| core.store().last(id));
+                }
                 clerk.see(observed);
                 clerk.report(wall, core, (reel.ledger(), &bench), &self.key, venue.colludes(id));
             }

@@ -60,11 +60,17 @@ pub struct Habits {
     pub slow_share: f64,
     /// For how long nodes keep blocks. One that is farther behind starts from a checkpoint.
     pub retention: Duration,
+    /// Clerks look for chains from before the tape. One that skips its first opening would pass for such a chain.
+    pub inherits: bool,
 }
 
 impl Habits {
-    pub const PROMPT: Self =
-        Self { delay: Duration::ZERO..=Duration::ZERO, slow_share: 0.0, retention: Duration::from_secs(150) };
+    pub const PROMPT: Self = Self {
+        delay: Duration::ZERO..=Duration::ZERO,
+        slow_share: 0.0,
+        retention: Duration::from_secs(150),
+        inherits: true,
+    };
 }
 
 pub struct Tape {

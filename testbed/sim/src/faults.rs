@@ -29,8 +29,6 @@ struct Starter {
     old_rosters: BTreeMap<NodeId, Arc<Roster>>,
 }
 
-/// Every node takes every opening, so in a larger venue the founders are spared their first.
-const MOST_FOUNDERS_THAT_OPEN: usize = 500;
 const VALID: &str = "the test network makes only rosters that signers could";
 
 impl Starter {
@@ -64,7 +62,7 @@ impl Starter {
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
             now,
         );
-        if host.machine.now_ns == 0 && self.venue.founders > MOST_FOUNDERS_THAT_OPEN {
+        if host.machine.now_ns == 0 && crate::tape::skips_first_openings(&self.venue) {
             core.skip_first_opening();
         }
         core.set_fleet(now, self.venue.fleet_of(me, &self.revoked));

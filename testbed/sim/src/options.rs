@@ -143,11 +143,11 @@ impl Config {
         }
     }
 
-    pub(crate) fn tape_habits(&self) -> Habits {
+    pub(crate) fn tape_habits(&self, inherits: bool) -> Habits {
         let (least_ms, most_ms, slow_share) =
             if self.has_fickle_tape { (20, 400, 0.05) } else { (200, 200, 0.0) };
         let delay = Duration::from_millis(least_ms)..=Duration::from_millis(most_ms);
-        Habits { delay, slow_share, retention: self.retention / 4 }
+        Habits { delay, slow_share, retention: self.retention / 4, inherits }
     }
 }
 

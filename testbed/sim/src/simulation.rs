@@ -22,7 +22,7 @@ use crate::options::Config;
 use crate::outbox::{Happening, Step};
 use crate::post::{Content, Letter, Post, TICK_NS};
 use crate::shard::Shard;
-use crate::tape::TURN_NS;
+use crate::tape::{TURN_NS, skips_first_openings};
 use crate::treachery::Treachery;
 use crate::world::World;
 
@@ -146,7 +146,7 @@ impl<S: Suite> Simulation<S> {
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
             revoked: Vec::new(),
             reach: None,
-            tape: Some(Tape::new(&roster, config.tape_habits(), venue.seed)),
+            tape: Some(Tape::new(&roster, config.tape_habits(!skips_first_openings(&venue)), venue.seed)),
             tape_ns: 0,
             roster,
             secrets: BTreeMap::new(),

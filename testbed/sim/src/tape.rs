@@ -15,6 +15,11 @@ use crate::simulation::Simulation;
 /// The tape moves between steps, so often.
 pub(crate) const TURN_NS: u64 = 50_000_000;
 
+/// Every node takes every opening, so the founders of a large venue are spared their first.
+pub(crate) fn skips_first_openings(venue: &evencast_world::Venue) -> bool {
+    venue.founders > 500
+}
+
 impl<S: Suite> Venue for Simulation<S> {
     type Suite = S;
     type Store = Disk;

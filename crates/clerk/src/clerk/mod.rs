@@ -94,10 +94,11 @@ pub struct Clerk<S, D> {
 }
 
 impl<S: Suite, D: Disk> Clerk<S, D> {
-    pub fn new(Setup { me, secret, roster, ledger, seed }: Setup, disk: D, now: Now) -> Self {
+    pub fn new(Setup { me, secret, roster, ledger, inheritance, seed }: Setup, disk: D, now: Now) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (log, store, found) = Log::open(disk);
         let mut desk = Desk::new(&ledger, roster.tape());
+        desk.inheritance = inheritance;
         let mut clerk = Self {
             me,
             public: secret.public(),
@@ -178,6 +179,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 let hash = batch.receipt().hash();
                 self.desk.offer(batch, hash, now.wall);
             }
+            Input::Inheritance(rows) => self.desk.inheritance = rows,
             Input::Accused(accused) => self.accused = accused,
             Input::Roster(roster) => {
                 self.roster = roster;
@@ -312,8 +314,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let Some(bench) = &self.bench else { return };
         while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
             let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
-            let closing = Stance::chains_to_close(&self.roster, &self.accused, self.ledger.cut());
-            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), closing };
+            let chains =
+                Stance::on_chains(&self.roster, &self.desk.inheritance, &self.accused, self.ledger.cut());
+            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), ..chains };
             self.reports.add_own(Report::sign::<S>(sighting, stance, bench, &self.secret));
         }
     }

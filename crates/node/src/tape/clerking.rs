@@ -9,7 +9,7 @@ use evencast_proto::Production;
 use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
 use evencast_sys::host::lower_priority;
-use evencast_tape::{Certified, Ledger};
+use evencast_tape::{Certified, Ledger, Row};
 use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
 use super::conveyor::Conveyor;
@@ -23,8 +23,8 @@ const ANSWER_HOLDS: Duration = Duration::from_secs(3);
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
 
+#[derive(Default)]
 pub(super) struct Clerking {
-    untaped: BTreeMap<NodeId, Sequence>,
     office: Option<Office>,
     /// Where each member last said that its tape ends, and when.
     ends: BTreeMap<NodeId, (u64, Instant)>,
@@ -37,6 +37,7 @@ struct Office {
     roster: Arc<Roster>,
     is_caught_up: bool,
     accused: Vec<NodeId>,
+    inheritance: Vec<Row>,
     polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
@@ -44,10 +45,6 @@ struct Office {
 }
 
 impl Clerking {
-    pub fn new(untaped: BTreeMap<NodeId, Sequence>) -> Self {
-        Self { untaped, office: None, ends: BTreeMap::new(), failure: None }
-    }
-
     /// A clerk that does not vote follows the tape by what has been synced.
     pub fn awaits_blocks(&self) -> bool {
         self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
@@ -98,8 +95,16 @@ impl Clerking {
                 Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
             }),
         };
+        let inheritance = ledger.cut().to_inherit(roster, |id| setup.log.last(id));
         let (me, secret, ledger, seed) = (setup.me, setup.secret.clone(), ledger.clone(), rand::random());
-        let clerk = evencast_clerk::Setup { me, secret, roster: Arc::clone(roster), ledger, seed };
+        let clerk = evencast_clerk::Setup {
+            me,
+            secret,
+            roster: Arc::clone(roster),
+            ledger,
+            inheritance: inheritance.clone(),
+            seed,
+        };
         let started = Running::start(clerk, &setup.clerk_dir, hooks);
         match started.map(Arc::new) {
             Ok(clerk) => {
@@ -111,6 +116,7 @@ impl Clerking {
                     roster,
                     is_caught_up,
                     accused,
+                    inheritance,
                     polled_at,
                     asked_hold_at,
                     sound_at: now,
@@ -174,6 +180,15 @@ impl Clerking {
         self.ends.insert(from, (next, now));
     }
 
+    pub fn bequeath(&mut self, log: &evencast_store::Reader, ledger: &Ledger) {
+        let Some(office) = &mut self.office else { return };
+        let rows = ledger.cut().to_inherit(&office.roster, |id| log.last(id));
+        if rows != office.inheritance {
+            office.inheritance = rows.clone();
+            office.clerk.tell(ToClerk::Inheritance(rows));
+        }
+    }
+
     pub fn accuse(&mut self, accused: &[NodeId]) {
         if let Some(office) = self.office.as_mut().filter(|it| it.accused != accused) {
             office.accused = accused.to_vec();
@@ -199,8 +214,9 @@ impl Clerking {
         // What lies past an old cut may be final already.
         let Some(office) = self.office.as_ref().filter(|it| it.is_caught_up) else { return false };
         let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
-        let fresh = || Conveyor::new(log, &office.roster, ledger.cut(), &self.untaped);
-        let outcome = conveyor.get_or_insert_with(fresh).pass_on(&office.clerk);
+        let running = conveyor.get_or_insert_with(|| Conveyor::new(log, ledger));
+        running.follow(ledger);
+        let outcome = running.pass_on(&office.clerk);
         if outcome == Err(Halt::Lapsed) {
             *conveyor = None;
         }

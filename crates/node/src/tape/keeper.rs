@@ -15,7 +15,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::herald::Herald;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
+use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice};
 use crate::clocks::Clocks;
 
 const TURN: Duration = Duration::from_millis(20);
@@ -70,12 +70,11 @@ pub(super) fn run(
     core: mpsc::SyncSender<Final>,
 ) {
     let open = || -> std::io::Result<_> {
-        let untaped = untaped::load_or_note(&setup.dir, setup.log_ends.clone())?;
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
         let replica = Replica::open(clock::mono(), reader, setup.retention_bytes, roster, rand::random())?;
-        Ok((replica, untaped, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
+        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
     };
-    let (replica, untaped, sync) = loop {
+    let (replica, sync) = loop {
         let why = match open() {
             Ok(opened) => break opened,
             Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
@@ -106,7 +105,7 @@ pub(super) fn run(
             accused: Vec::new(),
         },
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
-        clerking: Clerking::new(untaped),
+        clerking: Clerking::default(),
         setup,
         desk,
         replica,
@@ -324,6 +323,7 @@ impl Keeper {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
         clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.bequeath(&setup.log, replica.ledger());
         clerking.accuse(&outlook.accused);
         clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
     }

@@ -5,7 +5,6 @@ mod conveyor;
 mod herald;
 mod keeper;
 mod status;
-mod untaped;
 
 use std::collections::VecDeque;
 use std::io;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, Now, Sequence, WallTime};
+use evencast_types::{Instant, Now, Sequence};
 use rand::Rng;
 
 use super::Core;
@@ -95,9 +95,6 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.start = Start::Final(last, now.mono + SPREADS_IN.min(self.hold()));
                 self.try_to_open(now);
             }
-            Start::Offered(opening) if opening.header().inherits() && last.end > Sequence::ZERO => {
-                self.start = Start::Unsigned;
-            }
             Start::Offered(opening) if opening.header().previous == head && last.end <= head.end => {
                 self.give_up_broken_tail(last);
             }
@@ -137,10 +134,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             return;
         }
         let first = self.first_number(now, head.end.max(self.publisher.unsent_end()));
-        let inherits =
-            head.end > Sequence::ZERO && self.streams.final_head(self.context.me).end == Sequence::ZERO;
-        let instant = if inherits { WallTime::ZERO } else { now.wall };
-        self.start = Start::Offered(self.publisher.sign_opening::<S>(instant, &self.context, head, first));
+        self.start = Start::Offered(self.publisher.sign_opening::<S>(now.wall, &self.context, head, first));
         self.offers.handle_released(now.mono);
         self.offer(now);
     }
@@ -168,7 +162,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         let after = self.streams.final_head(me).end;
         let kept = self.offers.choose(now.mono, &self.streams.store, me, after, clerks);
         let batches = match &self.start {
-            Start::Offered(opening) if opening.header().inherits() => vec![opening.clone()],
             Start::Offered(opening) => {
                 let signed = kept.iter().map(|batch| self.publisher.sign_again::<S>(&self.context, batch));
                 signed.chain([opening.clone()]).collect()

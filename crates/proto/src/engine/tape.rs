@@ -15,7 +15,7 @@ use crate::publish::offers;
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
-use crate::wire::batch::{Batch, Header};
+use crate::wire::batch::Batch;
 use crate::wire::notice::Notice;
 use crate::wire::{Frame, Piece};
 
@@ -163,12 +163,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         let last = self.streams.final_head(from).end;
         let batch = self.assembly.handle_piece(now, from, piece);
-        // No block shows what was confirmed before the tape, so there this node's log stands in for it.
-        let may_attach = |header: &Header| match header.inherits() {
-            true => self.has_started && header.previous == self.streams.head(from),
-            false => header.previous.end >= last,
-        };
-        let Some(batch) = batch.filter(|it| may_attach(it.header())) else { return };
+        let Some(batch) = batch.filter(|it| it.header().previous.end >= last) else { return };
         let (receipt, roster) = (batch.receipt(), &self.context.roster);
         if !(receipt.is_signed::<S>(roster) && is_under_ceiling(roster, from, piece.end)) {
             self.context.counters.dropped_bad_signature += 1;

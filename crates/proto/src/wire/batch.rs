@@ -48,11 +48,6 @@ impl Header {
         self.first > self.previous.end
     }
 
-    /// An opening with no instant brings a chain onto the tape that was confirmed before there was one.
-    pub fn inherits(&self) -> bool {
-        self.count == 0 && self.instant == WallTime::ZERO
-    }
-
     /// Whether this opening jumps over the batch that ends at `end`.
     pub fn passes_over(&self, end: Sequence) -> bool {
         self.previous.end < end && end < self.first

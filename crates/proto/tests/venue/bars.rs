@@ -4,7 +4,7 @@ use evencast_proto::Record;
 use evencast_proto::fork::Fork;
 use evencast_types::{Roster, Rules};
 
-use crate::closings::{barring, tell_of, two_versions};
+use crate::ended_keys::{barring, tell_of, two_versions};
 use crate::faults::{heal, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};

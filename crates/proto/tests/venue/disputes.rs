@@ -4,7 +4,7 @@ use evencast_proto::batch::{Batch, Place};
 use evencast_proto::{Record, Store};
 use evencast_types::{Roster, Rules, Sequence};
 
-use crate::closings::{barring, tell_of, two_versions};
+use crate::ended_keys::{barring, tell_of, two_versions};
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};

@@ -18,7 +18,7 @@ fn miss_orders(seed: u64, keeper: usize) -> (Net, Vec<(Sequence, u128)>) {
     net.passes = Box::new(|from, to| from != AWAY && to != AWAY);
     let orders = net.publish(0, 20, 10, ms(100));
     net.run(ms(1000));
-    (0..AWAY).filter(|&node| node != keeper).for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.wrap_logs((0..AWAY).filter(|&node| node != keeper), 2);
     heal(&mut net);
     (net, orders)
 }
@@ -82,6 +82,7 @@ fn many_holes_past_retention_are_given_up_together_and_those_that_one_peer_holds
         orders.extend(net.publish(0, 1, 10, ms(250)));
     }
     (0..AWAY).for_each(|node| net.core(node).store_mut().retain_last(if node == 3 { 20 } else { 2 }));
+    net.tape().retire_all();
     heal(&mut net);
     net.run(ms(8000));
     let kept = orders.iter().enumerate().filter(|(serial, _)| serial % 2 == 1 || *serial >= 180);
@@ -94,7 +95,7 @@ fn half_of_a_large_venue_cannot_name_a_batch_for_a_subscribers_gap_though_nearly
         let mut net = Net::new(NODES, 8).started();
         let orders = net.publish(0, 5, 10, ms(100));
         net.run(ms(500));
-        (holders..AWAY).for_each(|node| net.core(node).store_mut().retain_last(0));
+        net.wrap_logs(holders..AWAY, 0);
         // No peer has a batch of this hash.
         let last = Place { end: orders[4].0 + 1000, hash: [7; 32] };
         let hole = Hole { publisher: id(0), after: orders[0].0, last, is_damage: false };

@@ -29,7 +29,7 @@ fn change_key(net: &mut Net, old_orders: usize) -> Vec<(Sequence, u128)> {
 }
 
 fn wrap_all_but_the_keeper(net: &mut Net) {
-    (0..NODES).filter(|&node| node != KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.wrap_logs((0..NODES).filter(|&node| node != KEEPER), 3);
 }
 
 #[test]
@@ -49,8 +49,7 @@ fn a_new_disk_does_not_wait_for_ever_for_a_publishers_piece_that_nothing_proves(
     for seed in 0..6 {
         let mut net = Net::new(NODES, seed).started();
         let orders = change_key(&mut net, 60);
-        (1..NODES)
-            .for_each(|node| net.core(node).store_mut().retain_last(if seed % 2 == 0 { 3 } else { 30 }));
+        net.wrap_logs(1..NODES, if seed % 2 == 0 { 3 } else { 30 });
         net.core(0).store_mut().lose(id(0), orders[20].0);
         replace_disk(&mut net, LATE);
         // With loss, the batches before the lost one come early, and the publisher is then asked for that one alone.
@@ -102,12 +101,12 @@ fn a_holder_whose_chain_ends_inside_the_hole_gives_what_its_last_signed_batch_pr
 }
 
 #[test]
-fn peers_whose_disks_are_slow_still_vote_for_a_gap() {
+fn peers_whose_disks_are_slow_still_tell_of_their_retention() {
     for (nodes, read_time) in [(7, ms(50)), (40, ms(50)), (40, ms(2500))] {
         let mut net = Net::new(nodes, 1).started();
         let orders = net.publish(0, 20, 10, ms(100));
         net.run(ms(1000));
-        (0..nodes).for_each(|node| net.core(node).store_mut().retain_last(2));
+        net.wrap_logs(0..nodes, 2);
         replace_disk(&mut net, LATE);
         // A read comes back now and then, and no question arrives just as one does.
         let until = net.now + Duration::from_secs(30);
@@ -126,7 +125,7 @@ fn miss_orders(net: &mut Net) -> Vec<(Sequence, u128)> {
     net.kill(LATE);
     let orders = net.publish(0, 20, 10, ms(100));
     net.run(ms(1000));
-    (0..LATE).filter(|&node| node != KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.wrap_logs((0..LATE).filter(|&node| node != KEEPER), 3);
     orders
 }
 
@@ -184,7 +183,7 @@ fn a_node_that_returns_on_an_old_roster_waits_for_a_holder_that_has_joined() {
     net.run(ms(5000));
     let orders = net.publish(0, 20, 10, ms(100));
     net.run(ms(1000));
-    (0..NODES).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.wrap_logs(0..NODES, 3);
     heal(&mut net);
     net.run(ms(8000));
     net.set_roster(present);
@@ -261,7 +260,7 @@ fn a_batch_that_is_lost_on_its_way_is_not_taken_for_one_that_peers_lack() {
 fn answers_that_go_back_wait_for_a_slow_disk() {
     let mut net = Net::new(NODES, 1).started();
     let orders = change_key(&mut net, 50);
-    (0..NODES).for_each(|node| net.core(node).store_mut().retain_last(40));
+    net.wrap_logs(0..NODES, 40);
     replace_disk(&mut net, LATE);
     for _ in 0..500 {
         for (is_slow, span) in [(true, ms(50)), (false, ms(1))] {
@@ -278,7 +277,7 @@ fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
         let mut net = Net::new(nodes, 5).started();
         let (orders, late) = (net.publish(0, 300, 1000, ms(4)), nodes - 1);
         net.run(ms(500));
-        (0..nodes).for_each(|node| net.core(node).store_mut().retain_last(100));
+        net.wrap_logs(0..nodes, 100);
         down.into_iter().for_each(|node| net.kill(node));
         replace_disk(&mut net, late);
         for _ in 0..8000 {
@@ -330,12 +329,12 @@ fn members_that_join_together_pass_a_gap_while_its_publisher_is_down() {
         let orders = net.publish(0, 80, 4000, ms(20));
         net.run(ms(500));
         net.kill(0);
-        (1..4).for_each(|node| net.core(node).store_mut().retain_last(50));
+        net.wrap_logs(1..4, 50);
         net.set_roster(of(members));
         (4..members).for_each(|node| net.start(node));
         // Retention moves on while they wait for the publisher, which makes a second hole.
         net.run(ms(1000));
-        (1..4).for_each(|node| net.core(node).store_mut().retain_last(20));
+        net.wrap_logs(1..4, 20);
         net.run(ms(20_000));
         assert!((4..members).all(|node| net.handed_over(node, 0).ends_with(&orders[65..])), "{members}");
     }
@@ -371,7 +370,7 @@ fn a_new_disk_passes_one_peers_piece_under_an_ended_key_while_another_peer_is_do
         net.run(ms(500));
         net.kill(KEEPER);
         let orders = change_key(&mut net, 20);
-        (0..KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+        net.wrap_logs(0..KEEPER, 3);
         net.start(KEEPER);
         net.run(ms(15_000));
         assert!(net.core(KEEPER).counters().gaps > 0);
@@ -390,7 +389,7 @@ fn members_that_ran_with_a_publisher_wait_for_the_orders_that_it_accepted_during
             net.publish(0, 10, 10, ms(100));
         }
         if form == "restart after a gap" {
-            (0..4).for_each(|node| net.core(node).store_mut().retain_last(3));
+            net.wrap_logs(0..4, 3);
             replace_disk(&mut net, 2);
             net.run(ms(10_000));
             net.publish(0, 1, 10, ms(500));
@@ -422,7 +421,7 @@ fn a_new_disk_passes_one_peers_piece_of_a_leavers_chain_while_another_peer_is_do
     net.kill(KEEPER);
     let orders = net.publish(0, 20, 1000, ms(50));
     net.run(ms(1000));
-    (0..KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.wrap_logs(0..KEEPER, 3);
     net.start(KEEPER);
     net.run(ms(15_000));
     net.kill(0);
@@ -436,23 +435,20 @@ fn a_new_disk_passes_one_peers_piece_of_a_leavers_chain_while_another_peer_is_do
 }
 
 #[test]
-fn a_new_disk_takes_no_order_because_the_answers_about_an_ended_key_were_lost() {
+fn a_new_disk_takes_no_order_while_it_lacks_the_tape_that_proves_an_ended_keys_orders() {
     let mut net = Net::new(5, 3);
     net.places_us.fill(0);
     let mut net = net.started();
     let orders = net.publish(0, 20, 1000, ms(4));
     net.run(ms(500));
     revoke(&mut net);
-    for node in 1..KEEPER {
-        let is_lost = |frame: &Frame| matches!(frame, Frame::Closing { .. });
-        net.core(node).set_conduct(Box::new(Losing(is_lost)));
-    }
+    net.tape_passes = Some(Box::new(|from, _| from != KEEPER));
     replace_disk(&mut net, KEEPER);
     for _ in 0..600 {
         net.run(ms(10));
         assert!(net.core(KEEPER).health().refusal.is_some() || net.handed_over(KEEPER, 0) == orders);
     }
-    (1..KEEPER).for_each(|node| net.core(node).set_conduct(Box::new(Losing(|_| false))));
+    net.tape_passes = None;
     net.wait_until_open();
     assert_eq!(net.handed_over(KEEPER, 0), orders);
 }
@@ -488,7 +484,7 @@ fn a_founder_that_was_away_and_those_that_join_then_pass_a_gap_while_its_publish
         let orders = net.publish(0, 40, 1000, ms(20));
         net.run(ms(500));
         net.kill(0);
-        (1..3).for_each(|node| net.core(node).store_mut().retain_last(20));
+        net.wrap_logs(1..3, 20);
         net.set_roster(of(members));
         (3..members).for_each(|node| net.start(node));
         net.run(ms(20_000));
@@ -497,7 +493,6 @@ fn a_founder_that_was_away_and_those_that_join_then_pass_a_gap_while_its_publish
 }
 
 #[test]
-#[should_panic(expected = "open bug 28.1")]
 fn members_with_new_disks_wait_for_the_orders_that_a_publisher_accepted_during_a_cut() {
     let mut net = Net::new(4, 2).started();
     split(&mut net, &[&[0, 1], &[2, 3]]);
@@ -510,8 +505,7 @@ fn members_with_new_disks_wait_for_the_orders_that_a_publisher_accepted_during_a
     net.run(ms(10_000));
     net.start(0);
     net.run(ms(15_000));
-    assert_eq!(net.handed_over(3, 0).last(), orders.last());
-    assert!(net.handed_over(3, 0) == orders, "open bug 28.1");
+    assert_eq!(net.handed_over(3, 0), orders);
 }
 
 #[test]
@@ -524,7 +518,7 @@ fn a_walk_back_waits_for_holders_whose_batches_do_not_come_while_too_few_have_re
         let rest = Roster::clone(&roster((1..8).map(member).collect(), Rules::default()));
         net.set_roster(rest.with_retired_ids(vec![id(0)]).into());
         net.run(ms(4000));
-        (1..4).for_each(|node| net.core(node).store_mut().retain_last(50));
+        net.wrap_logs(1..4, 50);
         // The holders answer questions, but their batches are lost. Then they are cut off.
         for node in 4..7 {
             net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));

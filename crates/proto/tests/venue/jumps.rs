@@ -3,7 +3,7 @@
 use evencast_proto::jumps::Jump;
 use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Instant, Now, Rules, Sequence};
+use evencast_types::{Now, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, member, ms, roster};
@@ -12,7 +12,7 @@ use crate::net::{Net, id, member, ms, roster};
 fn return_after_retention(net: &mut Net) {
     let orders = net.publish(0, 10, 10, ms(100));
     net.run(ms(1000));
-    [0, 2, 3, 4].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.wrap_logs([0, 2, 3, 4], 2);
     heal(net);
     net.run(ms(10_000));
     assert_eq!(net.handed_over(1, 0).last(), orders.last());
@@ -57,7 +57,7 @@ fn new_disks_learn_the_jumps_in_their_gaps_and_pass_them_on() {
     }
     net.publish(0, 10, 10, ms(100));
     net.run(ms(1000));
-    [0, 2, 3, 4].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.wrap_logs([0, 2, 3, 4], 2);
     for node in [3, 4] {
         replace_disk(&mut net, node);
         net.run(ms(15_000));
@@ -69,20 +69,18 @@ fn new_disks_learn_the_jumps_in_their_gaps_and_pass_them_on() {
     assert!((1..5).all(|node| net.core(node).store().jumps(id(0)) == jumps));
 }
 
-/// Says that whatever the asker holds was given up.
+/// Says that it has retired everything.
 struct Denying;
 
 impl Conduct<Production> for Denying {
     fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
         let Output::Frames { to, frames } = &output else { return out.push(output) };
         let mut unread = &frames[..];
-        let told = std::iter::from_fn(|| Frame::decode(&mut unread)).flat_map(|frame| match frame {
-            Frame::Fetched { fetched: Fetched { publisher, after, .. } } => {
-                let jumps = vec![Jump { from: Sequence::ZERO, to: after + 1 }; 3];
-                let lie = Frame::Jumps { publisher, after, jumps };
-                vec![lie.clone(), lie, frame]
+        let told = std::iter::from_fn(|| Frame::decode(&mut unread)).map(|frame| match frame {
+            Frame::Fetched { fetched } => {
+                Frame::Fetched { fetched: Fetched { floor: fetched.head, ..fetched } }
             }
-            frame => vec![frame],
+            frame => frame,
         });
         out.extend(told.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
     }
@@ -113,29 +111,6 @@ fn instants_step_back_only_with_a_large_step_of_the_clock() {
     }
 }
 
-/// Its lists of jumps are lost until then.
-struct LosingJumps(Instant);
-
-impl Conduct<Production> for LosingJumps {
-    fn filter(&mut self, now: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
-        let Output::Frames { to, frames } = &output else { return out.push(output) };
-        let mut unread = &frames[..];
-        let left = std::iter::from_fn(|| Frame::decode(&mut unread))
-            .filter(|frame| now.mono >= self.0 || !matches!(frame, Frame::Jumps { .. }));
-        out.extend(left.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
-    }
-}
-
-#[test]
-fn a_lost_list_of_jumps_is_no_vote_against_them() {
-    let (mut net, _) = crate::strays::confirm_past_a_stray(5, 1);
-    let stray = net.handed_over(1, 0)[1].0;
-    let until = net.now + ms(8000);
-    [2, 3].into_iter().for_each(|node| net.core(node).set_conduct(Box::new(LosingJumps(until))));
-    return_after_retention(&mut net);
-    assert!(net.core(1).store().jump_over(id(0), stray + 1).is_some());
-}
-
 #[test]
 fn the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_opening_has_gone() {
     let (mut net, _) = crate::strays::confirm_past_a_stray(5, 1);
@@ -155,7 +130,7 @@ fn join_after_retention(net: &mut Net, is_publisher_down: bool, liars: &[usize])
     net.wait_until_open();
     let orders = net.publish(0, 10, 10, ms(100));
     net.run(ms(1000));
-    (0..4).for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.wrap_logs(0..4, 2);
     if is_publisher_down {
         net.kill(0);
     }
@@ -177,17 +152,7 @@ fn members_that_join_together_learn_the_jumps_in_their_gaps_and_no_false_ones() 
         let jumps = join_after_retention(&mut net, is_publisher_down, liars);
         assert_eq!(jumps.len(), 2);
         for node in (4..members).filter(|node| !liars.contains(node)) {
-            let known = net.core(node).store().jumps(id(0));
-            assert!(known.iter().all(|it| jumps.contains(it)), "node {node} of {members}");
-            assert!(known == jumps || !liars.is_empty(), "node {node} of {members}");
+            assert_eq!(net.core(node).store().jumps(id(0)), jumps, "node {node} of {members}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "open bug 28.2")]
-fn members_that_join_together_learn_the_jumps_that_the_founder_with_the_lowest_id_denies() {
-    let mut net = Net::new(9, 1);
-    let jumps = join_after_retention(&mut net, true, &[1]);
-    assert!((4..9).all(|node| net.core(node).store().jumps(id(0)) == jumps), "open bug 28.2");
 }

@@ -196,6 +196,7 @@ impl Venue {
             roster: tip.roster,
             hold_us: 0,
             entries,
+            inherited: Vec::new(),
             closed: Vec::new(),
         };
         let mut cut = self.ledger.cut().clone();

@@ -25,6 +25,8 @@ const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
     closed: BTreeSet<NodeId>,
+    /// As [`crate::Cut::to_inherit`] last gave it.
+    pub inheritance: Vec<Row>,
     bytes: usize,
     room: usize,
     /// When to ask again for batches that were refused. None if there are none.
@@ -51,6 +53,7 @@ impl Desk {
         let mut desk = Self {
             publishers,
             closed: ledger.cut().closed().map(|(publisher, _)| publisher).collect(),
+            inheritance: Vec::new(),
             bytes: 0,
             room: MOST_BYTES,
             next_want: None,
@@ -118,6 +121,11 @@ impl Desk {
     /// Takes a batch that its publisher has sent to the clerks alone.
     pub fn offer(&mut self, batch: Batch, hash: Hash, now: WallTime) {
         let header = *batch.header();
+        // No block shows what was confirmed before the tape, so there the log stands in for it.
+        if self.inheritance.iter().any(|it| it.publisher == header.publisher && it.end > header.previous.end)
+        {
+            return;
+        }
         let pending = self.publishers.entry(header.publisher).or_default();
         // What fills the desk may be waiting for this very batch.
         if self.bytes <= self.room + self.room / 4 {
@@ -173,8 +181,8 @@ impl Desk {
 
     /// Drops what a final block has settled.
     pub fn advance(&mut self, block: &Block) {
-        for entry in &block.entries {
-            self.set_head(entry.publisher, entry.place());
+        for row in block.inherited.iter().copied().chain(block.rows()) {
+            self.set_head(row.publisher, row.place());
         }
         for &(publisher, _) in &block.closed {
             self.closed.insert(publisher);

@@ -109,7 +109,7 @@ fn a_roster_a_hold_and_a_handover_each_need_a_third() {
     let tape = Tape::new(7);
     let roster = RosterMark { number: 3, digest: [3; 32] };
     let eager =
-        Stance { roster, hold_us: 900, wish: Some(Wish { epoch: 0, committee: 3 }), closing: Vec::new() };
+        Stance { roster, hold_us: 900, wish: Some(Wish { epoch: 0, committee: 3 }), ..Stance::default() };
     for (backers, is_agreed) in [(2, false), (3, true)] {
         let sighting = Sighting { slot: SLOT, ..Sighting::default() };
         let stance = |seat| if seat < backers { eager.clone() } else { Stance::default() };

@@ -85,7 +85,7 @@ fn a_late_node_holds_each_batch_under_the_signature_that_it_was_published_with()
 }
 
 #[test]
-fn witnesses_that_hold_one_batch_under_different_signatures_still_agree_on_it() {
+fn peers_that_hold_a_chain_under_spoiled_signatures_still_give_it() {
     let mut net = Net::new(5, 4).started();
     let mut orders = net.publish(0, 10, 100, ms(100));
     net.run(ms(500));
@@ -208,7 +208,7 @@ fn a_bar_that_an_earlier_release_lifted_stays_lifted() {
 }
 
 #[test]
-fn a_new_key_publishes_the_accepted_orders_that_too_few_witnesses_hold_to_prove() {
+fn a_new_key_publishes_the_accepted_orders_that_too_few_clerks_hold() {
     let mut net = Net::new(13, 9).started();
     let mut orders = net.publish(0, 1, 10, ms(500));
     net.passes = Box::new(|from, to| from == 0 && to <= 3);
@@ -225,7 +225,7 @@ fn a_new_key_publishes_the_accepted_orders_that_too_few_witnesses_hold_to_prove(
 }
 
 #[test]
-fn the_end_of_a_leavers_chain_is_settled_once_though_a_witness_holds_more() {
+fn the_end_of_a_leavers_chain_is_settled_once_though_a_peer_holds_more() {
     let mut net = Net::new(14, 10).started();
     let confirmed = net.publish(13, 2, 100, ms(500));
     net.passes =
@@ -241,10 +241,6 @@ fn the_end_of_a_leavers_chain_is_settled_once_though_a_witness_holds_more() {
     let others = || (0..13).filter(|&node| node != 3);
     for node in others() {
         assert_eq!(net.handed_over(node, 13), confirmed);
-        assert!(
-            net.core(node).store().words().iter().any(|it| it.publisher == id(13) && it.is_final),
-            "{node}"
-        );
         net.nodes[node].disk = net.core(node).store().records.clone();
         net.kill(node);
         net.start(node);
