@@ -3,7 +3,7 @@
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Frame, Piece};
-use evencast_proto::{Conduct, Output, Production, Record, Store};
+use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Now, OrderId, Refusal, Roster, Rules, Sequence};
 
 use crate::keys::{NEW_KEY, revoke, wipe, with_keys};

@@ -10,7 +10,7 @@ use evencast_types::{Arrival, Now, Rules, Sequence};
 use crate::ended_keys::{barring, tell_of, two_versions};
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::NEW_KEY;
-use crate::net::{Net, id, key, member, ms, roster};
+use crate::net::{Net, key, member, ms, roster};
 use crate::withdrawals::{batch, head};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -215,7 +215,7 @@ fn a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up() {
 const SIX: Range<usize> = 4..10;
 
 /// Node 3 misses the last confirmed order. Six members are listed before the key ends, and start after it.
-fn grow_past_a_missed_order(end: Step, keeper: Keeper, earlier: usize) -> (Net, Vec<(Sequence, u128)>) {
+fn grow_past_a_missed_order(end: Step, earlier: usize) -> (Net, Vec<(Sequence, u128)>) {
     let (mut net, mut orders) = founded_with(earlier);
     net.kill(3);
     orders.extend(net.publish(0, 1, 10, ms(500)));
@@ -235,7 +235,7 @@ fn grow_past_a_missed_order(end: Step, keeper: Keeper, earlier: usize) -> (Net, 
 #[test]
 fn signed_joiners_get_the_last_order_of_an_ended_key_though_a_founder_missed_it() {
     for (end, earlier) in [(Remove, 3), (Revoke, 3), (Remove, 0), (Revoke, 0)] {
-        let (mut net, orders) = grow_past_a_missed_order(end, Keeper::Signers, earlier);
+        let (mut net, orders) = grow_past_a_missed_order(end, earlier);
         net.assert_everyone_has(0, &orders);
         assert!((1..10).all(|node| net.core(node).health().caught_up));
     }
@@ -243,7 +243,7 @@ fn signed_joiners_get_the_last_order_of_an_ended_key_though_a_founder_missed_it(
 
 #[test]
 fn no_new_disk_opens_past_a_confirmed_order_that_a_founder_missed() {
-    let (mut net, mut orders) = grow_past_a_missed_order(Revoke, Keeper::Signers, 3);
+    let (mut net, mut orders) = grow_past_a_missed_order(Revoke, 3);
     net.nodes[0].secret = key(NEW_KEY);
     replace_disk(&mut net, 0);
     net.wait_until_open();
@@ -327,7 +327,7 @@ fn joiners_get_the_orders_of_one_of_two_founders() {
 fn a_stray_at_the_two_lowest_ids_raises_no_doubt_though_every_other_disk_is_replaced() {
     for (members, earlier) in [(10, 0), (8, 0), (8, 3)] {
         for end in [Remove, Revoke] {
-            let mut net = Net::new(members, 1);
+            let net = Net::new(members, 1);
             let mut net = net.started();
             net.publish(0, earlier, 10, ms(500));
             split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..members)]);

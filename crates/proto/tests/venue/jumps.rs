@@ -3,7 +3,7 @@
 use evencast_proto::jumps::Jump;
 use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, Rules, Sequence};
+use evencast_types::{Now, Rules};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, member, ms, roster};

@@ -149,7 +149,8 @@ fn upgrade_with_members_that_never_ran(has_left: bool, names_clerks: bool) -> bo
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
     let orders = net.publish(0, 3, 10, ms(500));
-    let roster = Roster::clone(&if has_left { without_node_0(11) } else { with_keys(&net, &[NEW_KEY]) });
+    let roster =
+        Arc::unwrap_or_clone(if has_left { without_node_0(11) } else { with_keys(&net, &[NEW_KEY]) });
     stop_and_forget_the_tape(
         &mut net,
         if names_clerks { roster.with_clerks(&[1, 2, 3].map(id)) } else { roster }.into(),
