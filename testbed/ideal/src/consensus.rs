@@ -76,7 +76,7 @@ impl Consensus {
             }
             let observed = venue.observe(id);
             let (wall, core) = (observed.now, venue.core(id).expect("it is running"));
-            let is_level = copies.length(id) == reel.len();
+            let is_level = copies.is_level(id, reel);
             if is_level || self.clerks.0.contains_key(&id) {
                 let clerk = self.clerks.0.entry(id).or_insert_with(|| Clerk::new(wall, core, reel.ledger()));
                 if self.habits.inherits {

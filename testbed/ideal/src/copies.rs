@@ -42,7 +42,11 @@ impl Copies {
         &mut self.by_node[node.index()]
     }
 
-    pub fn length(&self, node: NodeId) -> usize {
+    pub fn is_level(&self, node: NodeId, reel: &Reel) -> bool {
+        self.by_node.get(node.index()).is_some_and(|it| it.has_replayed && it.length == reel.len())
+    }
+
+    fn length(&self, node: NodeId) -> usize {
         self.by_node.get(node.index()).map_or(0, |it| it.length)
     }
 
