@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use evencast_tape::Ledger;
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::Outbox;
 use crate::archive::{ReadError, Reader};
-use crate::note::{Form, Note, PIECE_BYTES, WINDOW_PIECES};
+use crate::note::{Form, Note, PIECE_BYTES, PRESENT, WINDOW_PIECES};
 
 /// A follower renews it three times as often.
 pub(crate) const LEASE: Duration = Duration::from_millis(1500);
@@ -19,6 +20,8 @@ const MOST_FOLLOWERS: usize = 256;
 const PIECES_PER_S: u32 = 10_000;
 /// Peers who ask for one old segment after another must leave the thread time for its own tape.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
+/// Longer than a transfer of it takes.
+const PRESENT_FOR: Duration = Duration::from_secs(2);
 const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -28,6 +31,26 @@ pub(crate) struct Feeder {
     paid_at: FxHashMap<NodeId, Instant>,
     pool_paid_at: Instant,
     scanned_at: Instant,
+    present: Present,
+}
+
+/// The ledger that is given as the present one.
+#[derive(Default)]
+struct Present {
+    bytes: Vec<u8>,
+    blocks: u64,
+    until: Instant,
+}
+
+impl Present {
+    fn pieces(&mut self, now: Instant, ledger: &Ledger, offset: u32) -> impl Iterator<Item = bytes::Bytes> {
+        if now >= self.until && offset == 0 {
+            *self = Self { bytes: ledger.encode(), blocks: ledger.blocks(), until: now + PRESENT_FOR };
+        }
+        let rest = self.bytes.get(offset as usize..).unwrap_or_default();
+        pieces(self.blocks..self.blocks, Form::Start, self.bytes.len() as u32, offset, rest)
+            .take(WINDOW_PIECES)
+    }
 }
 
 pub(crate) struct Ask {
@@ -41,7 +64,7 @@ impl Feeder {
     pub fn handle_ask(
         &mut self,
         now: Instant,
-        tape: &Reader,
+        (tape, ledger): (&Reader, &Ledger),
         members: usize,
         from: NodeId,
         ask: Ask,
@@ -61,7 +84,12 @@ impl Feeder {
             self.scanned_at = now;
         }
         let (before, next) = (out.len(), tape.numbers().end);
-        let is_sound = answer(tape, from, &ask, out).is_some();
+        let is_sound = if (ask.form, ask.number) == (Form::Start, PRESENT) {
+            out.extend(self.present.pieces(now, ledger, ask.offset).map(|note| (from, note)));
+            true
+        } else {
+            answer(tape, from, &ask, out).is_some()
+        };
         *paid_at = now.max(*paid_at) + price * (1 + out.len() - before) as u32;
         if !is_sound {
             return;

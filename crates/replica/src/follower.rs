@@ -192,7 +192,7 @@ impl Follower {
     }
 
     /// By turns: a near clerk, any clerk, a near member, and any member. Colluders can be nearest, but not win every lot.
-    fn pick(&mut self, now: Instant) -> Option<Peer> {
+    pub fn pick(&mut self, now: Instant) -> Option<Peer> {
         self.shunned.retain(|_, until| now < *until);
         let feed = self.feed();
         let mut free: Vec<_> = self

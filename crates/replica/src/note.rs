@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const PIECE_BYTES: usize = 1180;
 /// The most pieces in one answer. A burst of more would crowd the timed copies in the asker's socket.
 pub const WINDOW_PIECES: usize = 64;
+/// In place of a checkpoint's number: the ledger at the end of the peer's tape.
+pub const PRESENT: u64 = u64::MAX - 1;
 
 /// How much of an entry is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 use crate::archive::{Archive, Reader};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
+use crate::foresight::Foresight;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
 use crate::transfer::{Piece, Transfer};
@@ -75,6 +76,7 @@ pub struct Replica<S> {
     base_committee: u32,
     follower: Follower,
     feeder: Feeder,
+    foresight: Foresight,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
     is_caught_up: bool,
@@ -123,6 +125,7 @@ impl<S: Suite> Replica<S> {
             archive,
             base_committee,
             feeder: Feeder::default(),
+            foresight: Foresight::default(),
             roll_call: None,
             jump: None,
             is_caught_up: false,
@@ -189,6 +192,11 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.has_jumped)
     }
 
+    /// A certified ledger that the replica has yet to reach.
+    pub fn take_foresight(&mut self) -> Option<Ledger> {
+        self.foresight.take::<S>(&self.roster).filter(|it| it.blocks() > self.ledger.blocks())
+    }
+
     /// They are not yet synced.
     pub fn take_appended(&mut self) -> Vec<Arc<Certified>> {
         std::mem::take(&mut self.appended)
@@ -200,14 +208,14 @@ impl<S: Suite> Replica<S> {
         match note {
             Note::Ask { number, offset, form, follow } => {
                 let (ask, members) = (Ask { number, offset, form, follow }, self.roster.ids().len());
-                self.feeder.handle_ask(now, self.archive.reader(), members, from, ask, out);
+                self.feeder.handle_ask(now, (self.archive.reader(), &self.ledger), members, from, ask, out);
             }
             Note::Piece { first, next, form, total, offset, bytes } => {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
                 match jump {
                     Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => {}
+                    _ => self.foresight.handle_piece(from, piece),
                 }
             }
             Note::End { next, will_feed } => {
@@ -216,6 +224,7 @@ impl<S: Suite> Replica<S> {
                 {
                     jump.transfer.ask(now, jump.number, Form::Start, false, out);
                 }
+                self.foresight.handle_end(now, from, next, out);
                 self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
                 self.follower.handle_end(now, from, next, will_feed, out);
                 let called =
@@ -252,6 +261,7 @@ impl<S: Suite> Replica<S> {
         self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
         self.call_the_roll(now, stream);
         self.fetch_checkpoint(now);
+        self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
         has_more
     }
 
@@ -263,11 +273,12 @@ impl<S: Suite> Replica<S> {
                 Ok(Some(entry)) => {
                     let mut places =
                         entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
-                    if form == Form::Whole
-                        && places.peek().is_some()
-                        && places.all(|it| stream.batch_ending(it.publisher, it.end).is_some())
-                    {
-                        self.follower.want_briefs();
+                    if form == Form::Whole && places.peek().is_some() {
+                        if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
+                            self.follower.want_briefs();
+                        } else {
+                            self.foresight.is_needed = true;
+                        }
                     }
                     return self.append(now, entry, Some(peer));
                 }
@@ -279,6 +290,7 @@ impl<S: Suite> Replica<S> {
         if !lacks {
             self.lacking_since = None;
         } else if now >= since + STREAM_PATIENCE && stream.has_room() {
+            self.foresight.is_needed = true;
             self.follower.want_batches(now, &mut self.out);
         } else {
             self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);

@@ -74,6 +74,8 @@ impl Habits {
 }
 
 pub struct Tape {
+    /// How fast a replica fetches the batches that its stream lacks.
+    pub fetched_bytes_per_s: f64,
     consensus: Consensus,
     reel: Reel,
     copies: Copies,
@@ -82,6 +84,7 @@ pub struct Tape {
 impl Tape {
     pub fn new(roster: &Roster, habits: Habits, seed: u64) -> Self {
         Self {
+            fetched_bytes_per_s: 500_000.0,
             reel: Reel::new(Ledger::genesis(roster), habits.retention),
             consensus: Consensus::new(habits, seed),
             copies: Copies::default(),
@@ -121,7 +124,7 @@ impl Tape {
     /// Call it at least every 50 ms. If it returns true, give each node its [`Self::news_for`].
     pub fn step(&mut self, now: Instant, venue: &mut impl Venue) -> bool {
         let voters = self.consensus.step(now, venue, &mut self.reel, &self.copies);
-        self.copies.step(now, venue, &self.reel, &voters)
+        self.copies.step(now, venue, &self.reel, &voters, self.fetched_bytes_per_s)
     }
 
     /// What the node has learned in the last step.

@@ -92,7 +92,7 @@ impl Herald {
         self.queue(news);
     }
 
-    fn queue(&mut self, mut news: Final) {
+    pub fn queue(&mut self, mut news: Final) {
         let whole_turns = news.links.len().saturating_sub(1) / LINKS_PER_TURN;
         let mut links = std::mem::take(&mut news.links).into_iter();
         let mut seams = std::mem::take(&mut news.seams);

@@ -241,6 +241,7 @@ impl Keeper {
             self.publish_status();
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
+        self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
         if self.herald.tell(self.replica.ledger()) {
             self.desk.shared.waker.wake();
         }

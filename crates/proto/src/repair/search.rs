@@ -29,8 +29,8 @@ struct Asked {
     peer: NodeId,
     /// What it keeps past the hole's start. None while it is silent, or holds another roster.
     kept: Option<Range<Sequence>>,
-    /// The batch that it has shown it lacks, though its chain reaches to both sides.
-    lacks: Option<Sequence>,
+    /// A batch that its answers have left out, and how often. Once, that may have been a late answer to another fetch.
+    lacks: (Sequence, u8),
     /// When it first answered, or the hole last shrank. If it is the publisher, when it last answered.
     since: Instant,
     tries: u8,
@@ -39,7 +39,9 @@ struct Asked {
 impl Asked {
     /// Whether it may hold what a hole with this end needs.
     fn holds(&self, end: Sequence) -> Option<bool> {
-        self.kept.as_ref().map(|kept| kept.start < kept.end.min(end) && self.lacks != Some(end))
+        self.kept.as_ref().map(|kept| {
+            kept.start < kept.end.min(end) && !(self.lacks.0 == end && self.lacks.1 >= HOLDER_TRIES)
+        })
     }
 }
 
@@ -160,7 +162,9 @@ impl Search {
     /// `source` lacks the batch with this `end`, which a walk needs.
     pub fn handle_lack(&mut self, source: NodeId, end: Sequence) {
         let all = self.poll.iter_mut().flat_map(|poll| &mut poll.asked);
-        all.filter(|it| it.peer == source).for_each(|it| it.lacks = Some(end));
+        all.filter(|it| it.peer == source).for_each(|it| {
+            it.lacks = (end, if it.lacks.0 == end { it.lacks.1.saturating_add(1) } else { 1 })
+        });
     }
 
     /// Whether most peers have nothing past `head` either.
@@ -209,8 +213,13 @@ impl Poll {
         peers.extend((!peers.contains(&publisher)).then_some(publisher));
         // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
         peers.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
-        let asked =
-            peers.into_iter().map(|peer| Asked { peer, kept: None, lacks: None, since: now, tries: 0 });
+        let asked = peers.into_iter().map(|peer| Asked {
+            peer,
+            kept: None,
+            lacks: Default::default(),
+            since: now,
+            tries: 0,
+        });
         Self { question, until: Sequence::MAX, asked: asked.collect(), began: now, calls: 0, due: now }
     }
 

@@ -51,10 +51,13 @@ fn run_policed(net: &mut Net, bucket: u32, refill: Duration, seconds: u32) {
         }
         to != LATE || has_token
     });
+    // The ideal tape would bring batches past the policer.
+    let usual = std::mem::replace(&mut net.tape().fetched_bytes_per_s, 1.0);
     for _ in 0..5000 * seconds {
         net.run(ms(1) / 5);
         clock.set(net.now);
     }
+    net.tape().fetched_bytes_per_s = usual;
     heal(net);
 }
 

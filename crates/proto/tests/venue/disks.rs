@@ -41,6 +41,7 @@ fn peers_wait_for_logs_that_cannot_be_read() {
     net.passes = Box::new(|from, to| from / 2 == to / 2);
     let orders = net.publish(0, 20, 0, ms(50));
     (0..2).for_each(|node| net.core(node).store_mut().fails_reads = true);
+    net.tape_passes = Some(Box::new(|_, _| false));
     net.passes = Box::new(|_, _| true);
     net.run(ms(15_000));
     assert!(net.handed_over(2, 0).is_empty() && net.core(0).confirmed() <= orders[0].0);
@@ -56,6 +57,7 @@ fn an_answer_waits_for_a_slow_disk_and_tells_of_no_retention() {
     let orders = net.publish(0, 100, 3000, ms(10));
     (0..2).for_each(|node| net.core(node).store_mut().is_sluggish = true);
     (0..2).for_each(|node| net.core(node).store_mut().is_slow = true);
+    net.tape_passes = Some(Box::new(|_, _| false));
     net.passes = Box::new(|_, _| true);
     net.run(ms(3000));
     assert!(net.handed_over(2, 0).is_empty());

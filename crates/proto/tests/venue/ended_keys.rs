@@ -19,7 +19,7 @@ fn batches(net: &Net, node: usize, publisher: usize) -> Vec<Batch> {
 
 #[test]
 fn a_new_disk_fetches_many_chains_under_ended_keys_without_a_pause() {
-    let mut net = Net::new(16, 1);
+    let mut net = Net::new(16, 1).with_clerks(14..16);
     net.places_us.fill(0);
     let mut net = net.started();
     let orders: Vec<_> = (0..14).map(|node| net.publish(node, 300, 100, ms(3))).collect();
@@ -62,7 +62,7 @@ fn a_past_that_does_not_fit_in_memory_is_proven_whole_over_a_lossy_path() {
 
 #[test]
 fn a_late_node_holds_each_batch_under_the_signature_that_it_was_published_with() {
-    let mut net = Net::new(5, 3).started();
+    let mut net = Net::new(5, 3).with_clerks([1, 3, 4]).started();
     net.kill(2);
     let mut orders = net.publish(0, 200, 100, ms(4));
     net.run(ms(500));

@@ -7,6 +7,7 @@ use evencast_proto::{Conduct, Output, Production};
 use evencast_types::{Now, Sequence};
 
 use crate::faults::heal;
+use crate::keys::revoke;
 use crate::net::{Net, id, ms};
 
 const NODES: usize = 20;
@@ -90,12 +91,15 @@ fn many_holes_past_retention_are_given_up_together_and_those_that_one_peer_holds
 }
 
 #[test]
-fn half_of_a_large_venue_cannot_name_a_batch_for_a_subscribers_gap_though_nearly_all_can() {
-    for (holders, is_taken) in [(NODES / 2, false), (AWAY, true)] {
+fn one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_other() {
+    for (holders, is_taken) in [(1, true), (AWAY, false)] {
         let mut net = Net::new(NODES, 8).started();
         let orders = net.publish(0, 5, 10, ms(100));
         net.run(ms(500));
         net.wrap_logs(holders..AWAY, 0);
+        if !is_taken {
+            revoke(&mut net);
+        }
         // No peer has a batch of this hash.
         let last = Place { end: orders[4].0 + 1000, hash: [7; 32] };
         let hole = Hole { publisher: id(0), after: orders[0].0, last, is_damage: false };

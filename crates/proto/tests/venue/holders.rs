@@ -223,14 +223,9 @@ fn a_witness_that_has_taken_a_gap_gives_what_precedes_it_but_for_a_stray() {
 #[test]
 fn peers_with_a_gap_in_place_of_a_damaged_batch_give_the_damaged_one_before_it() {
     let mut net = Net::new(4, 8).started();
-    let mut orders = net.publish(0, 5, 0, ms(100));
-    net.passes = Box::new(|from, _| from != 0);
-    orders.extend(net.publish(0, 2, 0, ms(20)));
-    net.run(ms(300));
-    net.core(0).store_mut().retain_last(1);
-    heal(&mut net);
-    net.run(ms(10_000));
-    assert!((1..4).all(|node| net.core(node).counters().gaps == 1));
+    let orders = net.publish(0, 7, 0, ms(100));
+    net.run(ms(1000));
+    (1..4).for_each(|node| net.core(node).store_mut().lose(id(0), orders[5].0));
     net.publish(0, 1, 0, ms(500));
     net.kill(0);
     net.start(0);
@@ -365,7 +360,7 @@ fn a_new_disk_takes_no_order_while_it_tries_one_peers_piece_under_an_ended_key()
 #[test]
 fn a_new_disk_passes_one_peers_piece_under_an_ended_key_while_another_peer_is_down() {
     for down in [0, 1] {
-        let mut net = Net::new(5, 3).started();
+        let mut net = Net::new(5, 3).with_clerks([3]).started();
         net.publish(0, 20, 1000, ms(4));
         net.run(ms(500));
         net.kill(KEEPER);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use evencast_proto::batch::Batch;
 use evencast_proto::wire::{Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
-use evencast_types::{Arrival, Now, Rules, Sequence};
+use evencast_types::{Arrival, Now, Roster, Rules, Sequence};
 
 use crate::ended_keys::{barring, tell_of, two_versions};
 use crate::faults::{heal, replace_disk, split};
@@ -283,6 +283,13 @@ fn a_stray_at_the_two_lowest_ids_raises_no_doubt_while_others_remember_its_publi
 /// Nodes 1 and 2 add an order under the ended key, after these have replaced their disks. Says whether any node took it.
 fn is_forgery_taken(end: Step, replaced: Range<usize>) -> bool {
     let (mut net, orders) = grown_while_trading();
+    // The tape trusts that under a third of its clerks collude.
+    net.set_roster(
+        Roster::clone(&roster((0..10).map(member).collect(), Rules::default()))
+            .with_clerks(net.roster.ids())
+            .into(),
+    );
+    net.run(ms(2000));
     net.kill(0);
     sign(&mut net, SIX, &[end]);
     net.run(ms(4000));

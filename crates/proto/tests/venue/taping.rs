@@ -41,6 +41,13 @@ impl Venue for Net {
 }
 
 impl Net {
+    /// For a test that takes more nodes down than the tape could bear if they were clerks.
+    pub fn with_clerks(mut self, clerks: impl IntoIterator<Item = usize>) -> Self {
+        self.roster =
+            Roster::clone(&self.roster).with_clerks(&Vec::from_iter(clerks.into_iter().map(id))).into();
+        self
+    }
+
     pub fn tape(&mut self) -> &mut Tape {
         let roster = self.newest_roster.get_or_insert_with(|| self.roster.clone());
         self.tape.take_if(|it| it.is_lost());
