@@ -309,6 +309,7 @@ impl Disk {
 
     fn rewind(&mut self, publisher: NodeId, to: Place) -> Undo {
         let (tip, start) = (self.tip(publisher), self.start(publisher));
+        self.tips.resize(self.tips.len().max(publisher.index() + 1), None);
         self.tips[publisher.index()] = self.desk.archive.shelves().find(&to.hash);
         self.starts.entry(publisher).and_modify(|start| *start = to.end.min(*start));
         self.damage.forget_after(publisher, to.end - 1);

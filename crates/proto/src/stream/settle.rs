@@ -153,9 +153,13 @@ impl<L: Store> Streams<L> {
             }
             if self.head(publisher).end < last.end {
                 self.changes.push(Change::Behind { publisher });
+                self.unreviewed.extend(closure.and(Some(publisher)));
             } else if closure.is_some() {
                 self.forget_waiting(publisher);
                 self.rewind(publisher, last);
+                // No batch will follow, to show that to a subscriber who has read a tail at another node.
+                let refused = Refused { after: last.end, first: last.end, end: Sequence::MAX };
+                self.append(Record::Rewind { publisher, to: last, refused });
             }
         }
     }
