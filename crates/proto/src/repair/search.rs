@@ -80,6 +80,8 @@ pub(super) struct Search {
     pub has_met_retention: bool,
     /// Sources in a row that did not fill the hole.
     refusals: u32,
+    /// The last source that helped. It is taken for a holder even if its answers to a poll are lost.
+    giver: Option<NodeId>,
     poll: Option<Poll>,
     excused: Excused,
 }
@@ -88,10 +90,11 @@ impl Search {
     const AFTER_REFUSALS: u32 = 8;
 
     pub fn start_afresh(&mut self) {
-        *self = Self { excused: std::mem::take(&mut self.excused), ..Self::default() };
+        *self = Self { excused: std::mem::take(&mut self.excused), giver: self.giver, ..Self::default() };
     }
 
-    pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
+    pub fn record(&mut self, source: NodeId, has_helped: bool, answer: Option<Fetched>) {
+        self.giver = has_helped.then_some(source).or(self.giver);
         self.has_met_retention = answer.is_some_and(|answer| answer.is_trimmed());
         self.refusals = if has_helped { 0 } else { self.refusals + 1 };
     }
@@ -116,7 +119,7 @@ impl Search {
             if now >= self.excused.until {
                 self.excused = Excused::default();
             }
-            self.poll = Some(Poll::new(now, context, publisher, question));
+            self.poll = Some(Poll::new(now, context, publisher, question, self.giver));
         }
         let Some(poll) = &mut self.poll else { return };
         if hole.end < poll.until {
@@ -207,7 +210,13 @@ impl Search {
 }
 
 impl Poll {
-    fn new(now: Instant, context: &mut Context, publisher: NodeId, question: Question) -> Self {
+    fn new(
+        now: Instant,
+        context: &mut Context,
+        publisher: NodeId,
+        question: Question,
+        giver: Option<NodeId>,
+    ) -> Self {
         let mut peers =
             if question.is_final { assessors_of(&context.roster, publisher) } else { context.sample(DRAWN) };
         peers.extend((!peers.contains(&publisher)).then_some(publisher));
@@ -215,7 +224,7 @@ impl Poll {
         peers.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
         let asked = peers.into_iter().map(|peer| Asked {
             peer,
-            kept: None,
+            kept: (Some(peer) == giver).then_some(question.after..Sequence::MAX),
             lacks: Default::default(),
             since: now,
             tries: 0,

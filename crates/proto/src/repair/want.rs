@@ -276,7 +276,7 @@ impl Want {
             has_walked || head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
         self.live.record(has_helped);
         self.catch_up.judge_second(last, answer.filter(|it| it.sent <= head));
-        self.search.record(has_helped, answer);
+        self.search.record(peer, has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
         let is_spaced = self.catch_up.gap_us > 0;
         let has_ended = |at: Instant| if is_spaced { at + LONGEST_LULL <= now } else { !has_helped };
