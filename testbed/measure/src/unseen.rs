@@ -4,6 +4,9 @@
 //! the last fair batch and the spell, the spell is the time that the publisher took to see it. Any other spell
 //! is plain gain. One that ends only with the run, or with a later change, does not show that anything was seen,
 //! so whatever part of it outlasts the time allowed is plain gain too.
+//!
+//! A colluder that reads early passes the batch on, if only by repair. So its spell also covers other colluders' later
+//! reads of the same batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -93,6 +96,7 @@ impl Spells {
     pub fn unseen(&self, peers: &[Peer], steady_lead_ns: impl Fn(NodeId, usize) -> i64) -> Unseen {
         let (mut unseen, mut batches) = (Unseen::default(), self.batches.clone());
         batches.values_mut().for_each(|times| times.sort_unstable());
+        let mut earliest_ns = BTreeMap::new();
         for (&(publisher, colluder), reads) in &self.early {
             let (mut times, sender) = (batches[&publisher].clone(), &peers[publisher.index()]);
             times.retain(|&it| !self.lost.contains(&(publisher, colluder, it)));
@@ -112,11 +116,20 @@ impl Spells {
                     (|read: &EarlyRead| read.submitted.max(cause) - cause, usize::from(sender.busy));
                 unseen.longest[kind] = unseen.longest[kind].max(age(last));
                 for read in spell.iter().filter(|read| was_seen || age(read) <= ALLOWED[kind]) {
-                    unseen.leads.entry((publisher, colluder)).or_default().add(read.lead_ns, read.orders);
-                    unseen.batches.insert((publisher, read.submitted));
+                    let lead_ns = earliest_ns.entry((publisher, read.submitted)).or_insert(0);
+                    *lead_ns = read.lead_ns.max(*lead_ns);
                 }
             }
         }
+        for (&(publisher, colluder), reads) in &self.early {
+            let least_ns = steady_lead_ns(publisher, colluder) + EARLY_NS;
+            for read in reads.iter().filter(|read| read.lead_ns > least_ns) {
+                if earliest_ns.get(&(publisher, read.submitted)).is_some_and(|&it| read.lead_ns <= it) {
+                    unseen.leads.entry((publisher, colluder)).or_default().add(read.lead_ns, read.orders);
+                }
+            }
+        }
+        unseen.batches = earliest_ns.into_keys().collect();
         unseen
     }
 }
@@ -155,6 +168,23 @@ mod tests {
     fn a_pulse_that_pays_for_as_long_as_it_lasts_was_never_seen() {
         let (longest_ms, left_us) = judge(&[1000, 3000], |ms| (1000..3000).contains(&ms));
         assert!(longest_ms == 1990 && left_us > 1000.0, "{longest_ms} ms, {left_us} us");
+    }
+
+    #[test]
+    fn a_spell_covers_what_is_passed_on_in_it_but_no_earlier_read_and_none_after_it() {
+        let moved = Peer { upsets: vec![Upset { at: at_ms(1000), is_queue: false }], ..Peer::default() };
+        let peers = [Peer::default(), moved.clone(), moved];
+        let is_covered = |second_ms, second_ns| {
+            let mut spells = Spells::default();
+            for ms in (0..400).map(|nth| nth * 10) {
+                let first_ns = if (1000..=1200).contains(&ms) { 4_000_000 } else { 0 };
+                let leads = [(1, Some(first_ns)), (2, (ms == second_ms).then_some(second_ns))];
+                spells.add(&peers, NodeId(0), [at_ms(ms), at_ms(ms + 5)], leads.into_iter(), 1);
+            }
+            spells.unseen(&peers, |_, _| 0).of(NodeId(0), 2).nanos().is_some()
+        };
+        assert!(is_covered(1100, 3_000_000));
+        assert!(!is_covered(1100, 5_000_000) && !is_covered(1300, 3_000_000));
     }
 
     #[test]

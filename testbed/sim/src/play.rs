@@ -25,6 +25,7 @@ impl<S: Suite> Simulation<S> {
     /// Plays the venue's timeline from now on, and measures it. `watch` is called every 50 virtual
     /// milliseconds, with the time since this call.
     pub fn play(&mut self, keep_leads: bool, step_ns: u64, mut watch: impl FnMut(&mut Self, u64)) -> Outcome {
+        self.agree_tape_terms();
         let (venue, origin_ns) = (self.venue.clone(), self.now_ns());
         let origin = Instant::from_nanos(origin_ns);
         let plan =
