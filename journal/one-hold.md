@@ -49,5 +49,11 @@ A node with posts keeps its own clock, because its posts send by theirs. Otherwi
 ## What is left
 
 - **Added delay misses its limit**, at 15.5 ms against 15 in the lab. The notice's lead is 10 ms of that, its slack 2, and the wait for a batch 3.
-- **Measured simulations do not hold yet.** One call of `agree_tape_terms` at the end of the warm-up turns it on. With it, 83 of the 84 tests of attacks passed, and one failed: `subnet-moves-home`, begun late, gained 5 ms on one publisher's orders.
-  We did not find out whether that is a real gain, or the measure's window, which goes by the time of submission. The test of slow planning also needs a cost above the 3 ms by which a held batch is booked early.
+
+## The hold in measured simulations
+
+With the hold on, `subnet-moves-home`, begun late, seemed to gain 5 ms on one publisher's orders after its move had been seen. I guessed that the measure's window was wrong, since it goes by the time of submission. It was not.
+Printing every spell showed five reads that no change explained. All were within 1.1 s of the move, and of batches that another colluder, not yet seen, read 143 ms early. Two batches were often read at one moment, as a repair brings them.
+So the unseen colluder had passed them on. The measure now lets one colluder's spell cover others' later reads of the same batches, and nothing else. All 104 tests of attacks and simulations then passed.
+
+The test of slow planning now adds to its cost the 3 ms by which a held batch is booked early. `skip-hold` had been skipping only the holds of single copies, and now skips the venue's too.

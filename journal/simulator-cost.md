@@ -19,6 +19,18 @@ Every run here is listed, on `clean`, under `host-only:without=queue-at-sender`,
 **mimalloc had been tried twice, and dropped.** Both trials ran on two threads. With more, one thread frees what another allocated, and glibc locks the owner's arena: on five threads 6% of the time was in that lock.
 A cache of 4,000 freed blocks in glibc won back most of it (121 to 103 core-seconds, against 92 on mimalloc), on more memory than mimalloc takes. The daemon is the same program, so the allocator is chosen at the start of the process.
 
+## At 4,000 nodes
+
+A listed venue under `host-only` without `queue-at-sender`, on seeds 88101 to 88103 and 32 quiet cores, in turn with 8dbe794. The second column has these changes, the mend of the lost report and the rule for late replies, but no watchers and no hold.
+
+| Simulated | 8dbe794 | After | Aim |
+|---|---|---|---|
+| Core-seconds | 5,717-6,285 | 3,417-4,507 | 1,500 |
+| Memory | 27-28 GB | 32-33 GB, and the rise was not traced | 12 GB |
+| Head start at p99 | 3.3-50 ms | 490-501 us | 300 us |
+| Most probes a second at a router | 11,207-19,570 | 12,021-17,920 | 350 |
+| All fair | Not by 200 s | 187 s, 193 s, and not by 200 s | 120 s |
+
 ## Wrong guesses
 
 - That the start was nearly all of the cost. I had not read the run's own progress lines.

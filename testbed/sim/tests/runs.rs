@@ -123,5 +123,7 @@ fn slow_planning_shows_in_the_figures() {
             run_charged(&small(EstimatorName::DirectPing), |costs| costs.plan_copy_ns = plan_copy_ns);
         report.head_start_us.p50.unwrap() + report.added_delay_us.p50.unwrap()
     };
-    assert!(delay_us(50_000) > delay_us(100) + 1000.0);
+    // A held batch is booked 3 ms before it has to be, which hides that much.
+    let hidden_ns = 3_000_000 / small(EstimatorName::DirectPing).nodes as u32;
+    assert!(delay_us(hidden_ns + 50_000) > delay_us(100) + 1000.0);
 }
