@@ -17,7 +17,7 @@ fn the_founders_are_the_clerks_until_a_roster_names_others_and_a_review_shows_ea
 
     venue.ok("venue propose remove b");
     let review = || venue.ok("venue review --no-probes");
-    assert!(review().contains(r#"the clerks will be "a" "c" "d"; all of them must run"#));
+    assert!(review().contains(r#"the clerks will be "a" "c" "d" "e"; 1 of them may fail"#));
     assert!(venue.fails("venue propose clerks a b").contains(r#"no member has the name or id "b""#));
     assert!(venue.fails("venue propose clerks a 1").contains("each named once"));
     venue.ok("venue propose clerks e d c a");

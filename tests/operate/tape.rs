@@ -138,6 +138,7 @@ fn the_tape_goes_on_after_every_clerk_has_been_killed_at_once() {
 #[test]
 fn a_joiner_is_no_clerk_and_starts_from_a_checkpoint_once_the_first_blocks_are_gone() {
     let mut venue = Venue::new(&["ams"]);
+    venue.ok("venue clerks ams");
     venue.shell("printf '[log]\\nretention_mib = 1\\n' > retention && sed -i '/^\\[log\\]/d; /retention_mib/d' ams.toml && cat retention >> ams.toml");
     venue.start("ams");
     venue.wait_until_healthy("ams");

@@ -28,7 +28,7 @@ fn edits_change_the_founding_until_a_node_has_run_and_are_signed_rosters_after()
     wait_until(|| venue.status("ams")["roster_number"] == 3);
     let roster = read_venue(&venue.path("venue.toml")).unwrap();
     assert_eq!(roster.digest_of(0), Some(first.digest()));
-    assert_eq!((roster.ids(), roster.clerks()), (&[NodeId(1), NodeId(4)][..], &[NodeId(1)][..]));
+    assert_eq!((roster.ids(), roster.clerks()), (&[NodeId(1), NodeId(4)][..], &[NodeId(1), NodeId(4)][..]));
     let spans =
         [3, 4].map(|id| roster.key_spans(NodeId(id))[0]).map(|it| (it.from, it.end.map(|it| it.roster)));
     assert_eq!(spans, [(0, Some(3)), (2, None)]);

@@ -167,7 +167,7 @@ mod tests {
             assert_eq!([watch.has_settled_change(), watch.has_settled_change()], [false, true]);
             assert!(watch.reload().unwrap());
             assert!(!watch.has_settled_change() && !watch.reload().unwrap());
-            assert_eq!((watch.roster().ids().len(), watch.roster().clerks().len()), (3, 2));
+            assert_eq!((watch.roster().ids().len(), watch.roster().committees()[0].clerks.len()), (3, 2));
             assert_eq!(watch.roster().digest_of(0), Some(roster("venue", 2).digest()));
         }
     }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use evencast_types::{Clerk, Committee, MAX_CLERKS, Member, NodeId, Roster, TapeEnd, USUAL_CLERKS};
+use evencast_types::{
+    Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, Member, NodeId, Roster, TapeEnd, USUAL_CLERKS,
+};
 
 use crate::change::Change;
 
 /// The clerks are those that the signers last named or, if they never have, the founders. One that leaves is a clerk
-/// no more, and nobody becomes one by joining. If the last founder leaves, the members of that day are the founders.
+/// no more, and joiners only fill a small default committee up. If the last founder leaves, the members of that day are the founders.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Clerks {
     named: Option<BTreeSet<NodeId>>,
@@ -73,7 +75,12 @@ impl Clerks {
             self.founders = members.clone().map(|it| it.id).collect();
         }
         let (pool, most) = self.named.as_ref().map_or((&self.founders, USUAL_CLERKS), |it| (it, MAX_CLERKS));
-        let clerks: Vec<_> = members.filter(|it| pool.contains(&it.id)).take(most).map(Clerk::from).collect();
+        let chosen = members.clone().filter(|it| pool.contains(&it.id)).take(most);
+        let lacking =
+            if self.named.is_some() { 0 } else { ENOUGH_CLERKS.saturating_sub(chosen.clone().count()) };
+        let joiners = members.filter(|it| !pool.contains(&it.id)).take(lacking);
+        let mut clerks: Vec<_> = chosen.chain(joiners).map(Clerk::from).collect();
+        clerks.sort_by_key(|it| it.id);
         if let Some(named) = &mut self.named {
             *named = clerks.iter().map(|it| it.id).collect();
             if named.is_empty() {

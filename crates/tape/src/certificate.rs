@@ -134,9 +134,24 @@ impl Certificate {
     }
 
     pub(crate) fn is_signed_by<S: Suite>(&self, bench: &Bench) -> bool {
+        bench.is_certified::<S>(&self.digest(bench), &self.signatures)
+    }
+
+    /// Whether a third of its committee signed it with keys that `roster` still lists.
+    pub(crate) fn is_signed_by_present_keys<S: Suite>(&self, roster: &Roster) -> bool {
+        let Some(bench) = Bench::of(roster, self.tip().committee) else { return false };
+        let digest = self.digest(&bench);
+        let holds = |&&(seat, signature): &&(u8, Signature)| {
+            let member = bench.seats().get(usize::from(seat)).and_then(|it| roster.member(it.id));
+            member.is_some_and(|it| it.keys.iter().any(|key| S::verify(key, &digest, &signature.into())))
+        };
+        self.signatures.iter().filter(holds).count() >= bench.third()
+    }
+
+    fn digest(&self, bench: &Bench) -> Hash {
         let vote =
             Vote::Finalize { view: self.view, parent_view: self.parent_view, ballot: self.ballot.digest() };
-        bench.is_certified::<S>(&vote.digest(bench, self.tip().epoch), &self.signatures)
+        vote.digest(bench, self.tip().epoch)
     }
 }
 

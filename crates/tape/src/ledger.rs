@@ -117,12 +117,16 @@ impl Ledger {
         Ok(&certified.blocks[first as usize..])
     }
 
-    /// Whether a node with no tape may start from this checkpoint. Only the roster's present clerks are believed, or
-    /// those who hand over to them, since the keys of earlier ones may be in anybody's hands by now.
+    /// Whether a node with no tape may start from this checkpoint. The roster's present clerks are believed, and those who
+    /// hand over to them. Of earlier ones a third must have signed with keys that still hold, since the rest may be in
+    /// anybody's hands by now.
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        let recent = roster.committees().iter().rev().take(2);
-        self.certificate.as_ref().is_some_and(|it| *it.tip() == self.tip && it.is_genuine::<S>(roster))
-            && recent.into_iter().any(|it| it.from == self.tip.committee)
+        let Some(certificate) = self.certificate.as_ref().filter(|it| *it.tip() == self.tip) else {
+            return false;
+        };
+        let is_recent = roster.committees().iter().rev().take(2).any(|it| it.from == self.tip.committee);
+        certificate.is_genuine::<S>(roster)
+            && (is_recent || certificate.is_signed_by_present_keys::<S>(roster))
             && self.cut.hash() == self.tip.cut
     }
 

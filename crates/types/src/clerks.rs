@@ -8,6 +8,8 @@ use crate::{Member, NodeId, PublicKey, WallTime};
 
 /// A roster that names no clerks has its founders for them, up to this many, the lowest ids first.
 pub const USUAL_CLERKS: usize = 31;
+/// If they are fewer than this, which can bear one fault, the earliest joiners make up the number.
+pub const ENOUGH_CLERKS: usize = 4;
 /// The most that a roster may name. Each clerk sends its votes to every other.
 pub const MAX_CLERKS: usize = 128;
 

@@ -8,7 +8,7 @@ mod sequence;
 mod site;
 mod time;
 
-pub use clerks::{Clerk, Committee, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
+pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
 pub use key_span::{Ending, KeyEnd, KeySpan};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
 pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};

@@ -14,25 +14,25 @@ fn remove(id: u16) -> Change {
 }
 
 #[test]
-fn the_clerks_are_the_founders_that_remain_up_to_31() {
+fn the_clerks_are_the_founders_that_remain_up_to_31_and_joiners_up_to_4() {
     let mut chain = founded(33);
     assert_eq!(clerks(&chain), Vec::from_iter(0..31));
     amend(&mut chain, vec![admit(40), remove(0)]);
     assert_eq!(clerks(&chain), Vec::from_iter(1..32));
     amend(&mut chain, (1..30).map(remove).collect());
-    assert_eq!(clerks(&chain), [30, 31, 32]);
+    assert_eq!(clerks(&chain), [30, 31, 32, 40]);
     amend(&mut chain, vec![admit(41), remove(30), remove(31), remove(32)]);
     amend(&mut chain, vec![admit(42)]);
-    assert_eq!(clerks(&chain), [40, 41]);
+    assert_eq!(clerks(&chain), [40, 41, 42]);
 }
 
 #[test]
 fn those_that_a_signed_founding_admits_are_founders() {
     for drafted_members in [0, 1] {
         let mut chain = drafted(drafted_members, Founding::Signed);
-        chain.enact(&next(&chain, (drafted_members..3).map(admit).collect(), &SIGNERS)).unwrap();
-        amend(&mut chain, vec![admit(3)]);
-        assert_eq!(clerks(&chain), [0, 1, 2]);
+        chain.enact(&next(&chain, (drafted_members..5).map(admit).collect(), &SIGNERS)).unwrap();
+        amend(&mut chain, vec![admit(5)]);
+        assert_eq!(clerks(&chain), [0, 1, 2, 3, 4]);
         assert_eq!(chain.terms().roster().committees()[0].from, u32::from(1 - drafted_members));
     }
 }
@@ -70,7 +70,7 @@ fn a_late_joiner_knows_every_committee_with_its_keys_and_every_digest() {
     let mut late = founded(3);
     late.extend(chain.amendments()).unwrap();
     let late = late.terms().roster();
-    assert_eq!(late.committees().iter().map(|it| it.from).collect::<Vec<_>>(), [0, 2, 4]);
+    assert_eq!(late.committees().iter().map(|it| it.from).collect::<Vec<_>>(), [0, 1, 2, 4, 5]);
     assert_eq!(late.committee_of(3).unwrap().clerks[1].keys, [key(1).public(), key(71).public()]);
     for roster in &seen {
         assert_eq!(late.committee_of(roster.number()), roster.committees().last());

@@ -102,3 +102,17 @@ fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
     // The two that roster 2 left are in every quorum of the four.
     assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(append), [true, false, false]);
 }
+
+#[test]
+fn a_checkpoint_of_clerks_who_have_yet_to_hand_over_is_believed_while_their_keys_hold() {
+    let mut tape = Tape::new(4);
+    tape.decide(&[], &[], &Held::default());
+    let committees = (0..4).map(|from| Committee { from, ..tape.roster.committees()[0].clone() });
+    let is_believed = |members| {
+        let now = roster("venue", members)
+            .with_history(3, Vec::new())
+            .with_committees(committees.clone().collect());
+        tape.ledger.is_genuine::<Production>(&now.with_digests(vec![tape.roster.digest(); 4]))
+    };
+    assert_eq!([2, 1].map(is_believed), [true, false]);
+}
