@@ -20,7 +20,7 @@ fn messages(note: &Bytes) -> impl Iterator<Item = Message> {
 pub fn votes(note: &Bytes) -> Vec<(u64, u32, Vote)> {
     let votes = messages(note).filter_map(|it| match it {
         Message::Engine(office, Channel::Votes, bytes) => {
-            Some((office.epoch, office.committee, SignedVote::read::<Production>(&bytes)?.vote))
+            Some((office.epoch, office.committee, SignedVote::read::<Production>(office.epoch, &bytes)?.vote))
         }
         _ => None,
     });

@@ -102,6 +102,10 @@ impl Host {
         self.clerk.is_some()
     }
 
+    pub(crate) fn synced_blocks(&self) -> u64 {
+        self.tape[..self.synced].last().map_or(0, |it| it.tip().blocks)
+    }
+
     pub(crate) fn clocks(&self, ms: u64) -> Now {
         let wall = (BEGINNING + Duration::from_millis(ms))
             .as_nanos()

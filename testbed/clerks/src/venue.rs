@@ -57,6 +57,8 @@ pub struct Venue {
     shares: Vec<(NodeId, f64)>,
     waiting: Vec<NodeId>,
     pub orders_per_s: f64,
+    /// How long a node waits before it syncs a block.
+    pub tape_sync_ms: u64,
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
@@ -83,6 +85,7 @@ impl Venue {
             shares: Vec::new(),
             waiting: Vec::new(),
             orders_per_s: 0.0,
+            tape_sync_ms: 0,
             owed: 0.0,
             backdaters: Vec::new(),
             record: Record::default(),
@@ -291,8 +294,11 @@ impl Venue {
 
     /// Fetches the batches and the blocks that the node has missed.
     fn repair(&mut self, at: usize) {
+        let is_level = |it: usize| {
+            self.reaches(at, it) && self.hosts[it].ledger.blocks() <= self.hosts[at].synced_blocks()
+        };
         let is_heard =
-            |it: usize| it == at || self.reaches(at, it) || self.roster.member(self.hosts[it].id).is_none();
+            |it: usize| it == at || is_level(it) || self.roster.member(self.hosts[it].id).is_none();
         self.post(at, self.now, Event::Input(Input::HearsEveryone((0..self.hosts.len()).all(is_heard))));
         let (host, now) = (&self.hosts[at], self.now);
         if host.has_missed_batches && host.side == 0 {
@@ -394,7 +400,7 @@ impl Venue {
         host.tape.push(self.stretches.entry(key).or_insert(certified).clone());
         host.last_block = when;
         let synced = Event::Synced(host.tape.len());
-        self.post(at, when + 2 * self.plan.sync_ms + 1, synced);
+        self.post(at, when + self.tape_sync_ms + 2 * self.plan.sync_ms + 1, synced);
     }
 
     fn carry(&mut self, at: usize, when: u64, output: Output) {

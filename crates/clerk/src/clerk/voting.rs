@@ -28,7 +28,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         now: Instant,
     ) {
         if channel == Channel::Votes
-            && let Some(vote) = SignedVote::read::<S>(&bytes).filter(|it| it.epoch == self.office().epoch)
+            && office.epoch == self.office().epoch
+            && let Some(vote) = SignedVote::read::<S>(office.epoch, &bytes)
         {
             self.recall.saw_vote(from, vote);
         }
@@ -81,7 +82,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 .for_each(|seat| self.gate.penalize(bench.seats()[seat].id, now.mono));
             for Outgoing { channel, mut seats, bytes } in engine.take_outgoing() {
                 if let Some(vote) =
-                    (channel == Channel::Votes).then(|| SignedVote::read::<S>(&bytes)).flatten()
+                    (channel == Channel::Votes).then(|| SignedVote::read::<S>(office.epoch, &bytes)).flatten()
                 {
                     self.recall.voted(&vote);
                     self.must_save = true;

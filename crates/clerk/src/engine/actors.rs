@@ -32,7 +32,7 @@ use super::application::{Asker, Encoded};
 use super::channel::{Accuser, Inlet, Outlet};
 use super::runtime::Context;
 use super::scheme::Scheme;
-use super::{Delivery, FOLDERS, Results, Start, TERM, term_of};
+use super::{Delivery, FOLDERS, Results, Start, TERM, inner_epoch, term_of};
 
 /// The files are in memory, so the engine's buffers and caches can be small.
 const BUFFER: NonZeroUsize = NZUsize!(4096);
@@ -131,7 +131,7 @@ pub async fn run<S: Suite>(context: Context, parts: Parts<S>) {
     let Parts { scheme, seat, epoch, start, timeout, floor, asker, blocker, results, mut orders, channels } =
         parts;
     let [votes, certificates, missed_certificates, proposals, missed_proposals] = channels;
-    let (epoch, public_key) = (Epoch::new(epoch), scheme.label(seat));
+    let (epoch, public_key) = (Epoch::new(inner_epoch(epoch)), scheme.label(seat));
     let peers = StaticProvider::new(0, scheme.participants().clone());
     let (fetch_timeout, fetch_retry_delay) = (NZDuration!(timeout), Duration::from_millis(20));
     let cache = CacheRef::new(NZU16!(244), NZUsize!(64));

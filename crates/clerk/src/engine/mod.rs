@@ -49,9 +49,15 @@ pub fn term_of(view: u64) -> u64 {
     view.div_ceil(TERM)
 }
 
+/// What the engine calls an epoch. Marshal opens files for every epoch from 0 on when it restarts, so the number must stay
+/// small. It only varies the first leader, since signatures cover the true one.
+fn inner_epoch(epoch: u64) -> u64 {
+    epoch % 16
+}
+
 /// The seat that leads in a term.
 pub fn leader(bench: &Bench, epoch: u64, term: u64) -> usize {
-    (epoch.wrapping_add(term) % bench.seats().len() as u64) as usize
+    (inner_epoch(epoch).wrapping_add(term) % bench.seats().len() as u64) as usize
 }
 
 /// A vote with its signature. It shows a clerk that has started again what it once said.
@@ -64,14 +70,14 @@ pub struct SignedVote {
 
 impl SignedVote {
     /// Reads a message of [`Channel::Votes`].
-    pub fn read<S: Suite>(bytes: &Bytes) -> Option<Self> {
+    pub fn read<S: Suite>(epoch: u64, bytes: &Bytes) -> Option<Self> {
         let message = simplex::Vote::<Scheme<S>, Digest>::decode(bytes.clone()).ok()?;
         let (subject, attestation) = match &message {
             simplex::Vote::Notarize(it) => (Subject::Notarize { proposal: &it.proposal }, &it.attestation),
             simplex::Vote::Nullify(it) => (Subject::Nullify { round: it.round }, &it.attestation),
             simplex::Vote::Finalize(it) => (Subject::Finalize { proposal: &it.proposal }, &it.attestation),
         };
-        let (epoch, vote) = vote_of(subject);
+        let (_, vote) = vote_of(subject);
         Some(Self { epoch, vote, signature: (*attestation.signature.get()?).into() })
     }
 }

@@ -23,6 +23,8 @@ use evencast_tape::{Ballot, Bench, Certificate, Hash, Signature, Vote};
 use evencast_types::MAX_CLERKS;
 use rand_core::CryptoRng;
 
+use super::inner_epoch;
+
 /// What a stand-in signs with.
 pub const BLANK: [u8; 64] = [0; 64];
 
@@ -83,7 +85,7 @@ fn bytes_of(digest: &impl Digest) -> Hash {
     digest.as_ref().try_into().expect("the engine's digests are 32 bytes")
 }
 
-/// With the epoch that it is for.
+/// With the inner epoch that it is for.
 pub fn vote_of<D: Digest>(subject: Subject<'_, D>) -> (u64, Vote) {
     let parts = |it: &Proposal<D>| (it.round.view().get(), it.parent.get(), bytes_of(&it.payload));
     match subject {
@@ -123,7 +125,7 @@ impl<S: Suite> Scheme<S> {
     }
 
     pub fn finalization(certificate: &Certificate) -> Finalization<Self, blake3::Digest> {
-        let round = Round::new(Epoch::new(certificate.tip().epoch), View::new(certificate.view));
+        let round = Round::new(Epoch::new(inner_epoch(certificate.tip().epoch)), View::new(certificate.view));
         let (parent, payload) =
             (View::new(certificate.parent_view), blake3::Digest(certificate.ballot.digest()));
         let signatures = Signatures(certificate.signatures.clone());
@@ -141,8 +143,8 @@ impl<S: Suite> Scheme<S> {
     }
 
     fn digest<D: Digest>(&self, subject: Subject<'_, D>) -> Hash {
-        let (epoch, vote) = vote_of(subject);
-        vote.digest(self.bench(), epoch)
+        let (inner, vote) = vote_of(subject);
+        vote.digest(self.bench(), if inner == inner_epoch(self.0.epoch) { self.0.epoch } else { u64::MAX })
     }
 }
 

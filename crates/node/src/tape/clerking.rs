@@ -18,7 +18,8 @@ use super::{ClerkStatus, Desk, Input, Setup, Voice};
 const START_AGAIN: Duration = Duration::from_secs(5);
 const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_millis(500);
-const ANSWER_HOLDS: Duration = Duration::from_secs(3);
+/// In one round, blocks could pass to a member that has answered from one that then loses them.
+const ROUNDS: u8 = 2;
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
@@ -26,8 +27,8 @@ const WANTED_BATCHES: usize = 1000;
 pub(super) struct Clerking {
     untaped: BTreeMap<NodeId, Sequence>,
     office: Option<Office>,
-    /// Where each member last said that its tape ends, and when.
-    ends: BTreeMap<NodeId, (u64, Instant)>,
+    /// Where each member last said that its tape ends, in this round.
+    ends: BTreeMap<NodeId, u64>,
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
 }
@@ -36,6 +37,8 @@ struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     is_caught_up: bool,
+    /// How often every member has said that it has no more blocks.
+    rounds: u8,
     polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
@@ -103,10 +106,17 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, polled_at, asked_hold_at)) =
+                let (roster, (is_caught_up, rounds, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
-                self.office =
-                    Some(Office { clerk, roster, is_caught_up, polled_at, asked_hold_at, sound_at: now });
+                self.office = Some(Office {
+                    clerk,
+                    roster,
+                    is_caught_up,
+                    rounds,
+                    polled_at,
+                    asked_hold_at,
+                    sound_at: now,
+                });
                 self.failure = None;
             }
             Err(error) => {
@@ -146,24 +156,29 @@ impl Clerking {
     /// While the clerk waits for every member, asks each where its tape ends. A session proves nothing, since it outlives
     /// a partition.
     pub fn poll_members(&mut self, now: Instant, me: NodeId, blocks: u64, desk: &Desk) {
-        let Some(office) = self.office.as_mut().filter(|it| now >= it.polled_at + POLL_EVERY) else { return };
-        office.polled_at = now;
+        let Some(office) = self.office.as_mut() else { return };
         let others = || office.roster.ids().iter().copied().filter(|&id| id != me);
-        let is_level =
-            |id| self.ends.get(&id).is_some_and(|&(next, at)| next <= blocks && now < at + ANSWER_HOLDS);
-        if office.clerk.status().standing == Standing::AwaitingMembers {
-            office.clerk.tell(ToClerk::HearsEveryone(others().all(is_level)));
+        let is_waiting = office.clerk.status().standing == Standing::AwaitingMembers;
+        let had_heard = office.rounds >= ROUNDS;
+        if !is_waiting || others().all(|id| self.ends.get(&id).is_some_and(|&next| next <= blocks)) {
+            office.rounds = if is_waiting { ROUNDS.min(office.rounds + 1) } else { 0 };
+            office.polled_at = Instant::ZERO;
+            self.ends.clear();
+        }
+        if had_heard != (office.rounds >= ROUNDS) {
+            office.clerk.tell(ToClerk::HearsEveryone(!had_heard));
+        }
+        if is_waiting && now >= office.polled_at + POLL_EVERY {
+            office.polled_at = now;
             let ask =
                 Note::Ask { number: blocks, offset: u32::MAX, form: Form::Bare, follow: false }.encode();
             desk.send(Voice::Replica, others().map(|to| (to, ask.clone().into())));
-        } else {
-            office.clerk.tell(ToClerk::HearsEveryone(false));
         }
     }
 
     /// A member's tape ends before block `next`.
-    pub fn handle_end(&mut self, now: Instant, from: NodeId, next: u64) {
-        self.ends.insert(from, (next, now));
+    pub fn handle_end(&mut self, from: NodeId, next: u64) {
+        self.ends.insert(from, next);
     }
 
     pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {

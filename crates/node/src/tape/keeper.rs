@@ -186,7 +186,7 @@ impl Keeper {
 
     fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
         if let Note::End { next, .. } = note {
-            self.clerking.handle_end(arrived.mono, from, next);
+            self.clerking.handle_end(from, next);
         }
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
@@ -311,7 +311,9 @@ impl Keeper {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
         clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
-        clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
+        if self.unsynced.is_empty() {
+            clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
+        }
     }
 
     fn publish_status(&self) {

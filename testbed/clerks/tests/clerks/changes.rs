@@ -90,6 +90,9 @@ fn assert_needs_restart(venue: &mut Venue, at: usize) {
     venue.signers.restart = Some(end);
     venue.sign_roster();
     assert_live(venue, 6000);
+    venue.kill(at);
+    venue.start(at);
+    assert_live(venue, 6000);
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn strike(venue: &mut Venue, backups: &mut [SimDisk], spoiled: usize) {
 }
 
 fn start_the_rest(venue: &mut Venue) {
-    for at in 0..HOSTS {
+    for at in 0..venue.hosts.len() {
         if !venue.hosts[at].is_up() {
             venue.start(at);
         }
@@ -61,6 +61,38 @@ fn the_tapes_agree_through_random_faults_and_go_on_after_them() {
         for _ in 0..8 {
             start_the_rest(&mut venue);
             venue.run(1000);
+        }
+        assert_live(&mut venue, 10_000);
+    }
+}
+
+#[test]
+fn three_clerks_go_on_after_restarts_and_lost_disks_in_quick_succession() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let delay_ms = Box::new(|_, _| 0.5);
+        let mut venue = warm(Venue::new(Plan { delay_ms, hold_ms: 12, ..plan(seed, 3, 4) }));
+        venue.tape_sync_ms = 500;
+        for _ in 0..25 {
+            match venue.rng().random_range(0..5) {
+                0 => (0..4).for_each(|at| venue.kill(at)),
+                1 => (0..4).for_each(|at| venue.cut_power(at)),
+                2 => {
+                    venue.kill(0);
+                    venue.swap_disk(0, SimDisk::default());
+                    venue.hosts[0].cut_tape(0);
+                }
+                _ => {
+                    let at = venue.rng().random_range(0..3);
+                    venue.kill(at);
+                }
+            }
+            for _ in 0..2 {
+                let ms = 1 << venue.rng().random_range(6..12);
+                let ms = venue.rng().random_range(ms / 2..ms);
+                venue.run(ms);
+                start_the_rest(&mut venue);
+            }
         }
         assert_live(&mut venue, 10_000);
     }

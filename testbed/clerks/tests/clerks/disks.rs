@@ -182,3 +182,18 @@ fn the_tape_shows_two_clerks_that_their_disks_are_old_when_no_other_can() {
     old.into_iter().enumerate().for_each(|(at, disk)| venue.swap_disk(at, disk));
     assert_waits_for_everyone(&mut venue, 0, 2);
 }
+
+#[test]
+fn a_lone_clerk_waits_for_the_member_that_may_hold_its_last_blocks() {
+    for loss in LOSSES {
+        let mut venue = running(19, 1, 3);
+        venue.hosts[2].side = 1;
+        spoil(&mut venue, 0..1, 0..1, loss);
+        (venue.hosts[1].side, venue.hosts[2].side) = (1, 0);
+        venue.start(0);
+        venue.run(20_000);
+        assert_eq!(venue.status(0).unwrap().standing, Standing::AwaitingMembers, "{loss:?}");
+        venue.hosts[1].side = 0;
+        assert_live(&mut venue, 6000);
+    }
+}
