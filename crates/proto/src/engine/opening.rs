@@ -69,6 +69,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn tend_own_chain(&mut self, now: Now) {
         self.publisher.end_rest();
+        if self.context.me.0==0 && !self.publisher.is_open() && std::env::var("DBG").is_ok() && now.mono.as_nanos()/25_000_000%40<2 { eprintln!("DBG {:?} st {:?} may {} head {:?} fin {:?} tries {} mov {} ff {}", now.mono, std::mem::discriminant(&self.start), self.may_publish(), self.streams.head(self.context.me).end, self.streams.final_head(self.context.me).end, self.offers.tries(), self.offers.is_tape_moving(now.mono), self.repair.is_fetching_final()); }
         if !self.publisher.is_open() {
             self.publisher.aged_at_peers.ask(now.mono, &mut self.context);
             self.try_to_open(now);

@@ -3,7 +3,8 @@
 //! [`crate::Core::tapped`].
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use evencast_types::{Instant, NodeId, Roster, Sequence};
@@ -33,6 +34,9 @@ struct Candidate<S: Suite> {
 struct Chain {
     end: Sequence,
     waiting: BTreeMap<Sequence, Batch>,
+    /// An opening comes by the tape, unseen. So the first batch that is seen of an epoch may not be its first: these are
+    /// the numbers that it has skipped, and the ends of the batches among them that have come since.
+    skipped: (Range<Sequence>, BTreeSet<Sequence>),
 }
 
 /// It checks no signatures, and its memory is not bounded: it is for test networks.
@@ -158,6 +162,12 @@ impl<S: Suite> Tap<S> {
 
 impl Chain {
     fn extend(&mut self, batch: Batch, on_read: &mut impl FnMut(&Batch)) {
+        let (previous, end) = (batch.header().previous.end, batch.header().end());
+        if previous.since(self.end) > crate::MAX_UNCONFIRMED && self.waiting.range(previous - crate::MAX_UNCONFIRMED..).next().is_none() {
+            (self.skipped, self.end) = ((self.end..previous, BTreeSet::new()), previous);
+        } else if self.skipped.0.contains(&previous) && self.skipped.1.insert(end) {
+            return on_read(&batch);
+        }
         let mut next = Some(batch);
         while let Some(batch) = next.filter(|batch| batch.header().end() > self.end) {
             if batch.header().previous.end > self.end {

@@ -13,6 +13,7 @@ use crate::wire::{Frame, MAX_FRAMES_BYTES, Piece};
 
 /// A tape that has brought no block for so long has stopped. The death of a leader costs less.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 /// The wait for an offer doubles from the first of these to the second. A batch is usually final well within the first.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(6)];
 /// The same for an opening, since the node takes no order meanwhile.
@@ -70,7 +71,7 @@ impl Offers {
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.waiting_since.is_some_and(|since| now >= since + STOPPED_AFTER)
+        self.waiting_since.is_some_and(|since| now >= since + OVERDUE_AFTER)
     }
 
     pub fn tries(&self) -> u32 {
@@ -98,7 +99,8 @@ impl Offers {
         clerks: usize,
     ) -> Vec<Batch> {
         let [least, most] = WINDOW_BYTES;
-        let last = self.cut_short.take().filter(|_| std::mem::take(&mut self.is_taken));
+        let is_taken = std::mem::take(&mut self.is_taken);
+        let last = self.cut_short.take().filter(|_| is_taken);
         let window =
             last.map_or(least, |(_, it)| (it * GROWTH).min(most).min(MOST_BYTES_TO_ALL / clerks.max(1)));
         let (mut batches, mut bytes) = (Vec::new(), 0);

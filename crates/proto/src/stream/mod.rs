@@ -89,6 +89,8 @@ pub(crate) struct Streams<L> {
     /// Batches under ended keys, which wait for a walk to come back to them.
     unproven: Waiting,
     walks: FxHashMap<NodeId, Walk>,
+    /// The first batch of the branch that each chain has last gone back from, until the chain has passed its numbers.
+    left: FxHashMap<NodeId, Receipt>,
     forks: BTreeMap<NodeId, Fork>,
     /// Proofs of equivocation under keys that the roster does not list. They count only if the tape bars their member.
     lapsed: BTreeMap<NodeId, Fork>,
@@ -114,6 +116,7 @@ impl<L: Store> Streams<L> {
             settled: FxHashMap::default(),
             unreviewed: BTreeSet::new(),
             unsigned: VecDeque::new(),
+            left: FxHashMap::default(),
             rewound_from: FxHashMap::default(),
             waiting: Waiting::default(),
             unproven: Waiting::default(),

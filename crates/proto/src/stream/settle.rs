@@ -220,7 +220,9 @@ impl<L: Store> Streams<L> {
         if end <= to.end {
             return;
         }
-        let first = self.batch_after(publisher, to.end).map_or(to.end, |it| it.header().first);
+        let left = self.batch_after(publisher, to.end).map(|it| it.receipt());
+        let first = left.map_or(to.end, |it| it.header.first);
+        self.left.extend(left.map(|it| (publisher, it)));
         // Steps back with no batch between them leave one branch.
         let end = *self.rewound_from.entry(publisher).or_insert(end);
         self.append(Record::Rewind { publisher, to, refused: Refused { after: to.end, first, end } });

@@ -111,7 +111,7 @@ fn cut_off_past_retention(seed: u64) -> (Net, Sequence) {
     net.run(ms(500));
     split(&mut net, &[&[1, 2, 3, 4, 5]]);
     net.run(ms(90_000));
-    (1..4).for_each(|node| net.core(node).store_mut().retain_last(1));
+    net.wrap_logs(1..4, 1);
     for joiner in 4..6 {
         net.set_roster(of(joiner + 1));
         net.start(joiner);

@@ -147,7 +147,7 @@ fn nothing_shows_an_order_before_its_instant() {
         },
     };
     while net.nodes[3].reads.is_empty() {
-        assert!(net.records(0).iter().all(|record| matches!(record, Record::Signed(_))));
+        assert_eq!(net.handed_over(0, 0), []);
         assert_eq!(net.core(0).counters().orders_published, 0);
         (0..7).for_each(|node| net.send_frames(2, node, &fetch.to_bytes()));
         net.run(ms(1) / 4);

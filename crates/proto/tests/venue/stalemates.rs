@@ -137,6 +137,9 @@ fn founders_with_new_disks_that_hear_no_later_member_take_no_order() {
     split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
     net.run(ms(500));
     net.roster = signed(0, 2);
+    // The ideal tape has one history, so the nodes that are cut off get one of their own.
+    (0..7).for_each(|node| net.kill(node));
+    (net.tape, net.newest_roster) = (None, None);
     (0..2).for_each(|node| replace_disk(&mut net, node));
     net.run(ms(30_000));
     assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp), "open bug 2.2");
