@@ -64,12 +64,11 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.start = Start::Superseded;
             }
         }
-        self.offers.handle_progress(now.mono, end, end < head.end);
+        self.offers.handle_progress(now.mono, end, end < head.end || matches!(self.start, Start::Offered(_)));
     }
 
     pub(super) fn tend_own_chain(&mut self, now: Now) {
         self.publisher.end_rest();
-        if self.context.me.0==0 && !self.publisher.is_open() && std::env::var("DBG").is_ok() && now.mono.as_nanos()/25_000_000%40<2 { eprintln!("DBG {:?} st {:?} may {} head {:?} fin {:?} tries {} mov {} ff {}", now.mono, std::mem::discriminant(&self.start), self.may_publish(), self.streams.head(self.context.me).end, self.streams.final_head(self.context.me).end, self.offers.tries(), self.offers.is_tape_moving(now.mono), self.repair.is_fetching_final()); }
         if !self.publisher.is_open() {
             self.publisher.aged_at_peers.ask(now.mono, &mut self.context);
             self.try_to_open(now);
@@ -93,6 +92,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         match &self.start {
             Start::Offered(opening) if opening.receipt().place() == last && head == last => {
+                self.offers.handle_progress(now.mono, last.end, false);
                 self.start = Start::Final(last, now.mono + SPREADS_IN.min(self.hold()));
                 self.try_to_open(now);
             }
@@ -165,7 +165,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let batches = match &self.start {
             Start::Offered(opening) => {
                 let signed = kept.iter().map(|batch| self.publisher.sign_again::<S>(&self.context, batch));
-                signed.chain([opening.clone()]).collect()
+                signed.chain((!self.offers.is_cut_short()).then(|| opening.clone())).collect()
             }
             Start::Open => kept,
             _ => return,

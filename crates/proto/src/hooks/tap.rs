@@ -20,6 +20,7 @@ use crate::stream::assembly::Assembly;
 use crate::wire::batch::Batch;
 use crate::wire::hello::{Hello, KeyHint, Step};
 use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES, Share};
+use crate::{Final, MAX_UNCONFIRMED};
 
 /// An offer or an answer may or may not have opened a session, so the last few are tried.
 const HELLOS_KEPT: usize = 16;
@@ -125,6 +126,14 @@ impl<S: Suite> Tap<S> {
         }
     }
 
+    /// For a rig that can see what the tape tells the node.
+    pub fn handle_final(&mut self, news: &Final) {
+        for opening in news.links.iter().flat_map(|it| &it.batch).filter(|it| it.header().count == 0) {
+            let chain = self.chains.entry(opening.header().publisher).or_default();
+            chain.end = chain.end.max(opening.header().end());
+        }
+    }
+
     fn handle_hello(&mut self, hello: Hello) {
         let candidates = self.candidates.entry(hello.from).or_insert_with(|| Vec::with_capacity(1));
         if candidates.iter().all(|known| known.hello.noise != hello.noise) {
@@ -163,7 +172,9 @@ impl<S: Suite> Tap<S> {
 impl Chain {
     fn extend(&mut self, batch: Batch, on_read: &mut impl FnMut(&Batch)) {
         let (previous, end) = (batch.header().previous.end, batch.header().end());
-        if previous.since(self.end) > crate::MAX_UNCONFIRMED && self.waiting.range(previous - crate::MAX_UNCONFIRMED..).next().is_none() {
+        if previous.since(self.end) > MAX_UNCONFIRMED
+            && self.waiting.range(previous - MAX_UNCONFIRMED..).next().is_none()
+        {
             (self.skipped, self.end) = ((self.end..previous, BTreeSet::new()), previous);
         } else if self.skipped.0.contains(&previous) && self.skipped.1.insert(end) {
             return on_read(&batch);

@@ -20,6 +20,8 @@ const PATIENCE: [Duration; 2] = [Duration::from_millis(1500), Duration::from_sec
 const OPENING_PATIENCE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 /// An offer that is taken is followed by one that is larger, up to the second of these.
 const WINDOW_BYTES: [usize; 2] = [4 << 10, 256 << 10];
+/// Well within what a clerk allows one publisher at once.
+const MOST_BATCHES: usize = 512;
 const GROWTH: usize = 4;
 const MOST_BYTES_TO_ALL: usize = 1 << 20;
 
@@ -52,7 +54,11 @@ impl Offers {
     pub fn handle_progress(&mut self, now: Instant, end: Sequence, has_more: bool) {
         self.cut_short.take_if(|&mut (offered, _)| offered < end);
         self.is_taken = self.cut_short.is_some_and(|(offered, _)| offered == end);
-        (self.waiting_since, self.counted_from, self.tries) = (has_more.then_some(now), now, 0);
+        self.waiting_since = has_more.then_some(now);
+        // Clerks that have each lost another part of an offer agree on only one batch in a block.
+        if self.cut_short.is_none() || self.is_taken {
+            (self.counted_from, self.tries) = (now, 0);
+        }
     }
 
     /// A batch has begun to wait.
@@ -74,12 +80,16 @@ impl Offers {
         self.waiting_since.is_some_and(|since| now >= since + OVERDUE_AFTER)
     }
 
+    pub fn is_cut_short(&self) -> bool {
+        self.cut_short.is_some()
+    }
+
     pub fn tries(&self) -> u32 {
         self.tries
     }
 
     pub fn is_due(&self, now: Instant, has_opening: bool) -> bool {
-        let [least, most] = if has_opening { OPENING_PATIENCE } else { PATIENCE };
+        let [least, most] = if has_opening && !self.is_cut_short() { OPENING_PATIENCE } else { PATIENCE };
         let due = self.counted_from + (least * (1 << self.tries.min(8))).min(most);
         let has_waited = if has_opening {
             now >= due && self.is_tape_moving(now)
@@ -105,7 +115,7 @@ impl Offers {
             last.map_or(least, |(_, it)| (it * GROWTH).min(most).min(MOST_BYTES_TO_ALL / clerks.max(1)));
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let _ = store.read(me, after, &mut |batch| {
-            if bytes >= window {
+            if bytes >= window || batches.len() == MOST_BATCHES {
                 self.cut_short = Some((batch.header().previous.end, window));
                 return ControlFlow::Break(());
             }

@@ -96,7 +96,8 @@ impl<L: Store> Streams<L> {
         if self.takes_next(&header, checked.hash) {
             // Two branches may part at an opening, and give a number two meanings only farther on.
             if self.left.get(&publisher).is_some_and(|it| it.header.first < header.end()) {
-                let fork = self.left.remove(&publisher).and_then(|it| Fork::between(it, checked.batch.receipt()));
+                let fork =
+                    self.left.remove(&publisher).and_then(|it| Fork::between(it, checked.batch.receipt()));
                 self.record_rivals::<S>(now.mono, context, fork);
             }
             return self.hand_over(now, context, checked);

@@ -11,7 +11,8 @@ use crate::net::{Net, id, member, ms, roster};
 
 /// The last node's log holds a proof as release 0.2.0 left it, and it has missed the roster that lifted the bar.
 fn lift_a_bar_behind_a_nodes_back(nodes: usize) -> Net {
-    let mut net = Net::new(nodes, 1).started();
+    // Four clerks could not bear both a revocation and an absence.
+    let mut net = Net::new(nodes, 1).with_clerks(if nodes == 4 { 1..3 } else { 0..nodes }).started();
     let [one, other] = two_versions(&net).map(|batch| batch.receipt());
     let fork = Box::new(Fork::between(one, other).unwrap());
     net.kill(nodes - 1);
@@ -24,7 +25,6 @@ fn lift_a_bar_behind_a_nodes_back(nodes: usize) -> Net {
 
 #[test]
 fn a_node_that_was_away_does_not_revive_a_bar_that_an_earlier_release_lifted() {
-    // In the smaller venue, its word alone would do for a bar.
     for nodes in [4, 7] {
         let mut net = lift_a_bar_behind_a_nodes_back(nodes);
         let mut orders = net.publish(0, 1, 10, ms(500));

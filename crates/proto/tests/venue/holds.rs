@@ -18,9 +18,12 @@ fn holding() -> Net {
     net
 }
 
+pub fn as_notice((at, news): (Now, TapeNews)) -> Option<(Now, Notice)> {
+    if let TapeNews::Notice(notice) = news { Some((at, *notice)) } else { None }
+}
+
 fn notices(net: &mut Net, node: usize) -> Vec<(Now, Notice)> {
-    let news = std::iter::from_fn(|| net.core(node).poll_tape());
-    news.filter_map(|(at, it)| if let TapeNews::Notice(it) = it { Some((at, *it)) } else { None }).collect()
+    std::mem::take(&mut net.nodes[node].notices)
 }
 
 #[test]

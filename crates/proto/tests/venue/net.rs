@@ -8,6 +8,7 @@ use std::time::Duration;
 use evencast_distance::{Estimator, FixedDelays};
 use evencast_ideal::Tape;
 use evencast_proto::batch::Batch;
+use evencast_proto::notice::Notice;
 use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
     WireCosts,
@@ -59,7 +60,9 @@ pub struct Node {
     pub clock_step_ns: i64,
     /// When each batch became readable at this host.
     pub reads: Vec<(Instant, Batch)>,
-    tap: Tap<Production>,
+    /// Those that its clerk has had, with when each came.
+    pub notices: Vec<(Now, Notice)>,
+    pub(crate) tap: Tap<Production>,
     restored: usize,
     /// How many records its disk has been given, and how many its clerk has seen.
     pub(crate) synced: usize,
@@ -115,6 +118,7 @@ impl Net {
             disk: Vec::new(),
             clock_step_ns: 0,
             reads: Vec::new(),
+            notices: Vec::new(),
             tap: Tap::new(id(node), key(node), roster.clone()),
             restored: 0,
             synced: 0,

@@ -230,10 +230,7 @@ fn epochs_rise_though_every_disk_is_lost() {
             net.wait_until_open();
             epochs.push(net.publish(0, 1, 10, ms(2000))[0].0);
         }
-        assert!(
-            epochs[0] < epochs[1],
-            "{epochs:?}"
-        );
+        assert!(epochs[0] < epochs[1], "{epochs:?}");
     }
 }
 

@@ -36,7 +36,9 @@ impl Venue for Net {
 
     fn observe(&mut self, clerk: NodeId) -> Observed {
         let (now, node) = (self.clock(clerk.index()), &mut self.nodes[clerk.index()]);
-        observe(node.core.as_mut().unwrap(), now, &mut node.observed)
+        let observed = observe(node.core.as_mut().unwrap(), now, &mut node.observed);
+        node.notices.extend(observed.news.iter().cloned().filter_map(crate::holds::as_notice));
+        observed
     }
 }
 
@@ -69,6 +71,7 @@ impl Net {
         for node in 0..self.nodes.len() {
             for news in tape.news_for(id(node)) {
                 let now = self.clock(node);
+                self.nodes[node].tap.handle_final(news);
                 self.core(node).handle_final(now, news);
                 self.drain(node);
             }
