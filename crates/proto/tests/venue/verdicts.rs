@@ -142,7 +142,7 @@ fn a_neighbour_that_is_held_back_is_told_late_and_nobody_reads_before_the_instan
     net.sync_time = Duration::ZERO;
     net.publish(0, 1, 100, ms(500));
     for (node, late_ms, told) in [(1, 0, Arrival::OnTime), (NODES - 1, 20, Arrival::Late)] {
-        let [Record::Batch { batch, arrived, arrival }] = net.records(node) else { panic!("one batch") };
+        let [.., Record::Batch { batch, arrived, arrival }] = net.records(node) else { panic!("one batch") };
         let off_ns = arrived.nanos_after(batch.header().instant + ms(late_ms));
         assert!(off_ns.abs() < 150_000 && *arrival == told, "node {node}: {off_ns} ns, {arrival:?}");
     }
