@@ -64,7 +64,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.start = Start::Superseded;
             }
         }
-        self.offers.handle_progress(now.mono, end, end < head.end);
+        self.offers.handle_progress(now.mono, end, end < head.end || matches!(self.start, Start::Offered(_)));
     }
 
     pub(super) fn tend_own_chain(&mut self, now: Now) {
@@ -92,6 +92,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         match &self.start {
             Start::Offered(opening) if opening.receipt().place() == last && head == last => {
+                self.offers.handle_progress(now.mono, last.end, false);
                 self.start = Start::Final(last, now.mono + SPREADS_IN.min(self.hold()));
                 self.try_to_open(now);
             }
@@ -164,7 +165,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let batches = match &self.start {
             Start::Offered(opening) => {
                 let signed = kept.iter().map(|batch| self.publisher.sign_again::<S>(&self.context, batch));
-                signed.chain([opening.clone()]).collect()
+                signed.chain((!self.offers.is_cut_short()).then(|| opening.clone())).collect()
             }
             Start::Open => kept,
             _ => return,

@@ -13,12 +13,15 @@ use crate::wire::{Frame, MAX_FRAMES_BYTES, Piece};
 
 /// A tape that has brought no block for so long has stopped. The death of a leader costs less.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 /// The wait for an offer doubles from the first of these to the second. A batch is usually final well within the first.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(6)];
 /// The same for an opening, since the node takes no order meanwhile.
 const OPENING_PATIENCE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 /// An offer that is taken is followed by one that is larger, up to the second of these.
 const WINDOW_BYTES: [usize; 2] = [4 << 10, 256 << 10];
+/// Well within what a clerk allows one publisher at once.
+const MOST_BATCHES: usize = 512;
 const GROWTH: usize = 4;
 const MOST_BYTES_TO_ALL: usize = 1 << 20;
 
@@ -51,7 +54,11 @@ impl Offers {
     pub fn handle_progress(&mut self, now: Instant, end: Sequence, has_more: bool) {
         self.cut_short.take_if(|&mut (offered, _)| offered < end);
         self.is_taken = self.cut_short.is_some_and(|(offered, _)| offered == end);
-        (self.waiting_since, self.counted_from, self.tries) = (has_more.then_some(now), now, 0);
+        self.waiting_since = has_more.then_some(now);
+        // Clerks that have each lost another part of an offer agree on only one batch in a block.
+        if self.cut_short.is_none() || self.is_taken {
+            (self.counted_from, self.tries) = (now, 0);
+        }
     }
 
     /// A batch has begun to wait.
@@ -70,7 +77,11 @@ impl Offers {
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.waiting_since.is_some_and(|since| now >= since + STOPPED_AFTER)
+        self.waiting_since.is_some_and(|since| now >= since + OVERDUE_AFTER)
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.cut_short.is_some()
     }
 
     pub fn tries(&self) -> u32 {
@@ -78,7 +89,7 @@ impl Offers {
     }
 
     pub fn is_due(&self, now: Instant, has_opening: bool) -> bool {
-        let [least, most] = if has_opening { OPENING_PATIENCE } else { PATIENCE };
+        let [least, most] = if has_opening && !self.is_cut_short() { OPENING_PATIENCE } else { PATIENCE };
         let due = self.counted_from + (least * (1 << self.tries.min(8))).min(most);
         let has_waited = if has_opening {
             now >= due && self.is_tape_moving(now)
@@ -98,12 +109,13 @@ impl Offers {
         clerks: usize,
     ) -> Vec<Batch> {
         let [least, most] = WINDOW_BYTES;
-        let last = self.cut_short.take().filter(|_| std::mem::take(&mut self.is_taken));
+        let is_taken = std::mem::take(&mut self.is_taken);
+        let last = self.cut_short.take().filter(|_| is_taken);
         let window =
             last.map_or(least, |(_, it)| (it * GROWTH).min(most).min(MOST_BYTES_TO_ALL / clerks.max(1)));
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let _ = store.read(me, after, &mut |batch| {
-            if bytes >= window {
+            if bytes >= window || batches.len() == MOST_BATCHES {
                 self.cut_short = Some((batch.header().previous.end, window));
                 return ControlFlow::Break(());
             }

@@ -7,6 +7,7 @@ use proptest::prelude::*;
 use rand::Rng;
 
 use crate::net::{Net, id, key, ms};
+use crate::withdrawals::{head, send_copy};
 
 fn sign(net: &Net, signer: usize, previous: Place, order: &[u8]) -> Batch {
     let mut draft = Draft::default();
@@ -16,14 +17,11 @@ fn sign(net: &Net, signer: usize, previous: Place, order: &[u8]) -> Batch {
     draft.sign::<Production>(header, &key(signer), "test")
 }
 
-fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
-    Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
-}
-
 #[test]
 fn a_publisher_that_signs_two_versions_is_exposed_to_all_and_barred() {
     let mut net = Net::new(14, 1).started();
-    let versions = [b"buy", b"not"].map(|order| sign(&net, 0, Place::default(), order));
+    let previous = head(&mut net, 1);
+    let versions = [b"buy", b"not"].map(|order| sign(&net, 0, previous, order));
     (1..14).for_each(|node| send_copy(&mut net, node, &versions[usize::from(node == 9)]));
     net.run(ms(4000));
     for node in 0..14 {
@@ -36,17 +34,18 @@ fn a_publisher_that_signs_two_versions_is_exposed_to_all_and_barred() {
 #[test]
 fn a_batch_with_a_false_signature_is_not_handed_over() {
     let mut net = Net::new(4, 2).started();
-    let forged = sign(&net, 3, Place::default(), b"order");
+    let previous = head(&mut net, 2);
+    let forged = sign(&net, 3, previous, b"order");
     (0..100).for_each(|_| send_copy(&mut net, 2, &forged));
     net.run(ms(100));
-    assert_eq!(net.records(2), []);
+    assert_eq!(head(&mut net, 2), previous);
     assert!((1..20).contains(&net.core(2).counters().dropped_bad_signature));
 }
 
 #[test]
 fn a_publisher_over_the_rate_is_cut_and_others_are_not() {
     let mut net = Net::new(4, 3).started();
-    let mut previous = Place::default();
+    let mut previous = head(&mut net, 2);
     for _ in 0..1500 {
         let batch = sign(&net, 0, previous, b"order");
         previous = batch.receipt().place();

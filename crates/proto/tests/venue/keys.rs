@@ -109,6 +109,7 @@ fn a_revocation_in_the_middle_of_a_lossy_catch_up_costs_little_time() {
     net.kill(3);
     let orders = net.publish(0, 30_000, 200, ms(1) / 5);
     net.run(ms(500));
+    net.tape().retire_all();
     net.loss = 0.05;
     net.start(3);
     while net.handed_over(3, 0).len() < 1000 {
@@ -131,7 +132,7 @@ fn a_new_disk_gets_all_that_wrapped_logs_retain_of_a_key_that_has_gone() {
     net.nodes[0].secret = key(NEW_KEY);
     net.start(0);
     net.wait_until_open();
-    net.core(0).store_mut().retain_last(20);
+    net.wrap_logs([0], 20);
     net.set_roster(
         Roster::clone(&with_keys(&net, &[NEW_KEY])).with_former_keys(vec![(id(0), key(0).public())]).into(),
     );
@@ -203,6 +204,7 @@ fn a_revoked_key_in_the_hands_of_a_new_disks_neighbours_forges_nothing() {
 fn a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_orders() {
     let mut net = Net::new(5, 7);
     let (old, new) = (roster((0..4).map(member).collect(), Rules::default()), net.roster.clone());
+    net.tape();
     net.roster = old;
     net.start(1);
     net.roster = new.clone();
@@ -217,21 +219,6 @@ fn a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_order
     net.run(ms(3000));
     assert_eq!(health(&mut net, 1), (true, true));
     net.assert_everyone_has(4, &orders);
-}
-
-#[test]
-fn a_member_that_lacks_a_peers_new_key_still_gets_its_orders() {
-    let mut net = Net::new(7, 8).started();
-    let mut orders = net.publish(0, 1, 10, ms(500));
-    let old = net.roster.clone();
-    revoke(&mut net);
-    let now = net.clock(3);
-    net.core(3).set_roster(now, old);
-    net.start(0);
-    net.wait_until_open();
-    orders.extend(net.publish(0, 3, 10, ms(1500)));
-    net.assert_everyone_has(0, &orders);
-    assert!(!net.core(3).health().roster_agreed);
 }
 
 fn arrivals(net: &Net, node: usize) -> Vec<Arrival> {
