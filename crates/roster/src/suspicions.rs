@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use evencast_types::{Departure, Ending, KeySpan, NodeId};
+use evencast_types::{Ending, KeySpan, NodeId};
 
 use crate::amendment::Amendment;
 use crate::chain::Chain;
@@ -42,12 +42,6 @@ impl Chain {
         for member in roster.members().filter(|it| self.is_draft() && it.keys.len() > 1) {
             let (id, key) = (member.id, member.keys[1]);
             found.push(format!("the founding lists {key} as a second key of node {id}; ask that member"));
-        }
-        for Departure { id, last_id, .. } in roster.departures().iter().filter(|_| self.is_draft()) {
-            let (all, there) = (roster.ids().len(), roster.ids().partition_point(|it| it <= last_id));
-            found.extend((2 * there <= all).then(|| {
-                format!("the founding lets the members up to node {last_id} vouch for old orders of node {id}; check that no others were there")
-            }));
         }
         let earlier_signers = self.amendments().iter().flat_map(|it| &it.change).filter_map(|it| match it {
             Change::SetSigners { signers } => Some(signers),

@@ -2,7 +2,7 @@
 
 use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
-use evencast_types::{Committee, Ending, NodeId, PublicKey, Roster};
+use evencast_types::{Committee, Ending, KeySpan, NodeId, PublicKey, Roster};
 
 use crate::Signature;
 use crate::codec::hash_of;
@@ -69,8 +69,11 @@ impl Bench {
             let spans = roster.key_spans(clerk.id);
             let ends = spans.iter().filter_map(|it| it.end).filter(|it| it.cause != Ending::Rotated);
             let left_at = ends.map(|it| it.roster).filter(|&it| it > committee.from).min();
-            let held = committee.from + 1..left_at.unwrap_or(u32::MAX);
-            let later = spans.iter().filter(|it| held.contains(&it.from)).map(|it| &it.key);
+            // A key that was taken up under release 0.2.0 counts as valid since its predecessor was.
+            let is_held = |it: &&KeySpan| {
+                it.from < left_at.unwrap_or(u32::MAX) && it.end.is_none_or(|end| end.roster > committee.from)
+            };
+            let later = spans.iter().filter(is_held).map(|it| &it.key).filter(|it| !clerk.keys.contains(it));
             // The key that is most likely in use comes first.
             Seat { id: clerk.id, keys: clerk.keys.iter().chain(later).rev().copied().collect(), left_at }
         });

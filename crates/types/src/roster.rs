@@ -66,12 +66,12 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
-/// Who was there when a member or a key left before roster 0, as release 0.3.0 noted it in a venue with no signers.
+/// A member or a key that left before roster 0, as release 0.3.0 noted it in a venue with no signers.
 /// Nothing makes a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure {
     pub id: NodeId,
-    /// The highest id among the members then. Later members have higher ones.
+    /// It means nothing now, but a founding's digest covers it.
     pub last_id: NodeId,
     /// The key that ended, if the member stayed.
     pub key: Option<PublicKey>,
