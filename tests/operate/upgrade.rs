@@ -194,6 +194,47 @@ fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change()
 }
 
 #[test]
+fn a_venue_of_the_third_release_with_cut_logs_and_a_node_behind_keeps_every_confirmed_order() {
+    const NAMES: [&str; 5] = ["ams", "fra", "nyc", "lon", "tok"];
+    let mut venue = left_by("0.3.0/worn");
+    venue.shell("tar --extract --no-same-owner --file data.tar.xz");
+    NAMES.iter().for_each(|name| venue.start(name));
+    NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.stop("tok", "TERM");
+    fs::remove_dir_all(venue.path("tok")).unwrap();
+    venue.start("tok");
+    venue.wait_until_healthy("tok");
+    venue.publish("lon", "upgraded");
+    venue.wait_for_tape(&NAMES, &["upgraded"]);
+
+    let texts = |events: &str| {
+        let texts = orders(events).into_iter().map(|order| order["text"].as_str().unwrap().to_owned());
+        let mut texts: Vec<_> = texts.filter(|text| !text.starts_with('0')).collect();
+        texts.sort_unstable();
+        texts.join(" ")
+    };
+    venue.shell(r#"echo "{\"version\":1,\"cursor\":$(cat positions.json)}" >bare.json"#);
+    for name in NAMES {
+        let replay = format!("subscribe --api unix:{name}.sock --json --until-live");
+        let all = "last leaver new-disk new-key old-disk old-key old-key-again upgraded";
+        let whole = venue.ok(&format!("{replay} --from beginning"));
+        assert_eq!(texts(&whole).trim_start_matches("abandoned "), all, "{name}");
+        assert_eq!(texts(&whole) != all, whole.contains(r#""type":"abandoned""#), "{name}");
+        for cursor in ["cursor.json", "python-cursor.json", "python-brief.json", "bare.json", "stray.json"] {
+            venue.shell(&format!("cp {cursor} place.json"));
+            let resumed = venue.ok(&format!("{replay} --cursor place.json"));
+            let told = ["gap", "abandoned"].map(|kind| resumed.contains(&format!(r#""type":"{kind}""#)));
+            assert_eq!(
+                texts(&resumed),
+                "last leaver new-disk new-key old-key-again upgraded",
+                "{name} {cursor}"
+            );
+            assert_eq!(told, [false, cursor == "stray.json"], "{name} {cursor}\n{resumed}");
+        }
+    }
+}
+
+#[test]
 fn a_signed_venue_of_the_third_release_goes_on_from_its_files() {
     const NAMES: [&str; 4] = ["ams", "fra", "nyc", "lon"];
     let venue = third_release("signed", &NAMES, 7, 3);

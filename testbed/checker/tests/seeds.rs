@@ -93,7 +93,7 @@ fn the_products_estimator_breaks_no_promise() {
 }
 
 #[test]
-fn witnesses_that_restart_in_turn_break_no_promise() {
+fn clerks_that_restart_in_turn_break_no_promise() {
     let setup = Setup { nodes: Some(7), is_rolling: true, has_roster_changes: true, ..Setup::default() };
     for (seed, verdict) in virtual_time::judge_seeds(1..5, &setup, || ()).unwrap() {
         assert!(verdict.is_clean() && verdict.tally.lost_disks > 0, "seed {seed}\n{verdict}");

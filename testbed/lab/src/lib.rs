@@ -43,6 +43,7 @@ pub use findings::{ClientRecord, Findings};
 pub use host::run_host;
 pub use lab::{Entered, Lab, Setup, Unavailable, enter};
 pub use machines::{Machines, Meeting, Outage};
+pub use nodes::stranded_tape;
 pub use run::{Patience, Progress, Recording, Run, run_with_twins};
 pub use script::{Cast, Script};
 pub use timeline::Timeline;

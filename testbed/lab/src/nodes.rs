@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_node::status::{PeerStatus, Status};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, TapeEnd};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -74,6 +74,14 @@ pub(crate) fn has_settled_fleet(lab: &Lab, node: NodeId) -> Option<bool> {
 /// Whether it takes orders, and would not become fair by waiting.
 pub(crate) fn serves_peers_late(lab: &Lab, node: NodeId) -> bool {
     get(lab, node, "/status").is_some_and(|it: Status| it.health.refusal.is_none() && it.serves_peers_late)
+}
+
+/// Where the longest tape ends, if its node says that the signers must restart it.
+pub fn stranded_tape(lab: &Lab) -> Option<TapeEnd> {
+    let statuses = honest(lab, MOST_ASKED).filter_map(|node| get::<Status>(lab, node, "/status"));
+    let tape = statuses.map(|it| it.tape).max_by_key(|it| (it.next, it.needs_restart))?;
+    let parent = hex::decode(&tape.hash).ok()?.try_into().ok()?;
+    tape.needs_restart.then_some(TapeEnd { next: tape.next, parent })
 }
 
 /// What the posts of this machine's owners credit, over all peers, in microseconds.

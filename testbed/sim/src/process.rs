@@ -7,7 +7,7 @@ use evencast_proto::crypto::Suite;
 use evencast_proto::post::is_call;
 use evencast_proto::store::Mark;
 use evencast_proto::wire::{Datagram, Envelope, Lane, MAX_DATAGRAM_BYTES};
-use evencast_proto::{Core, Output};
+use evencast_proto::{Core, Final, Output};
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -29,6 +29,10 @@ pub(crate) struct Process<S: Suite> {
     heard_ns: u64,
     /// During a backlog, when the last timed datagram to be read from each publisher arrived.
     timed_ns: FxHashMap<NodeId, u64>,
+    /// How many datagrams have joined its backlog, and how many of those it has read.
+    backlog: (u64, u64),
+    /// Blocks come in datagrams too, so each waits until so many of those have been read.
+    blocks: VecDeque<(u64, Final)>,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -45,6 +49,8 @@ impl<S: Suite> Process<S> {
             syncs: VecDeque::new(),
             heard_ns: 0,
             timed_ns: FxHashMap::default(),
+            backlog: (0, 0),
+            blocks: VecDeque::new(),
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
         }
@@ -83,6 +89,7 @@ impl<S: Suite> Process<S> {
         if self.timeout_ns.min(self.sync_ns()) > self.wake_ns
             && let Some((arrived, mut datagram)) = self.core.poll_queued()
         {
+            self.backlog.1 += 1;
             let Costs { receive_ns, queue_ns, .. } = step.world.costs;
             return self.read(
                 machine,
@@ -114,8 +121,9 @@ impl<S: Suite> Process<S> {
             self.read(machine, (arrived_ns, step.world.costs.receive_ns), datagram, step);
         } else {
             machine.work(step.world.costs.queue_ns);
-            machine.usage.overflowed +=
-                u64::from(!self.core.queue_datagram(machine.clock.read(arrived_ns), datagram));
+            let had_room = self.core.queue_datagram(machine.clock.read(arrived_ns), datagram);
+            self.backlog.0 += u64::from(had_room);
+            machine.usage.overflowed += u64::from(!had_room);
             self.schedule(machine);
         }
     }
@@ -142,8 +150,24 @@ impl<S: Suite> Process<S> {
         }
     }
 
+    pub fn receive_final(&mut self, machine: &Machine, news: &Final) {
+        match self.core.has_queued() || !self.blocks.is_empty() {
+            true => self.blocks.push_back((self.backlog.0, news.clone())),
+            false => self.core.handle_final(machine.core_now(), news),
+        }
+    }
+
     /// Carries out all that the core has to say. What it hands over was readable at `input_ns`.
     pub fn drain(&mut self, machine: &mut Machine, input_ns: u64, step: &mut Step<S>) {
+        self.drain_once(machine, input_ns, step);
+        let read = if self.core.has_queued() { self.backlog.1 } else { u64::MAX };
+        while let Some((_, news)) = self.blocks.pop_front_if(|it| it.0 <= read) {
+            self.core.handle_final(machine.core_now(), &news);
+            self.drain_once(machine, machine.now_ns, step);
+        }
+    }
+
+    fn drain_once(&mut self, machine: &mut Machine, input_ns: u64, step: &mut Step<S>) {
         let now = machine.core_now();
         while let Some(output) = self.core.poll_output(now) {
             self.carry_out(output, machine, step);

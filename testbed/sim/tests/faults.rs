@@ -103,7 +103,7 @@ fn a_copy_of_a_running_log_is_made_whole() {
     simulation.spoil_reads(PEER, ReadFault::RunningCopy { luck: 1000 << 32 });
     assert!(!simulation.core(PEER).unwrap().health().disk_ok && (2..8).contains(&held));
     wait(&mut simulation, 5);
-    // The last batch of a chain is in the checkpoint.
-    assert!(simulation.core(PEER).unwrap().health().disk_ok && simulation.disk(PEER).mended() == held - 1);
+    // The last batch of a chain is in the checkpoint. The opening, which holds no order, is mended too.
+    assert!(simulation.core(PEER).unwrap().health().disk_ok && simulation.disk(PEER).mended() == held);
     assert_eq!(logged(&simulation, PEER), Vec::from_iter(1..9));
 }

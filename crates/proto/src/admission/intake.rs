@@ -1,7 +1,7 @@
 //! Where datagrams wait that come faster than the core takes them.
 //!
 //! A short backlog is read in the order in which it came, but three kinds pass the others. A shard that waits
-//! makes its whole group late, an acknowledgement that waits hides the ration in it, and a roll call that waits
+//! makes its whole group late, a ration that waits cannot act, and a roll call that waits
 //! makes a slow venue look like a lost one.
 //!
 //! In a long backlog, a source that fills far more than its part goes behind all the rest, and takes turns with its
@@ -41,7 +41,7 @@ pub(crate) enum Source {
     /// The peer's own batches, but for their shards.
     Timed(NodeId),
     Shards(NodeId),
-    /// Acknowledgements, and the pings and pongs of roll calls.
+    /// Rations, and the pings and pongs of roll calls.
     Signals(NodeId),
     /// Other publishers' shards. They take turns if their publisher's keys do, and so are read at about the same time.
     Relayed {

@@ -28,7 +28,7 @@ fn version_1_opens_whole_and_its_records_are_still_written_alike() {
     for _ in 0..2 {
         script.assert_whole(&open(upgraded.path(), FIXTURE_RETENTION_BYTES));
     }
-    assert!(fs::read_to_string(upgraded.path().join("identity")).unwrap().starts_with("evencast-log 2\n"));
+    assert!(fs::read_to_string(upgraded.path().join("identity")).unwrap().starts_with("evencast-log 3\n"));
 
     let [checkpoint, spare] = ["checkpoint", "checkpoint-spare"].map(|name| fresh.path().join(name));
     assert_eq!(fs::read(&spare).unwrap(), fs::read(checkpoint).unwrap());

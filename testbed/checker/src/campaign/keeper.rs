@@ -89,6 +89,14 @@ impl Keeper {
         other.into_iter().chain([node]).try_for_each(|it| self.give_newest(it))
     }
 
+    /// Restarts the tape if a node's status asks for that.
+    pub fn tend_tape(&mut self, lab: &Lab) -> anyhow::Result<()> {
+        let Some(end) = evencast_lab::stranded_tape(lab) else { return Ok(()) };
+        self.registrar.restart_tape(end)?;
+        self.registrar.chain().iter().try_for_each(|chain| write_chain(&self.shared_file, chain))?;
+        lab.venue().ids().filter(|&it| lab.is_running(it)).try_for_each(|it| self.give_newest(it))
+    }
+
     /// As whoever sets up a new disk would.
     pub fn give_newest(&self, node: NodeId) -> anyhow::Result<()> {
         Ok(self

@@ -201,6 +201,7 @@ fn play(
             match cue.what {
                 Move::Do(action) => supervisor.apply(&mut lab, &action)?,
                 Move::BackUp(node) => lab.back_up_disk(node)?,
+                Move::TendTape => keeper.tend_tape(&lab)?,
                 Move::Reads(..) => anyhow::bail!("the lab cannot spoil a node's reads"),
                 Move::Say(note) => {
                     if let Note::DiskLost(node) = note {

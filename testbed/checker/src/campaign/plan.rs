@@ -12,7 +12,7 @@ use crate::record::Note;
 
 /// One node is cut off, then faults pile up, then all is put right.
 pub const ROUND_MS: u64 = 45_000;
-const FEWEST_DRAWN_WITNESSES: usize = 48;
+const MOST_FOUNDING_CLERKS: usize = 31;
 pub(super) const STORM_FROM_MS: u64 = 5_000;
 pub(super) const STORM_TO_MS: u64 = 25_000;
 /// Every fault has ended by this time in its round.
@@ -25,6 +25,8 @@ pub enum Move {
     BackUp(NodeId),
     Say(Note),
     Roster(NodeId, RosterChange),
+    /// The signers restart the tape, if they have revoked so many clerks that the rest cannot hand over.
+    TendTape,
     /// Only the simulator plays it.
     Reads(NodeId, ReadFault),
 }
@@ -49,10 +51,10 @@ pub struct Cue {
 }
 
 /// A confirmed order is promised to outlive its publisher's disk, while colluders and other lost
-/// disks make up under a third of its witnesses. This is the most lost disks that keep to that.
+/// disks make up under a third of the other clerks. This is the most lost disks that keep to that.
 pub fn most_fragile(venue: &Venue) -> usize {
-    let witnesses = (venue.ids().count() - 1).min(FEWEST_DRAWN_WITNESSES);
-    witnesses.div_ceil(3).saturating_sub(venue.colluders().len()).max(1)
+    let others = venue.ids().count().min(MOST_FOUNDING_CLERKS) - 1;
+    others.div_ceil(3).saturating_sub(venue.colluders().len()).max(1)
 }
 
 /// The `spared` nodes suffer every fault but a kill, so that some processes and connections last.

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Context;
 use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Change, Rotation};
-use evencast_types::{Member, NodeId, Roster};
+use evencast_types::{Member, NodeId, Roster, TapeEnd};
 use evencast_world::{Action, Disk, Notary};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::plan::{Cue, Move, ROUND_MS, RosterChange, STORM_FROM_MS, STORM_TO_MS};
+use super::plan::{CALM_FROM_MS, Cue, Move, ROUND_MS, RosterChange, STORM_FROM_MS, STORM_TO_MS};
 use crate::record::Note;
 
-/// Who joins and who leaves. Each changes the witnesses as a lost disk does, and counts as one.
+/// Who joins and who leaves. Each changes the clerks as a lost disk does, and counts as one.
 #[derive(Clone, Copy, Default)]
 pub struct Turnover {
     pub joiner: Option<NodeId>,
@@ -81,6 +82,7 @@ pub fn weave(cues: &mut Vec<Cue>, seed: u64, turnover: Turnover, from_ms: u64, r
             add(done_ms, &[Move::Roster(node, RosterChange::FinishRotation)]);
         }
     }
+    (0..rounds).for_each(|round| add(from_ms + round * ROUND_MS + CALM_FROM_MS, &[Move::TendTape]));
     cues.append(&mut added);
     cues.sort_by_key(|cue| cue.at_ms);
 }
@@ -104,6 +106,17 @@ impl Registrar {
 
     pub fn chain(&self) -> Option<&Chain> {
         self.notary.as_ref().map(Notary::chain)
+    }
+
+    pub fn roster(&self) -> Option<Roster> {
+        self.notary.as_ref().map(Notary::roster)
+    }
+
+    pub fn restart_tape(&mut self, TapeEnd { next, parent }: TapeEnd) -> anyhow::Result<Roster> {
+        let notary =
+            self.notary.as_mut().context("the tape needs a restart, though no roster has changed")?;
+        notary.enact(vec![Change::RestartTape { next, parent }])?;
+        Ok(notary.roster())
     }
 
     /// Returns the new roster, and the key that the node is to start with from now on, if that is new.

@@ -319,6 +319,14 @@ impl Run {
                 secret.into_iter().for_each(|secret| self.simulation.set_secret(node, secret));
                 self.courier.hand_out(self.log.now_ms, &mut self.simulation, roster);
             }
+            Move::TendTape => {
+                let ledger = self.simulation.tape().ledger();
+                let bench = self.registrar.roster().and_then(|roster| ledger.bench(&roster));
+                if bench.is_some_and(|it| it.is_stranded()) {
+                    let roster = self.registrar.restart_tape(ledger.tip().place()).expect("it is valid");
+                    self.courier.hand_out(self.log.now_ms, &mut self.simulation, roster);
+                }
+            }
             Move::Reads(node, fault) => self.simulation.spoil_reads(node, fault),
             Move::BackUp(_) => {}
             Move::Say(note) => self.log.add(Fact::Note(note)),
