@@ -28,3 +28,45 @@ Witnesses decided what stands by six kinds of poll, none of which left a proof. 
 | Openings travel in the stream | One that loses has moved subscribers to a number that the chain may never reach. Three branches among four clerks also leave none with a third |
 | A node with no chain opens with its first order, as before | It cannot know that it has no chain. Orders that it had accepted could lose to a stray from a lost disk |
 | No log retires a batch that is not final | One cheat's tail would pin every log, and 4,000 publishers' tails fit on no disk |
+
+## What it costs
+
+- **A small venue bears fewer faults at once.** A publisher was not its own witness, so a venue of five went on with one new disk and one peer cut off. Where the publisher is a clerk, those are now two faults of five, and the tape waits. Nothing is lost meanwhile.
+- A start waits for one block, and so for a quorum of the clerks.
+- The last order of a member that is removed used to have 3 s in which to spread. It is now abandoned unless a third of the clerks have it by then.
+- 2.2 and 4.11 stay open. Both concern which roster a node believes, and a certificate means nothing without a roster.
+
+## Wrong guesses
+
+1. **That a final batch could always be handed over.** A node that lacked a roster would have shown a new holder's orders with no `key_replaced`. An old test showed that on reading. The core now defers other members' batches until it has the block's roster.
+2. **That a final batch needs no signature.** The hash does not cover it, so whoever passes a block on could spoil it, and hide a new holder. A batch with a bad signature now waits a second for a better copy.
+3. **That a chain with no tail has nothing to wait for.** When the batches before an opening became final, the node stopped offering that opening, and never started.
+4. **That any progress shows that the clerks need no offer.** They then took one batch in each block, or 20 a second. Our reading is that each clerk had dropped another part of a large offer, as over the rate. Offers are now smaller, and one that is taken in part is repeated. We made both changes together.
+5. **That an opening could bring an older chain onto the tape.** A member that had left before the upgrade signs none, and would have been closed at zero. The clerks name those heads instead.
+
+## Tests, for a second reader
+
+These are in `crates/proto/tests/venue`. Tests whose names only lost the word "witness" are not listed.
+
+| Deleted | Why |
+|---|---|
+| `confirmations`: an acknowledgement from a replaced disk; a witness with a hole; witnesses that fetch from inside a gap; both about a missed change of witnesses | There are no acknowledgements, and no gap over unconfirmed orders. Three new tests cover a stopped tape, retired orders and a full publisher |
+| `reviews.rs`: the three about what a witness stands by | No node stands by anything. Its other four are in `strays` and `withdrawals`, without their looks at stored words |
+| `openings`: numbers promised before; a gap that the publisher has made first. Also the half of one test that used logs of format 1 | There are no promises, and a publisher cannot make a gap. `withdrawals` now asserts that |
+| `strays`: a proof while an opening is contested; consent while an own opening waits; a new roster while an opening waits for the disk; an opening whose predecessor is lost | There are no contests, and an opening is neither stored nor shown before it is final. `openings_that_lose_are_never_shown_and_get_nobody_barred` is new |
+| `stalemates`: a false witness that objects; an opening that two thirds once held | Nobody is asked |
+| `withdrawals`: witnesses of a new seed; a publisher whose opening is refused | The second is now a publisher that another process has superseded |
+| `restarts`: a promise is on disk before it counts | The clerks' own tests cover their votes |
+| `keys`: a member that lacks a peer's new key gets its orders | It changed a key with no signed roster. The two tests of a new holder require the opposite for a signed one |
+
+| Changed | How, and why |
+|---|---|
+| `disputes`: both even splits | They are stricter: all nodes must now end with one version |
+| `disputes`: a late node | It may go back in several steps, but never past the last common order |
+| `stalemates`: 2.6 and both of 7.25 | They were expected to fail, and pass |
+| `stalemates`: 7.2; `bars`: a lifted bar among four; `withdrawals`: a thief's opening | The revoked member is no longer a clerk, since the tape would lack its quorum. The old situation is kept as an expected failure of 7.2 |
+| `restarts`: two lost disks in a row | The first stray no longer comes back, since the second opening was final. Its retry must stand once everywhere |
+| `restarts`: every disk lost; a minority of fast clocks | The first no longer expects the witnesses' clocks to raise the number, and the second no longer stops two more nodes. The daemon takes the venue's time, which the ideal tape does not model. **Both are weaker** |
+| `delivery`: a leaver's last batch | It was owed to all. It is now abandoned at the one node that had it |
+| Tests of gaps | They retire the tape with the logs, since a joiner otherwise gets the orders from it |
+| `tests/operate/tape.rs`: founders that have all left | The nodes become healthy after the signers start the tape, and not before |

@@ -35,3 +35,5 @@ What matters is that no other version can have been confirmed.
 
 Of six witnesses, let four confirm one version while two hold the other, and let one of the four then turn false and name the other. A node now hears three for each. It would hear just the same if the other version had been confirmed, by those three and a false one of the first.
 So whichever it chose, it could lose a confirmed order, and it stays where it is. The same holds once so many holders have left that the rest are no longer decisive. Only a key that has signed two versions can bring this about.
+
+**Since [the tape decides](../one-answer.md).** An even split ends with one version everywhere. `an_even_split_ends_with_one_version_and_the_fetches_die_down` shows it.

@@ -31,3 +31,5 @@ A fix was tried only for the stalled opening, the reserve and the volley.
   and [signed evidence](2.6-stray-holder-stuck.md) ended the stall in a trial, but let a confirmed order be withdrawn. `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
 - A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth. No rule can stop that. An honest member that is alone in its city says the same, and a colluder can delay its answers until it is as far from every relay as that member is.
   The honest one must get its bodies on time, so the colluder gets them too. Each can take one copy of each batch, which is what every peer takes without relays.
+
+**Since [the tape decides](../one-answer.md).** No peer is asked about an opening, so none can stall it.

@@ -39,3 +39,5 @@ These ways were only worked on paper:
 `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
 
 **Tests.** `the_holder_of_a_stray_follows_though_a_witness_has_stopped_and_the_others_have_restarted` and `the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left` in `crates/proto/tests/venue/strays.rs`.
+
+**Since [the tape decides](../one-answer.md).** The rest is fixed too, and its test in `stalemates.rs` passes.

@@ -1,6 +1,6 @@
 # 38.3: Confirmed orders are retired before a stopped tape has them, and their publishers then stay off it
 
-The tape's first tester, a model, found it. Its grade is Loss, and it is open.
+The tape's first tester, a model, found it. Its grade is Loss, and it is fixed.
 
 ## The promise
 
@@ -27,3 +27,5 @@ By that rule the publisher's next start ends it, for new orders.
 
 The mend is for a publisher to keep its batches until they are final, as it [keeps unconfirmed ones](../keeping-own-orders.md), and to refuse orders when it can keep no more.
 That stops the stream with the tape, so it belongs with the switch that makes `confirmed` mean final.
+
+**Since [the tape decides](../one-answer.md).** A publisher keeps its batches until they are final, and offers them to the clerks again. `orders_that_every_peer_has_retired_during_a_stop_become_final_and_are_no_gap` in `crates/proto/tests/venue/confirmations.rs` shows it.

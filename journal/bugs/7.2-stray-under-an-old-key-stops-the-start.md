@@ -42,3 +42,5 @@ The two tests stay, to guard against either.
 
 A simulated campaign with withholding met a relative of this in one seed of 22. In a venue of four, the one colluder of three witnesses named a closing and withheld its batches, so the new holder never started. That is outside the conditions.
 None of 66 seeds with ten members broke a promise.
+
+**Since [the tape decides](../one-answer.md).** The stray no longer matters, and a node that is no clerk starts. A clerk still waits, for another reason: its revoked seat and the clerk that is down are two faults, and six clerks or fewer bear only one. `a_clerks_new_key_starts_though_another_of_five_clerks_is_down` is expected to fail.

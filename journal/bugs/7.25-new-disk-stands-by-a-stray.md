@@ -42,3 +42,5 @@ The same seven would answer alike if the stray had been confirmed since, by its 
 
 `a_settled_opening_stays_so_while_the_witnesses_replace_their_disks_in_turn` is in `crates/proto/tests/venue/reviews.rs`.
 `a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness` in `crates/proto/tests/venue/strays.rs` shows it.
+
+**Since [the tape decides](../one-answer.md).** The rest is fixed too, and both of its tests in `stalemates.rs` pass.

@@ -71,7 +71,7 @@ pub struct Word {
     pub bars: bool,
 }
 
-/// The last branch of a chain that this node has followed and then left, because the witnesses refused it. A subscriber
+/// The last branch of a chain that this node has followed and then left, because the tape ruled it out. A subscriber
 /// that was away may still stand on it. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Refused {

@@ -19,7 +19,7 @@ pub trait Conduct<S: Suite>: Send {
         false
     }
 
-    /// Whether the core keeps to the rations that its witnesses give.
+    /// Whether the core keeps to the rations that its assessors give.
     fn heeds_rations(&self) -> bool {
         true
     }
