@@ -58,3 +58,7 @@ Those still need over a third of the peers.
 A range that is given up is [noted like a gap](../one-backfill.md), with the hash of the batch before it where peers have named that. A replay asks again at every gap, so a batch that too few peers could name comes back once enough are up.
 A gap that release 0.3.0 took has no note, until retention passes it. docs/log-format.md states that as a limit, and `the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it` bounds it.
 That is still a `gap` for an order that a peer holds, so [it stays open](../tests-second-reading.md), and `one_peer_is_enough_before_a_gap_that_has_no_note` is expected to fail.
+
+## Since the tape decides
+
+Now that [repair goes by the tape](../history-by-the-tape.md), a node knows every jump in a gap, so one peer's batch under a listed key is enough. `one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_other` in `crates/proto/tests/venue/gaps.rs` shows it. It stays open for a batch whose key has ended: the core then names none, which is what `one_peer_is_enough_before_a_gap_that_has_no_note` plays.

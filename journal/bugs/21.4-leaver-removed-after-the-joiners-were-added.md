@@ -34,3 +34,7 @@ With no signers, nothing says which of the listed members ran, and [no rule is s
 Now that [every change is a signed roster](../signed-history.md), only the signed form can arise, and it is fixed. The doubt that held joiners back is gone. So if release 0.3.0 listed the joiners before the key ended, and they first run after the upgrade, they miss its orders and say `caught_up`. The upgrade steps have every member catch up first. A lower `last_id` in the founding that names the signers also mends it. In `crates/proto/tests/venue/elders.rs`, `joiners_that_an_earlier_release_listed_before_a_key_ended_get_its_orders` is expected to fail, and the test after it shows the remedy.
 
 [A second reading](../tests-second-reading.md) found that it is worse. A new key on a new disk opens past the confirmed orders, and no `last_id` mends that. Nor does one bring a leaver's last order that a founder had missed. Three more tests there are expected to fail.
+
+## Since the tape decides
+
+Now that [repair goes by the tape](../history-by-the-tape.md), joiners ask no elders, and `last_id` means nothing. What is left is the upgrade itself: if members that never ran are most of the clerks, no third of them names the old heads. Two tests in `crates/proto/tests/venue/upgrades.rs` are expected to fail, and the one before them shows that naming the clerks prevents it. The other tests are now in `joiners.rs`.

@@ -34,3 +34,7 @@ Members that have all lost their disks still look like joiners. So a gap can sti
 `members_with_new_disks_wait_for_the_orders_that_a_publisher_accepted_during_a_cut` in `crates/proto/tests/venue/holders.rs` shows it, and is expected to fail. The first version also left a founder and the joiners waiting for each other, which is [34.1](34.1-one-stale-member-keeps-joiners-from-a-chain.md).
 
 **Test.** `members_that_ran_with_a_publisher_wait_for_the_orders_that_it_accepted_during_a_cut` in `crates/proto/tests/venue/holders.rs` has the three forms.
+
+## Since the tape decides
+
+Only final orders can be a gap, since [repair goes by the tape](../history-by-the-tape.md). The test with new disks now passes.

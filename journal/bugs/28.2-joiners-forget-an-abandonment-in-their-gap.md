@@ -27,3 +27,7 @@ To count the poll's few voters alone was rejected. In a draw of twelve with one 
 A false founder with the lowest id can still hide a jump from such joiners, and so can the absence of all founders but one. To believe a lone founder would let it have confirmed orders abandoned. The test of that in `jumps.rs` is expected to fail.
 
 **Test.** `members_that_join_together_learn_the_jumps_in_their_gaps_and_no_false_ones` in `crates/proto/tests/venue/jumps.rs`.
+
+## Since the tape decides
+
+The jumps in a gap come from the tape, since [repair goes by the tape](../history-by-the-tape.md). The forms that were expected to fail are now part of `members_that_join_together_learn_the_jumps_in_their_gaps_and_no_false_ones`.

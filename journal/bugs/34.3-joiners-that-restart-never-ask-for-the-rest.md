@@ -26,3 +26,7 @@ Two thirds of an earlier roster are now enough too, if they are at least two, an
 `two_false_founders_add_nothing_with_the_ended_key_once_nobody_remembers_its_publisher` in `crates/proto/tests/venue/elders.rs` shows it, and is expected to fail.
 
 **Test.** `signed_joiners_that_restart_with_a_first_part_still_ask_for_the_rest` in the same file.
+
+## Since the tape decides
+
+A joiner knows each chain's final head, since [repair goes by the tape](../history-by-the-tape.md). The tests are in `crates/proto/tests/venue/joiners.rs`, and none is expected to fail.

@@ -1,6 +1,6 @@
 # 36.1: One joiner or new disk makes a founder take a gap for accepted orders that their publisher holds
 
-The tenth core tester, a model, found it. Its grade is Loss, and it is open. It is a regression that came with the fix for [34.1](34.1-one-stale-member-keeps-joiners-from-a-chain.md), and 8dbe794 passes.
+The tenth core tester, a model, found it. Its grade is Loss, and it is fixed. It is a regression that came with the fix for [34.1](34.1-one-stale-member-keeps-joiners-from-a-chain.md), and 8dbe794 passes.
 
 ## The promise
 
@@ -26,3 +26,7 @@ To undo the rule would bring back 34.1, which keeps confirmed orders from joiner
 ## Since the one backfill
 
 A replay at node 2 now [asks the publisher again](../one-backfill.md), and gets the orders. The subscriber that stayed is still told `gap`, by the vote, which the backfill does not touch.
+
+## Since the tape decides
+
+Only final orders can be a gap, since [repair goes by the tape](../history-by-the-tape.md), and the rule for newcomers is gone.

@@ -259,7 +259,9 @@ impl Tail {
         {
             return Ok(());
         }
-        missed.retain(|entry| entry.header().end() <= until);
+        // One that lies ahead of the scan is of a later branch.
+        let reached = self.queue.front().map_or(self.position, |next| next.position);
+        missed.retain(|entry| entry.header().end() <= until && (entry.is_mend || entry.position < reached));
         self.ends.insert(publisher, missed.last().map_or(until, |last| last.header().end()));
         out.extend(missed.into_iter().map(|entry| entry.record));
         Ok(())

@@ -63,7 +63,8 @@ fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() 
 fn bare_positions_get_revived_orders_and_marked_repeats() {
     let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions: true, ..Setup::default() };
     let verdicts = virtual_time::judge_seeds(1..5, &setup, || ()).unwrap();
-    assert!(verdicts.iter().all(|(_, verdict)| verdict.is_clean()), "open bug 3.1");
+    let broken: Vec<_> = verdicts.into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
+    assert!(broken.is_empty(), "open bug 3.1: {broken:?}");
 }
 
 #[test]

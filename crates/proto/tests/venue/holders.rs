@@ -504,6 +504,29 @@ fn members_with_new_disks_wait_for_the_orders_that_a_publisher_accepted_during_a
 }
 
 #[test]
+fn a_joiner_makes_no_founder_skip_the_orders_that_a_publisher_accepted_during_a_cut() {
+    let mut net = Net::new(5, 2);
+    let clerks = [0, 1].map(id);
+    let of = |members| Roster::clone(&roster((0..members).map(member).collect(), Rules::default()));
+    net.roster = of(4).with_clerks(&clerks).into();
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let mut orders = net.publish(0, 1, 10, ms(1000));
+    split(&mut net, &[&[0, 2, 3], &[1, 4]]);
+    net.set_roster(of(5).into());
+    net.start(4);
+    orders.extend(net.publish(0, 20, 10, ms(10)));
+    net.run(ms(4000));
+    (2..4).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.kill(0);
+    heal(&mut net);
+    net.run(ms(12_000));
+    net.start(0);
+    net.run(ms(15_000));
+    assert_eq!(net.handed_over(1, 0), orders);
+}
+
+#[test]
 fn a_walk_back_waits_for_holders_whose_batches_do_not_come_while_too_few_have_retired_the_orders() {
     for (seed, cut_after) in [(0, 400), (1, 3500), (2, 8000)] {
         let mut net = Net::new(8, seed).started();

@@ -50,6 +50,21 @@ fn a_member_with_no_batches_fetches_entries_of_many_windows() {
 }
 
 #[test]
+fn a_member_far_behind_learns_where_the_tape_ends_before_it_has_the_blocks() {
+    let mut venue = Venue::new(3, 1);
+    (venue.orders_per_block, venue.nodes[2].has_stream, venue.nodes[2].replica) = (100, false, None);
+    venue.run(10 * SECOND);
+    venue.is_ticking = false;
+    venue.start(2);
+    let ledger = (0..200).find_map(|_| {
+        venue.run(venue::STEP);
+        venue.nodes[2].replica.as_mut().unwrap().take_foresight()
+    });
+    assert_eq!(ledger.unwrap().tip().hash, venue.blocks.last().unwrap().hash());
+    assert!(venue.behind(2) > 100, "{}", venue.behind(2));
+}
+
+#[test]
 fn a_feed_that_dies_costs_under_half_a_second() {
     let mut venue = Venue::new(5, 4);
     venue.run(3 * SECOND);
