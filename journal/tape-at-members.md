@@ -29,6 +29,8 @@ second copy can go.
 Each file begins with the ledger before its first block. Every certificate commits to the cut, so that is also the checkpoint for a joiner, and there is no second mechanism. A node takes a checkpoint
 only after it has asked all clerks and eight other members, and nobody has given it the next block for 1.5 s. Otherwise one peer could say "too old", and make it throw its tape away.
 
+A reader that meets damage has the node write that file afresh, from its sound records and a peer's. Patching the record in place cannot work, since a peer's certificates and stretches differ from ours.
+
 ## Orders from before the tape
 
 An upgraded node's log has orders that were matched long ago. A clerk must not offer them. At its first start with a tape, a node writes down where each chain ends, and offers only what follows an opening after that.

@@ -36,3 +36,16 @@ Marshal starts from a final proposal, and wants its body. After every clerk has 
 stub with no blocks stands in.
 
 **A slip.** I first let any body pass under a ballot that the node had stored. A false clerk could then have given others a made-up parent, and so a wrong cut to vote on. Reading the code again found it, and no test had.
+
+The bound was first fixed when the log was written afresh, so a log that a burst had swollen kept its allowance in a quiet venue. It now follows the most that the files have held in the last few dozen saves.
+Their size at the moment would not do, since that dips each time the node syncs its tape.
+
+## The only clerk
+
+Damage to the newest file of a venue of one cut its tape short, and its clerk rightly refused to make those blocks again, for ever. A clerk that signs alone now keeps the ledger that its node has synced.
+Once every member has said that it has no more, the node goes on from there, and the lost blocks stay unreadable. Sound records after the damage in that file are lost with it.
+
+## Epochs
+
+Marshal opens files for every epoch from 0 to its own when it starts on old files. Nobody had noticed at epoch 50. At 2^32, after a restart of the tape, the clerk's thread spun and took 400 MB a second.
+About 260 seeds of quick restarts in virtual time showed nothing, since none restarted the tape first. A backtrace from the tester's saved disks showed it at once. The engine now gets the epoch modulo 16.

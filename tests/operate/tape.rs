@@ -50,6 +50,30 @@ impl Venue {
 }
 
 #[test]
+fn a_venue_of_one_goes_on_after_damage_to_its_newest_file_and_makes_no_block_twice() {
+    let mut venue = Venue::started(&["solo"]);
+    let next = |venue: &Venue| venue.status("solo")["tape"]["next"].as_u64().unwrap_or(0);
+    venue.publish("solo", "first");
+    let before = venue.blocks("solo", 1);
+    let file = venue.path(format!("solo/tape/{:020}.tape", 0));
+    let (sound, then) = (fs::read(&file).unwrap().len(), next(&venue));
+    wait_until(|| next(&venue) > then + 6);
+    venue.stop("solo", "TERM");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[sound + 40] ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    venue.start("solo");
+    wait_until(|| venue.status("solo")["tape"]["clerk"]["voting"] == true);
+    let from = next(&venue);
+    venue.wait_until_healthy("solo");
+    venue.publish("solo", "second");
+    assert!(venue.ok(&format!("tape --api unix:solo.sock --from {from} --count 1")).ends_with(" second"));
+    assert_eq!(venue.blocks("solo", 1), before);
+    assert!(!venue.run(&format!("tape --api unix:solo.sock --from 0 --to {from}")).status.success());
+}
+
+#[test]
 fn a_venue_of_one_keeps_its_tape_through_a_crash_and_proves_a_block() {
     let mut venue = Venue::started(&["solo"]);
     venue.publish("solo", "first");

@@ -75,6 +75,8 @@ pub enum Output {
     Note { to: NodeId, bytes: Bytes },
     /// The node may have some of these blocks already. The batches are in the tape's order.
     Final { certified: Arc<Certified>, batches: Vec<Batch> },
+    /// The node once had the tape up to here, and no member has it now.
+    SkipTo(Box<Ledger>),
     /// The clerk had no room for this publisher's batches after that end, and wants them now.
     Want { publisher: NodeId, after: Sequence },
 }

@@ -26,6 +26,8 @@ use crate::{Entry, STOPPED_AFTER};
 
 /// The last byte is the format's version.
 const MAGIC: [u8; 8] = *b"EVCTAPE\x01";
+/// The folder in which a segment is written afresh.
+const DRAFT: &str = "draft";
 const HEADER_BYTES: usize = 32;
 /// Old segments whose records' places are kept in memory.
 const INDEXED_SEGMENTS: usize = 4;
@@ -165,6 +167,8 @@ struct Contents {
     closed: BTreeMap<u64, u64>,
     indexed: VecDeque<Segment>,
     last: Option<Segment>,
+    /// A block that a reader could not read.
+    damaged: Option<u64>,
     /// When the last block ended, and when it came.
     ended_at: Instant,
     grown_at: Instant,
@@ -215,7 +219,11 @@ impl Reader {
 
     /// The entry that has this block.
     pub fn entry(&self, number: u64) -> Result<Entry, ReadError> {
-        Ok(Entry::decode(self.find(number)?.read()?).ok_or_else(damaged)?)
+        let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
+        if let Err(ReadError::Unreadable(_)) = entry {
+            self.lock().damaged = Some(number);
+        }
+        entry
     }
 
     /// The blocks that it holds.
@@ -352,15 +360,55 @@ impl Archive {
         self.reader.lock().last.as_ref().is_none_or(|last| last.places.len() > 1 && last.bytes() >= enough)
     }
 
-    /// If `first` does not follow the last block, all that came before is given up.
-    pub fn begin_segment(&mut self, first: u64, base: &[u8]) -> io::Result<()> {
-        let follows = self.reader.numbers().end == first;
-        self.reader.sync()?;
-        self.retire(if follows { self.allowed_bytes() / 8 * 7 } else { 0 })?;
-        if !follows {
-            let last = self.reader.lock().last.as_ref().map(|it| it.first);
-            last.map_or(Ok(()), |last| remove(&self.reader.path(last)))?;
+    /// The first block of each segment.
+    pub fn firsts(&self) -> Vec<u64> {
+        let contents = self.reader.lock();
+        contents.closed.keys().copied().chain(contents.last.as_ref().map(|it| it.first)).collect()
+    }
+
+    /// A block that a reader has failed to read, and that still cannot be read.
+    pub fn take_damaged(&self) -> Option<u64> {
+        let number = self.reader.lock().damaged.take()?;
+        self.reader.entry(number).err()?;
+        self.reader.lock().damaged.take()
+    }
+
+    /// An archive beside this one, with one segment that begins at `first`.
+    pub fn draft(&self, first: u64, base: &[u8]) -> io::Result<Self> {
+        let dir = self.reader.dir.join(DRAFT);
+        let _ = fs::remove_dir_all(&dir);
+        let mut draft = Self::open(Reader::new(&dir, Instant::ZERO), u64::MAX)?;
+        draft.begin_segment(first, base).map(|()| draft)
+    }
+
+    /// Puts the draft in the place of the closed segments that hold these blocks, unless they have been retired.
+    pub fn replace(&mut self, numbers: Range<u64>, draft: &Self) -> io::Result<()> {
+        let (first, from) = (numbers.start, draft.reader.path(numbers.start));
+        if self.reader.numbers().start > first {
+            return remove(&from);
         }
+        draft.reader.sync()?;
+        fs::rename(from, self.reader.path(first))?;
+        let mut contents = self.reader.lock();
+        let merged: Vec<_> = contents.closed.extract_if(first + 1..numbers.end, |_, _| true).collect();
+        contents.closed.insert(first, draft.reader.lock().bytes());
+        let _unindexed = std::mem::take(&mut contents.indexed);
+        drop(contents);
+        File::open(&self.reader.dir)?.sync_all()?;
+        merged.into_iter().try_for_each(|(first, _)| remove(&self.reader.path(first)))
+    }
+
+    /// Gives up every block, and goes on from `first`.
+    pub fn begin_again(&mut self, first: u64, base: &[u8]) -> io::Result<()> {
+        self.retire(0)?;
+        self.begin_segment(first, base)?;
+        self.retire(0)
+    }
+
+    /// If `first` does not follow the last block, those in between count as damaged.
+    pub fn begin_segment(&mut self, first: u64, base: &[u8]) -> io::Result<()> {
+        self.reader.sync()?;
+        self.retire(self.allowed_bytes() / 8 * 7)?;
         let path = self.reader.path(first);
         let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
         file.write_all_at(&MAGIC, 0)?;
@@ -369,9 +417,7 @@ impl Archive {
         File::open(&self.reader.dir)?.sync_all()?;
         let mut contents = self.reader.lock();
         let before = contents.last.replace(Segment { first, file: Arc::new(file), places: vec![place] });
-        contents
-            .closed
-            .extend(before.iter().filter(|it| follows && it.first < first).map(|it| (it.first, it.bytes())));
+        contents.closed.extend(before.iter().filter(|it| it.first < first).map(|it| (it.first, it.bytes())));
         drop(contents);
         Ok(())
     }

@@ -8,6 +8,7 @@ mod archive;
 mod entry;
 mod feeder;
 mod follower;
+mod mender;
 mod note;
 mod proof;
 mod reach;

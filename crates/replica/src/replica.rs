@@ -13,6 +13,7 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 use crate::archive::{Archive, Reader};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
+use crate::mender::Mender;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
 use crate::transfer::{Piece, Transfer};
@@ -77,6 +78,8 @@ pub struct Replica<S> {
     feeder: Feeder,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
+    mender: Option<Mender>,
+    mended_at: Instant,
     is_caught_up: bool,
     grown_at: Instant,
     is_fed_here: bool,
@@ -125,6 +128,8 @@ impl<S: Suite> Replica<S> {
             feeder: Feeder::default(),
             roll_call: None,
             jump: None,
+            mender: None,
+            mended_at: Instant::ZERO,
             is_caught_up: false,
             grown_at: now,
             is_fed_here: false,
@@ -206,6 +211,11 @@ impl<S: Suite> Replica<S> {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
                 match jump {
                     Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
+                    _ if form == Form::Whole && next <= wanted => {
+                        if let Some(mender) = &mut self.mender {
+                            mender.handle_piece(from, piece);
+                        }
+                    }
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
                     _ => {}
                 }
@@ -252,7 +262,44 @@ impl<S: Suite> Replica<S> {
         self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
         self.call_the_roll(now, stream);
         self.fetch_checkpoint(now);
+        // The next reader to meet the damage has it tried again.
+        let _ = self.mend(now);
         has_more
+    }
+
+    fn mend(&mut self, now: Instant) -> io::Result<()> {
+        if let Some(mender) = self.mender.take() {
+            self.mended_at = now;
+            self.mender = mender.advance::<S>(now, &mut self.archive, &self.roster, &mut self.out)?;
+        } else if now >= self.mended_at + DISK_REST
+            && let Some(damaged) = self.archive.take_damaged()
+        {
+            self.mended_at = now;
+            if self.archive.firsts().last() <= Some(&damaged) {
+                self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
+            }
+            self.mender = Mender::begin(&self.archive, damaged, self.follower.sample(OTHERS_CALLED))?;
+        }
+        Ok(())
+    }
+
+    /// Goes on from where this node's own clerk remembers that the tape ended. Nobody has the blocks in between.
+    pub fn skip_to(&mut self, now: Instant, ledger: Ledger) {
+        if ledger.blocks() > self.ledger.blocks() {
+            let begun = self.archive.begin_segment(ledger.blocks(), &ledger.encode());
+            self.land(now, ledger, begun);
+        }
+    }
+
+    fn land(&mut self, now: Instant, ledger: Ledger, begun: io::Result<()>) {
+        if let Err(error) = begun {
+            return self.fail(now, &error);
+        }
+        self.base_committee = ledger.tip().committee;
+        (self.is_caught_up, self.is_level_with_feed) = (false, false);
+        self.has_jumped = true;
+        self.appended.clear();
+        self.move_to(now, ledger, None, Duration::ZERO);
     }
 
     /// True if the tape has grown.
@@ -399,16 +446,10 @@ impl<S: Suite> Replica<S> {
         };
         let is_good = |it: &Ledger| it.blocks() > self.ledger.blocks() && it.is_genuine::<S>(&self.roster);
         match Ledger::decode(&bytes).filter(is_good) {
-            Some(ledger) => match self.archive.begin_segment(ledger.blocks(), &bytes) {
-                Ok(()) => {
-                    self.base_committee = ledger.tip().committee;
-                    (self.is_caught_up, self.is_level_with_feed) = (false, false);
-                    self.has_jumped = true;
-                    self.appended.clear();
-                    self.move_to(now, ledger, None, Duration::ZERO);
-                }
-                Err(error) => self.fail(now, &error),
-            },
+            Some(ledger) => {
+                let begun = self.archive.begin_again(ledger.blocks(), &bytes);
+                self.land(now, ledger, begun);
+            }
             None => {
                 // It may be of clerks who are no longer believed. The peer's latest is not.
                 let peer =

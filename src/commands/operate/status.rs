@@ -121,6 +121,9 @@ fn tape(tape: &TapeStatus) -> String {
         );
     }
     match &tape.clerk {
+        Some(clerk) if clerk.voting && tape.clerks == 1 => {
+            text += "; this node is the only clerk, so the last blocks are on its disk alone"
+        }
         Some(clerk) if clerk.voting => text += "; this node is a clerk",
         Some(clerk) => {
             text += &format!(

@@ -103,7 +103,7 @@ impl Host {
     }
 
     pub(crate) fn synced_blocks(&self) -> u64 {
-        self.tape[..self.synced].last().map_or(0, |it| it.tip().blocks)
+        self.tape.get(self.synced).map_or(self.ledger.blocks(), |it| it.blocks[0].number)
     }
 
     pub(crate) fn clocks(&self, ms: u64) -> Now {

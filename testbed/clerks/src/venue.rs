@@ -413,6 +413,10 @@ impl Venue {
                 assert!(hashes.eq(batches.iter().map(|it| (it.header().publisher, it.header().end()))));
                 self.append(at, when, certified);
             }
+            Output::SkipTo(ledger) => {
+                self.hosts[at].ledger = *ledger;
+                self.start(at);
+            }
             Output::Want { publisher, after } => {
                 let host = &mut self.hosts[at];
                 let kept =

@@ -61,6 +61,8 @@ pub struct Clerk<S, D> {
     /// How many blocks the node has on its disk, and when it last had no more to store or stored some.
     stored: u64,
     stored_at: Instant,
+    /// The tape up to there.
+    on_disk: Ledger,
     /// Final blocks whose certificate is still to come.
     uncertified: Vec<Block>,
     bench: Option<Bench>,
@@ -107,6 +109,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             hears_everyone: false,
             stored: ledger.blocks(),
             stored_at: now.mono,
+            on_disk: ledger.clone(),
             ledger,
             moved: now.mono,
             uncertified: Vec::new(),
@@ -227,6 +230,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
             (self.stored, self.stored_at) = (certified.tip().blocks, now);
             self.recall.stored(certified.tip());
+            if self.on_disk.replay(certified).is_ok() && certified.certificate.signatures.len() == 1 {
+                self.recall.keep_end(&self.on_disk);
+            }
             self.shelf.stored(self.stored, now);
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
         }
@@ -261,6 +267,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.report(now);
         self.keep_tempo(now.mono);
         self.keep_office(now.mono);
+        if self.standing == Standing::AwaitingMembers && self.hears_everyone {
+            self.recall.lost_end(&self.ledger).into_iter().for_each(|it| out(Output::SkipTo(it.into())));
+        }
         self.run_engine(now);
         let (leaders, taped) = (self.leaders(now.mono), slot::of(self.ledger.tip().end));
         self.reports.push(&leaders, taped, &mut self.links, now.mono);

@@ -122,6 +122,18 @@ impl Recall {
         self.change(Own { stored: self.own.stored.max((tip.committee, tip.blocks)), ..self.own });
     }
 
+    /// For a clerk whose node may be the only one to have the tape.
+    pub fn keep_end(&self, ledger: &Ledger) {
+        self.store.put(FOLDER, b"end", &ledger.encode());
+    }
+
+    /// Where the tape ended, if the node has since lost blocks.
+    pub fn lost_end(&self, ledger: &Ledger) -> Option<Ledger> {
+        let end = Ledger::decode(&self.store.get(FOLDER, b"end")?)?;
+        ((end.tip().committee, end.blocks()) == self.own.stored && end.blocks() > ledger.blocks())
+            .then_some(end)
+    }
+
     /// The vote is not checked here, since a false one harms only the clerk that sent it.
     pub fn saw_vote(&mut self, from: NodeId, vote: SignedVote) {
         if self.votes.get(&from).is_none_or(|it| rank(it) < rank(&vote)) {
@@ -190,7 +202,7 @@ impl Recall {
         now: Instant,
     ) -> Result<(), Wait> {
         if (bench.committee(), ledger.blocks()) < self.own.stored {
-            return Err(Wait::LostBlocks);
+            return Err(if self.lost_end(ledger).is_some() { Wait::Members } else { Wait::LostBlocks });
         }
         let Some(nonce) = self.nonce else { return Ok(()) };
         let office = Office { epoch: ledger.tip().epoch_of(bench.committee()), committee: bench.committee() };

@@ -14,6 +14,8 @@ const HEAD_BYTES: usize = 24;
 const GROWTH: u64 = 7;
 const LEAST_GROWTH: u64 = 1 << 20;
 const MOST_GROWTH: u64 = 32 << 20;
+/// In saves. The log shrinks soon after a burst, and is not rewritten at every dip.
+const PEAK_FADES_IN: u64 = 32;
 
 type Checksum = [u8; 8];
 
@@ -29,8 +31,10 @@ pub enum Found {
 pub struct Log<D> {
     disk: D,
     length: u64,
-    /// Zero if the next save must write the log afresh.
-    limit: u64,
+    /// The most that the files have held lately.
+    peak: u64,
+    /// False if the next save must write the log afresh.
+    is_sound: bool,
     checksum: Checksum,
 }
 
@@ -77,22 +81,23 @@ impl<D: Disk> Log<D> {
                 }
             }
         };
-        (Self { disk, length: 0, limit: 0, checksum: Checksum::default() }, store, found)
+        (Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default() }, store, found)
     }
 
     /// When it succeeds, the store as it is now will survive a power cut.
     pub fn save(&mut self, store: &Store) -> io::Result<()> {
         // A failed sync may have dropped any page, so only a new file can be trusted after one.
-        let limit = std::mem::take(&mut self.limit);
-        if self.length + store.unsaved() as u64 >= limit {
+        let is_sound = std::mem::take(&mut self.is_sound);
+        self.peak = store.bytes().max(self.peak - self.peak / PEAK_FADES_IN);
+        let limit = self.peak + (self.peak * GROWTH).clamp(LEAST_GROWTH, MOST_GROWTH).max(self.peak);
+        if !is_sound || self.length + store.unsaved() as u64 >= limit {
             let mut bytes = head(0);
             self.checksum = Checksum::default();
             self.add_record(&store.take_snapshot(), &mut bytes);
             self.length = bytes.len() as u64;
             bytes[..HEAD_BYTES].copy_from_slice(&head(self.length));
             self.disk.replace(&bytes)?;
-            self.limit =
-                self.length + (self.length * GROWTH).clamp(LEAST_GROWTH, MOST_GROWTH).max(self.length);
+            self.is_sound = true;
             return Ok(());
         }
         let mut bytes = Vec::new();
@@ -102,7 +107,7 @@ impl<D: Disk> Log<D> {
         self.length += bytes.len() as u64;
         // The next sync carries this. Until then a power cut leaves the head one record behind, but never ahead.
         self.disk.write_at(0, &head(self.length))?;
-        self.limit = limit;
+        self.is_sound = true;
         Ok(())
     }
 

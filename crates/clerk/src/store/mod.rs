@@ -115,6 +115,11 @@ impl Store {
         }
     }
 
+    /// The size of all the files.
+    fn bytes(&self) -> u64 {
+        self.0.lock().files.iter().map(|(name, it)| (name.0.len() + it.lock().len()) as u64).sum()
+    }
+
     /// The bytes of changes that the log does not have yet.
     pub fn unsaved(&self) -> usize {
         self.0.lock().changes.len()

@@ -97,6 +97,7 @@ impl Clerking {
             on_output: Box::new(move |output| match output {
                 Output::Note { to, bytes } => for_outputs.send(Voice::Clerk, [(to, bytes)]),
                 Output::Final { certified, batches } => for_outputs.tell(Input::Final(certified, batches)),
+                Output::SkipTo(ledger) => for_outputs.tell(Input::SkipTo(ledger)),
                 Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
             }),
         };

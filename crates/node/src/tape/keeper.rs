@@ -24,6 +24,8 @@ const TEND_EVERY: Duration = Duration::from_millis(50);
 const INPUTS_PER_TURN: usize = 256;
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 const OPEN_AGAIN: Duration = Duration::from_secs(5);
+/// A node that is merely behind may stand among clerks who left long ago. It hears of later blocks in this time.
+const HOPELESS_AFTER: Duration = Duration::from_secs(5);
 const CLAIM_EVERY: Duration = Duration::from_secs(4);
 /// A reach that has moved by this much is claimed at once.
 const NEW_REACH: Duration = Duration::from_millis(1);
@@ -59,6 +61,8 @@ struct Keeper {
     synced_at: Instant,
     sync_error: Option<String>,
     tended_at: Instant,
+    /// When it last seemed that the tape could go on without the signers.
+    hopeful_at: Instant,
 }
 
 pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) {
@@ -109,6 +113,7 @@ pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) 
         synced_at: Instant::ZERO,
         sync_error: None,
         tended_at: Instant::ZERO,
+        hopeful_at: clock::mono(),
     };
     keeper.announce_growth();
     keeper.run(inbox);
@@ -170,6 +175,17 @@ impl Keeper {
             Input::Want(publisher, after) => {
                 self.clerking.handle_want(&self.setup.log, publisher, after, self.setup.clocks.read().wall)
             }
+            Input::SkipTo(ledger) => {
+                let lost = self.replica.ledger().blocks()..ledger.blocks();
+                if !lost.is_empty() {
+                    tracing::error!(
+                        "the tape's blocks {} to {} are damaged, and no peer has them",
+                        lost.start,
+                        lost.end - 1
+                    );
+                }
+                self.replica.skip_to(clock::mono(), *ledger);
+            }
             Input::Synced(Ok(next)) => {
                 self.sync_error = None;
                 while let Some(certified) = self.unsynced.pop_front_if(|it| it.tip().blocks <= next) {
@@ -187,6 +203,11 @@ impl Keeper {
     fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
         if let Note::End { next, .. } = note {
             self.clerking.handle_end(from, next);
+        }
+        if let Note::End { next, .. } | Note::TooOld { first: next } = note
+            && next > self.replica.ledger().blocks()
+        {
+            self.hopeful_at = arrived.mono;
         }
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
@@ -230,7 +251,7 @@ impl Keeper {
             self.keep_time(now);
             self.keep_terms(now);
             self.keep_clerk(now);
-            self.publish_status();
+            self.publish_status(now);
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         match (has_more || has_batches, self.replica.is_waiting()) {
@@ -316,8 +337,12 @@ impl Keeper {
         }
     }
 
-    fn publish_status(&self) {
+    fn publish_status(&mut self, now: Instant) {
         let bench = self.replica.ledger().bench(&self.outlook.roster);
+        let is_stranded = bench.as_ref().is_some_and(|it| it.is_stranded()) || self.clerking.awaits_signers();
+        if !is_stranded || !self.replica.is_caught_up() || !self.unsynced.is_empty() {
+            self.hopeful_at = now;
+        }
         let trouble = self.replica.trouble().map(ToString::to_string).or(self.sync_error.clone());
         if let Some(why) = trouble.as_ref().filter(|_| self.desk.status.load().stopped_because != trouble) {
             tracing::error!("the tape cannot go on here: {why}");
@@ -326,8 +351,7 @@ impl Keeper {
             stopped_because: trouble,
             next: self.replica.ledger().blocks(),
             hash: hex::encode(self.replica.ledger().tip().hash),
-            needs_restart: bench.as_ref().is_some_and(|it| it.is_stranded())
-                || self.clerking.awaits_signers(),
+            needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,
             ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),

@@ -58,6 +58,7 @@ enum Input {
     Final(Arc<Certified>, Vec<Batch>),
     /// The clerk has had to refuse this publisher's batches past this end.
     Want(NodeId, Sequence),
+    SkipTo(Box<evencast_tape::Ledger>),
     Synced(io::Result<u64>),
     Stop,
 }

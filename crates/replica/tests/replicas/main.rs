@@ -114,6 +114,31 @@ fn a_tape_that_is_torn_or_damaged_anywhere_in_its_last_segment_is_made_whole() {
 }
 
 #[test]
+fn damage_in_an_older_segment_is_mended_once_a_reader_meets_it() {
+    let mut venue = Venue::new(3, 2);
+    // The peer that is left has cut the tape into other stretches.
+    (venue.nodes[0].retention_bytes, venue.nodes[1].stretch) = (1 << 18, 3);
+    venue.start(0);
+    venue.nodes[2].replica = None;
+    venue.run(4 * SECOND);
+    venue.is_ticking = false;
+    let firsts = (1..100).map(|first| venue.path(0).join(format!("{first:020}.tape")));
+    let path = firsts.into_iter().find(|it| it.exists()).unwrap();
+    for at in [20_000, 9_999, 50] {
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[at..at + 1000].fill(7);
+        std::fs::write(&path, bytes).unwrap();
+        venue.start(0);
+        let reader = venue.nodes[0].reader.clone();
+        let read =
+            |number| reader.entry(number).ok()?.certified.blocks.into_iter().find(|it| it.number == number);
+        assert!(reader.numbers().any(|it| read(it).is_none()));
+        venue.run(3 * SECOND);
+        assert!(reader.numbers().map(read).eq(venue.blocks.iter().cloned().map(Some)));
+    }
+}
+
+#[test]
 fn a_member_with_an_empty_disk_fetches_the_whole_tape_while_it_grows() {
     let mut venue = Venue::new(5, 4);
     venue.run(30 * SECOND);

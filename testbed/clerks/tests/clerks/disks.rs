@@ -98,13 +98,12 @@ fn the_tape_goes_on_from_a_members_copy_when_every_clerk_has_lost_its_disk() {
 }
 
 #[test]
-fn a_lone_clerk_whose_node_has_lost_blocks_does_not_make_them_again() {
+fn a_lone_clerk_whose_node_has_lost_blocks_goes_on_after_them() {
     let mut venue = running(24, 1, 1);
     venue.kill(0);
     venue.hosts[0].cut_tape(3);
     venue.start(0);
-    venue.run(5000);
-    assert_eq!(venue.status(0).unwrap().standing, Standing::LostBlocks);
+    assert_live(&mut venue, 5000);
 }
 
 #[test]
