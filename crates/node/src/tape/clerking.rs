@@ -9,7 +9,7 @@ use evencast_proto::Production;
 use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
 use evencast_sys::host::lower_priority;
-use evencast_tape::{Certified, Ledger};
+use evencast_tape::{Certified, Ledger, Row};
 use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
 use super::conveyor::Conveyor;
@@ -24,8 +24,8 @@ const ROUNDS: u8 = 2;
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
 
+#[derive(Default)]
 pub(super) struct Clerking {
-    untaped: BTreeMap<NodeId, Sequence>,
     office: Option<Office>,
     /// Where each member last said that its tape ends, in this round.
     ends: BTreeMap<NodeId, u64>,
@@ -37,6 +37,8 @@ struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     is_caught_up: bool,
+    accused: Vec<NodeId>,
+    inheritance: Vec<Row>,
     /// How often every member has said that it has no more blocks.
     rounds: u8,
     polled_at: Instant,
@@ -46,10 +48,6 @@ struct Office {
 }
 
 impl Clerking {
-    pub fn new(untaped: BTreeMap<NodeId, Sequence>) -> Self {
-        Self { untaped, office: None, ends: BTreeMap::new(), failure: None }
-    }
-
     /// A clerk that does not vote follows the tape by what has been synced.
     pub fn awaits_blocks(&self) -> bool {
         self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
@@ -101,18 +99,28 @@ impl Clerking {
                 Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
             }),
         };
+        let inheritance = ledger.cut().to_inherit(roster, |id| setup.log.last(id));
         let (me, secret, ledger, seed) = (setup.me, setup.secret.clone(), ledger.clone(), rand::random());
-        let clerk = evencast_clerk::Setup { me, secret, roster: Arc::clone(roster), ledger, seed };
+        let clerk = evencast_clerk::Setup {
+            me,
+            secret,
+            roster: Arc::clone(roster),
+            ledger,
+            inheritance: inheritance.clone(),
+            seed,
+        };
         let started = Running::start(clerk, &setup.clerk_dir, hooks);
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, rounds, polled_at, asked_hold_at)) =
+                let (roster, (is_caught_up, accused, rounds, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
                 self.office = Some(Office {
                     clerk,
                     roster,
                     is_caught_up,
+                    accused,
+                    inheritance,
                     rounds,
                     polled_at,
                     asked_hold_at,
@@ -182,6 +190,22 @@ impl Clerking {
         self.ends.insert(from, next);
     }
 
+    pub fn bequeath(&mut self, log: &evencast_store::Reader, ledger: &Ledger) {
+        let Some(office) = &mut self.office else { return };
+        let rows = ledger.cut().to_inherit(&office.roster, |id| log.last(id));
+        if rows != office.inheritance {
+            office.inheritance = rows.clone();
+            office.clerk.tell(ToClerk::Inheritance(rows));
+        }
+    }
+
+    pub fn accuse(&mut self, accused: &[NodeId]) {
+        if let Some(office) = self.office.as_mut().filter(|it| it.accused != accused) {
+            office.accused = accused.to_vec();
+            office.clerk.tell(ToClerk::Accused(accused.to_vec()));
+        }
+    }
+
     pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {
         if let Some(office) = self.office.as_mut().filter(|it| now >= it.asked_hold_at + ASK_HOLD_EVERY) {
             office.asked_hold_at = now;
@@ -200,8 +224,9 @@ impl Clerking {
         // What lies past an old cut may be final already.
         let Some(office) = self.office.as_ref().filter(|it| it.is_caught_up) else { return false };
         let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
-        let fresh = || Conveyor::new(log, &office.roster, ledger.cut(), &self.untaped);
-        let outcome = conveyor.get_or_insert_with(fresh).pass_on(&office.clerk);
+        let running = conveyor.get_or_insert_with(|| Conveyor::new(log, ledger));
+        running.follow(ledger);
+        let outcome = running.pass_on(&office.clerk);
         if outcome == Err(Halt::Lapsed) {
             *conveyor = None;
         }

@@ -7,14 +7,15 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::{Production, SecretKey};
+use evencast_proto::{Final, Production, SecretKey};
 use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_sys::host::clock;
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice, untaped};
+use super::herald::Herald;
+use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice};
 use crate::clocks::Clocks;
 
 const TURN: Duration = Duration::from_millis(20);
@@ -51,6 +52,7 @@ struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
+    herald: Herald,
     terms: Terms,
     time: VenueTime,
     claims: Claims,
@@ -65,14 +67,18 @@ struct Keeper {
     hopeful_at: Instant,
 }
 
-pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) {
+pub(super) fn run(
+    setup: Setup,
+    desk: Arc<Desk>,
+    inbox: &mpsc::Receiver<Input>,
+    core: mpsc::SyncSender<Final>,
+) {
     let open = || -> std::io::Result<_> {
-        let untaped = untaped::load_or_note(&setup.dir, setup.log_ends.clone())?;
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
         let replica = Replica::open(clock::mono(), reader, setup.retention_bytes, roster, rand::random())?;
-        Ok((replica, untaped, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
+        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
     };
-    let (replica, untaped, sync) = loop {
+    let (replica, sync) = loop {
         let why = match open() {
             Ok(opened) => break opened,
             Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
@@ -97,11 +103,13 @@ pub(super) fn run(setup: Setup, desk: Arc<Desk>, inbox: &mpsc::Receiver<Input>) 
             roster,
             peers: Vec::new(),
             own_reach: Duration::ZERO,
-            is_caught_up: false,
+            has_met_peers: false,
             is_behind: false,
             has_posts: false,
+            accused: Vec::new(),
         },
-        clerking: Clerking::new(untaped),
+        herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
+        clerking: Clerking::default(),
         setup,
         desk,
         replica,
@@ -136,7 +144,7 @@ impl Stream for Logged<'_> {
     }
 
     fn has_started(&self) -> bool {
-        self.1.is_caught_up
+        self.1.has_met_peers
     }
 
     fn has_room(&self) -> bool {
@@ -254,7 +262,12 @@ impl Keeper {
             self.publish_status(now);
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
-        match (has_more || has_batches, self.replica.is_waiting()) {
+        self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
+        if self.herald.tell(self.replica.ledger()) {
+            self.desk.shared.waker.wake();
+        }
+        let has_more = has_more || has_batches || self.herald.has_unread(self.replica.ledger());
+        match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,
@@ -332,6 +345,8 @@ impl Keeper {
             clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
         }
         clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.bequeath(&setup.log, replica.ledger());
+        clerking.accuse(&outlook.accused);
         if self.unsynced.is_empty() {
             clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
         }

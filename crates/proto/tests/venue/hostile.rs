@@ -1,12 +1,13 @@
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::ForkKind;
-use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead, Recovered};
+use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
 use evencast_types::{Now, OrderId, Refusal, Sequence};
 use proptest::prelude::*;
 use rand::Rng;
 
 use crate::net::{Net, id, key, ms};
+use crate::withdrawals::{head, send_copy};
 
 fn sign(net: &Net, signer: usize, previous: Place, order: &[u8]) -> Batch {
     let mut draft = Draft::default();
@@ -16,14 +17,11 @@ fn sign(net: &Net, signer: usize, previous: Place, order: &[u8]) -> Batch {
     draft.sign::<Production>(header, &key(signer), "test")
 }
 
-fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
-    Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
-}
-
 #[test]
 fn a_publisher_that_signs_two_versions_is_exposed_to_all_and_barred() {
     let mut net = Net::new(14, 1).started();
-    let versions = [b"buy", b"not"].map(|order| sign(&net, 0, Place::default(), order));
+    let previous = head(&mut net, 1);
+    let versions = [b"buy", b"not"].map(|order| sign(&net, 0, previous, order));
     (1..14).for_each(|node| send_copy(&mut net, node, &versions[usize::from(node == 9)]));
     net.run(ms(4000));
     for node in 0..14 {
@@ -36,17 +34,18 @@ fn a_publisher_that_signs_two_versions_is_exposed_to_all_and_barred() {
 #[test]
 fn a_batch_with_a_false_signature_is_not_handed_over() {
     let mut net = Net::new(4, 2).started();
-    let forged = sign(&net, 3, Place::default(), b"order");
+    let previous = head(&mut net, 2);
+    let forged = sign(&net, 3, previous, b"order");
     (0..100).for_each(|_| send_copy(&mut net, 2, &forged));
     net.run(ms(100));
-    assert_eq!(net.records(2), []);
+    assert_eq!(head(&mut net, 2), previous);
     assert!((1..20).contains(&net.core(2).counters().dropped_bad_signature));
 }
 
 #[test]
 fn a_publisher_over_the_rate_is_cut_and_others_are_not() {
     let mut net = Net::new(4, 3).started();
-    let mut previous = Place::default();
+    let mut previous = head(&mut net, 2);
     for _ in 0..1500 {
         let batch = sign(&net, 0, previous, b"order");
         previous = batch.receipt().place();
@@ -139,7 +138,7 @@ proptest! {
     }
 }
 
-/// Says in every pong that each chain is far longer than it is, and that it has promised the last numbers.
+/// Says in every pong that each chain is far longer than it is.
 struct Boast;
 
 impl Conduct<Production> for Boast {
@@ -150,10 +149,6 @@ impl Conduct<Production> for Boast {
                 Some(Frame::Pong { ping, locality, .. }) => {
                     Frame::Pong { ping, locality, heads: (0..14).map(head).collect() }.to_bytes()
                 }
-                Some(Frame::Recovered { answer }) => Frame::Recovered {
-                    answer: Recovered { head: Sequence(1 << 52), promised: Sequence(1 << 52), ..answer },
-                }
-                .to_bytes(),
                 _ => frames.clone(),
             };
         }
@@ -177,7 +172,7 @@ fn false_heads_neither_stall_a_start_nor_slow_a_repair() {
 }
 
 #[test]
-fn several_peers_with_one_false_story_cannot_stop_witnesses_from_attesting() {
+fn several_peers_with_one_false_story_cannot_stop_a_venue_from_starting() {
     let mut net = Net::new(14, 7).started();
     let mut orders = net.publish(1, 1, 10, ms(500));
     for node in 0..14 {

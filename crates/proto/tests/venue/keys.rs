@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use evencast_proto::batch::{Draft, Header, Place};
-use evencast_proto::wire::{Closing, Frame, Piece};
+use evencast_proto::wire::{Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Arrival, Now, OrderId, Replacement, Roster, Rules, Sequence, WallTime};
 
@@ -65,7 +65,7 @@ fn a_kill_as_the_key_is_revoked_loses_no_accepted_order() {
 }
 
 #[test]
-fn a_publisher_with_a_new_key_opens_though_its_last_orders_left_the_witnesses_at_different_heads() {
+fn a_publisher_with_a_new_key_opens_though_its_last_orders_left_its_peers_at_different_heads() {
     let mut net = Net::new(7, 12).started();
     let mut orders = net.publish(0, 1, 10, ms(500));
     // Peers do not reach each other, and each order reaches one fewer of the nearest.
@@ -109,6 +109,7 @@ fn a_revocation_in_the_middle_of_a_lossy_catch_up_costs_little_time() {
     net.kill(3);
     let orders = net.publish(0, 30_000, 200, ms(1) / 5);
     net.run(ms(500));
+    net.tape().retire_all();
     net.loss = 0.05;
     net.start(3);
     while net.handed_over(3, 0).len() < 1000 {
@@ -131,7 +132,7 @@ fn a_new_disk_gets_all_that_wrapped_logs_retain_of_a_key_that_has_gone() {
     net.nodes[0].secret = key(NEW_KEY);
     net.start(0);
     net.wait_until_open();
-    net.core(0).store_mut().retain_last(20);
+    net.wrap_logs([0], 20);
     net.set_roster(
         Roster::clone(&with_keys(&net, &[NEW_KEY])).with_former_keys(vec![(id(0), key(0).public())]).into(),
     );
@@ -179,15 +180,8 @@ impl Conduct<Production> for Thief {
                 instant: WallTime::ZERO,
             };
             let forged = draft.sign::<Production>(header, &key(0), "test");
-            match Frame::decode(&mut &frames[..]) {
-                Some(Frame::Repair { .. }) => {
-                    *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
-                }
-                Some(Frame::Closing { closing }) => {
-                    let closing = Closing { place: forged.receipt().place(), ..closing };
-                    *frames = Frame::Closing { closing }.to_bytes().repeat(5).into();
-                }
-                _ => {}
+            if let Some(Frame::Repair { .. }) = Frame::decode(&mut &frames[..]) {
+                *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
             }
         }
         out.push(output);
@@ -210,6 +204,7 @@ fn a_revoked_key_in_the_hands_of_a_new_disks_neighbours_forges_nothing() {
 fn a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_orders() {
     let mut net = Net::new(5, 7);
     let (old, new) = (roster((0..4).map(member).collect(), Rules::default()), net.roster.clone());
+    net.tape();
     net.roster = old;
     net.start(1);
     net.roster = new.clone();
@@ -226,24 +221,9 @@ fn a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_order
     net.assert_everyone_has(4, &orders);
 }
 
-#[test]
-fn a_member_that_lacks_a_peers_new_key_still_gets_its_orders() {
-    let mut net = Net::new(7, 8).started();
-    let mut orders = net.publish(0, 1, 10, ms(500));
-    let old = net.roster.clone();
-    revoke(&mut net);
-    let now = net.clock(3);
-    net.core(3).set_roster(now, old);
-    net.start(0);
-    net.wait_until_open();
-    orders.extend(net.publish(0, 3, 10, ms(1500)));
-    net.assert_everyone_has(0, &orders);
-    assert!(!net.core(3).health().roster_agreed);
-}
-
 fn arrivals(net: &Net, node: usize) -> Vec<Arrival> {
     let arrival = |record: &Record| match record {
-        Record::Batch { arrival, .. } => Some(*arrival),
+        Record::Batch { batch, arrival, .. } if batch.header().count > 0 => Some(*arrival),
         _ => None,
     };
     net.records(node).iter().filter_map(arrival).collect()

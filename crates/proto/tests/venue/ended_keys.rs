@@ -3,7 +3,7 @@
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Frame, Piece};
-use evencast_proto::{Conduct, Output, Production, Record, Store};
+use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Now, OrderId, Refusal, Roster, Rules, Sequence};
 
 use crate::keys::{NEW_KEY, revoke, wipe, with_keys};
@@ -19,7 +19,7 @@ fn batches(net: &Net, node: usize, publisher: usize) -> Vec<Batch> {
 
 #[test]
 fn a_new_disk_fetches_many_chains_under_ended_keys_without_a_pause() {
-    let mut net = Net::new(16, 1);
+    let mut net = Net::new(16, 1).with_clerks(14..16);
     net.places_us.fill(0);
     let mut net = net.started();
     let orders: Vec<_> = (0..14).map(|node| net.publish(node, 300, 100, ms(3))).collect();
@@ -62,7 +62,7 @@ fn a_past_that_does_not_fit_in_memory_is_proven_whole_over_a_lossy_path() {
 
 #[test]
 fn a_late_node_holds_each_batch_under_the_signature_that_it_was_published_with() {
-    let mut net = Net::new(5, 3).started();
+    let mut net = Net::new(5, 3).with_clerks([1, 3, 4]).started();
     net.kill(2);
     let mut orders = net.publish(0, 200, 100, ms(4));
     net.run(ms(500));
@@ -85,7 +85,7 @@ fn a_late_node_holds_each_batch_under_the_signature_that_it_was_published_with()
 }
 
 #[test]
-fn witnesses_that_hold_one_batch_under_different_signatures_still_agree_on_it() {
+fn peers_that_hold_a_chain_under_spoiled_signatures_still_give_it() {
     let mut net = Net::new(5, 4).started();
     let mut orders = net.publish(0, 10, 100, ms(100));
     net.run(ms(500));
@@ -208,7 +208,7 @@ fn a_bar_that_an_earlier_release_lifted_stays_lifted() {
 }
 
 #[test]
-fn a_new_key_publishes_the_accepted_orders_that_too_few_witnesses_hold_to_prove() {
+fn a_new_key_publishes_the_accepted_orders_that_too_few_clerks_hold() {
     let mut net = Net::new(13, 9).started();
     let mut orders = net.publish(0, 1, 10, ms(500));
     net.passes = Box::new(|from, to| from == 0 && to <= 3);
@@ -225,7 +225,7 @@ fn a_new_key_publishes_the_accepted_orders_that_too_few_witnesses_hold_to_prove(
 }
 
 #[test]
-fn the_end_of_a_leavers_chain_is_settled_once_though_a_witness_holds_more() {
+fn the_end_of_a_leavers_chain_is_settled_once_though_a_peer_holds_more() {
     let mut net = Net::new(14, 10).started();
     let confirmed = net.publish(13, 2, 100, ms(500));
     net.passes =
@@ -241,10 +241,6 @@ fn the_end_of_a_leavers_chain_is_settled_once_though_a_witness_holds_more() {
     let others = || (0..13).filter(|&node| node != 3);
     for node in others() {
         assert_eq!(net.handed_over(node, 13), confirmed);
-        assert!(
-            net.core(node).store().words().iter().any(|it| it.publisher == id(13) && it.is_final),
-            "{node}"
-        );
         net.nodes[node].disk = net.core(node).store().records.clone();
         net.kill(node);
         net.start(node);
