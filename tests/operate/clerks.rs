@@ -121,3 +121,18 @@ fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
     venue.publish("a", "after");
     venue.wait_for_tape(&["a", "b"], &["before", "after"]);
 }
+
+#[test]
+fn the_only_clerk_confirms_its_own_order_only_once_another_member_has_the_block() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.ok("venue clerks a");
+    ["a", "b"].iter().for_each(|name| venue.start(name));
+    ["a", "b"].iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("a", "before");
+    venue.signal("b", "STOP");
+    // It is refused if the node has noticed already.
+    assert!(!venue.run("publish --api unix:a.sock --timeout 2 alone").status.success());
+    venue.signal("b", "CONT");
+    venue.wait_until_healthy("a");
+    venue.ok("publish --api unix:a.sock --timeout 60 after");
+}

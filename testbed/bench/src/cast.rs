@@ -74,7 +74,8 @@ impl Cast {
 
         let measured_ns = WARM_UP.as_nanos() as u64..length.as_nanos() as u64;
         Ok(Self {
-            roster: venue.roster(),
+            // Its peers are only played, and keep no tape.
+            roster: venue.roster().with_clerks(&[subject]),
             venue,
             subject,
             one_way_ns,

@@ -15,6 +15,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::herald::Herald;
+use super::seconds::Seconds;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice};
 use crate::clocks::Clocks;
 
@@ -52,6 +53,7 @@ struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
+    seconds: Seconds,
     herald: Herald,
     terms: Terms,
     time: VenueTime,
@@ -110,6 +112,7 @@ pub(super) fn run(
         },
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         clerking: Clerking::default(),
+        seconds: Seconds::default(),
         setup,
         desk,
         replica,
@@ -209,6 +212,7 @@ impl Keeper {
     }
 
     fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
+        self.seconds.handle_note(from, note, self.replica.ledger().blocks());
         if let Note::End { next, .. } = note {
             self.clerking.handle_end(from, next);
         }
@@ -261,6 +265,14 @@ impl Keeper {
             self.keep_clerk(now);
             self.publish_status(now);
         }
+        let ledger = self.replica.ledger();
+        let signs_alone = self.terms.clerks.contains(&self.setup.me)
+            && ledger.certificate().is_some_and(|it| it.signatures.len() == 1);
+        self.herald.until = if signs_alone {
+            self.seconds.safe(now, ledger.blocks(), &self.outlook.roster, &self.desk)
+        } else {
+            u64::MAX
+        };
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
         if self.herald.tell(self.replica.ledger()) {

@@ -4,6 +4,7 @@ mod clerking;
 mod conveyor;
 mod herald;
 mod keeper;
+mod seconds;
 mod status;
 
 use std::collections::VecDeque;

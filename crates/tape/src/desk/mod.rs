@@ -27,6 +27,9 @@ pub struct Desk {
     closed: BTreeSet<NodeId>,
     /// As [`crate::Cut::to_inherit`] last gave it.
     pub inheritance: Vec<Row>,
+    /// Openings that have lost, and the slot after the last report that can name each. No block can be made from such a
+    /// report without the batch.
+    lost: BTreeMap<Row, (Batch, Slot)>,
     bytes: usize,
     room: usize,
     /// When to ask again for batches that were refused. None if there are none.
@@ -54,6 +57,7 @@ impl Desk {
             publishers,
             closed: ledger.cut().closed().map(|(publisher, _)| publisher).collect(),
             inheritance: Vec::new(),
+            lost: BTreeMap::new(),
             bytes: 0,
             room: MOST_BYTES,
             next_want: None,
@@ -151,17 +155,26 @@ impl Desk {
 
     /// A batch that is not yet final.
     pub fn batch(&self, row: &Row) -> Option<&Batch> {
-        self.publishers.get(&row.publisher)?.batch(row).map(|it| it.0)
+        self.publishers.get(&row.publisher)?.batch(row).map(|it| it.0).or_else(|| self.lost(row))
     }
 
     /// The same, if another clerk may see it by now without reading it early.
     pub fn shown(&self, row: &Row) -> Option<&Batch> {
-        self.publishers.get(&row.publisher)?.batch(row).filter(|it| it.1 < self.next).map(|it| it.0)
+        self.publishers
+            .get(&row.publisher)?
+            .batch(row)
+            .filter(|it| it.1 < self.next)
+            .map(|it| it.0)
+            .or_else(|| self.lost(row))
+    }
+
+    fn lost(&self, row: &Row) -> Option<&Batch> {
+        self.lost.get(row).map(|it| &it.0)
     }
 
     /// The batch is not here, and the tape is not past it.
     pub fn lacks(&self, row: &Row) -> bool {
-        self.publishers.get(&row.publisher).is_none_or(|it| it.lacks(row))
+        self.publishers.get(&row.publisher).is_none_or(|it| it.lacks(row)) && self.lost(row).is_none()
     }
 
     /// The end of the publisher's last batch before this one that need not be fetched.
@@ -191,6 +204,7 @@ impl Desk {
             pending.give_up();
         }
         (self.taped, self.moved) = (slot::of(block.end), self.next);
+        self.lost.retain(|_, it| it.1 + STUCK > self.taped);
     }
 
     fn jump(&mut self, ledger: &Ledger) {
@@ -201,7 +215,9 @@ impl Desk {
     fn set_head(&mut self, publisher: NodeId, head: Place) {
         let pending = self.publishers.entry(publisher).or_default();
         self.bytes -= pending.bytes();
-        pending.set_head(head);
+        for (hash, batch) in pending.set_head(head) {
+            self.lost.insert(Row { publisher, end: batch.header().end(), hash }, (batch, self.next));
+        }
         self.bytes += pending.bytes();
     }
 

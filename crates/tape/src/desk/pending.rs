@@ -135,13 +135,16 @@ impl Pending {
         }
     }
 
-    pub fn set_head(&mut self, head: Place) {
+    /// Returns the openings that can no longer attach.
+    pub fn set_head(&mut self, head: Place) -> Vec<(Hash, Batch)> {
         (self.head, self.astray) = (Some(head), 0);
         let has_lost = |key: &&Key| self.held[*key].batch.header().previous.end < head.end;
-        for key in Vec::from_iter(self.openings.iter().filter(has_lost).copied()) {
-            self.remove(key);
-        }
+        let keys = Vec::from_iter(self.openings.iter().filter(has_lost).copied());
+        let lost =
+            keys.iter().filter(|it| it.0 > head.end).map(|it| (it.1, self.held[it].batch.clone())).collect();
+        keys.into_iter().for_each(|key| self.remove(key));
         self.drop_while(|key| key.0 <= head.end);
+        lost
     }
 
     fn drop_while(&mut self, is_dropped: impl Fn(&Key) -> bool) {
@@ -211,7 +214,8 @@ impl Pending {
             .held
             .get(&self.offered)
             .is_some_and(|it| it.due <= slot && !(it.is_timely && it.due >= taped))
-            && !self.orphans.contains(&self.offered);
+            && !self.orphans.contains(&self.offered)
+            && self.astray < ASTRAY;
         let offered = is_offered.then_some(Row { publisher, end, hash });
         rows.extend(BTreeSet::from_iter([oldest, newest, offered].into_iter().flatten()));
         self.astray = if is_astray && slot < taped + STUCK { self.astray + 1 } else { 0 };

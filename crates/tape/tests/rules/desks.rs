@@ -167,3 +167,19 @@ fn a_fork_that_lost_is_dropped_and_never_while_a_report_names_it() {
         desk.advance(&tape.decide(&[], &[], &Held::default()).blocks[0]);
     }
 }
+
+#[test]
+fn a_report_that_names_an_opening_can_be_decided_after_that_has_lost() {
+    let mut tape = Tape::new(1);
+    let mut desk = desk(&mut tape);
+    let [won, lost] = [1000, 2000].map(|jump| sign(50, Place::default(), jump, 0, ""));
+    [&won, &lost].iter().for_each(|&it| desk.offer(it.clone(), row(it).hash, at(0)));
+    // The second is made before the first is decided.
+    let reports = sightings(&mut desk, SLOT..=SLOT + 1);
+    assert_eq!(reports[1].late, rows(&[&won, &lost]));
+    desk.advance(&tape.decide(&[], &[&won, &lost], &Held::of([&won, &lost])).blocks[0]);
+    let held = Held::of(desk.shown(&row(&lost)));
+    assert!(tape.decide(&[], &[&won, &lost], &held).blocks[0].entries.is_empty());
+    play(&mut tape, &mut desk, &[], 50);
+    assert!(desk.lacks(&row(&lost)));
+}
