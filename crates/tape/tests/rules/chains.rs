@@ -80,9 +80,21 @@ fn an_opening_brings_the_batches_that_it_builds_on() {
 }
 
 #[test]
-fn a_publisher_with_older_history_starts_at_its_opening() {
-    let opening = inheriting(&first(50, -99_000));
-    let block = &Tape::new(4).decide(&[], &[&opening], &Held::of([&opening])).blocks[0];
+fn a_publisher_with_older_history_goes_on_from_the_head_that_a_third_of_the_clerks_hold() {
+    let (mut tape, old) = (Tape::new(4), first(50, -99_000));
+    let reports = [0, 1, 2].map(|seat| {
+        let stance = Stance { inherited: rows(&[&old][..seat.min(1)]), ..Stance::default() };
+        Report::sign::<Production>(
+            Sighting { slot: SLOT - 1, ..Sighting::default() },
+            stance,
+            &tape.bench,
+            &key(seat),
+        )
+    });
+    let proposal = tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &Held::default());
+    tape.ledger.replay(&tape.certify(&proposal.unwrap(), 0..3)).unwrap();
+    let opening = inheriting(&old);
+    let block = &tape.decide(&[], &[&opening], &Held::of([&opening])).blocks[0];
     assert_eq!(entries(block), [(row(&opening), at(50))]);
 }
 

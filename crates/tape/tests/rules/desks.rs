@@ -131,25 +131,25 @@ fn play(tape: &mut Tape, desk: &mut Desk, all: &[&Batch], slots: u64) -> Vec<(Ro
 }
 
 #[test]
-fn an_opening_waits_for_the_batches_that_it_builds_on() {
+fn an_opening_comes_after_the_batches_that_it_builds_on() {
     let mut tape = Tape::new(1);
     let (mut desk, root) = (desk(&mut tape), first(50, -300));
     let tail = after(&root, -200, "");
     let opening = sign(50, tail.receipt().place(), 1000, 20, "");
     let all = [&root, &tail, &opening];
     all.iter().for_each(|it| see(&mut desk, it, 0));
-    assert_eq!(play(&mut tape, &mut desk, &all, 5), [(row(&root), 0), (row(&tail), 1), (row(&opening), 2)]);
+    assert_eq!(play(&mut tape, &mut desk, &all, 5), [(row(&root), 0), (row(&tail), 0), (row(&opening), 0)]);
 }
 
 #[test]
-fn a_publisher_goes_on_from_an_opening_after_ten_seconds_if_what_it_builds_on_is_lost() {
+fn an_opening_that_builds_on_a_lost_batch_is_never_taped_and_stops_nothing() {
     let mut tape = Tape::new(1);
     let (mut desk, root) = (desk(&mut tape), first(50, -300));
     let orphan = after(&after(&root, -200, "lost"), -100, "");
     let opening = sign(50, orphan.receipt().place(), 1000, 20, "");
     let all = [&root, &orphan, &opening];
     all.iter().for_each(|it| see(&mut desk, it, 0));
-    assert_eq!(play(&mut tape, &mut desk, &all, 210), [(row(&root), 0), (row(&opening), 201)]);
+    assert_eq!(play(&mut tape, &mut desk, &all, 210), [(row(&root), 0)]);
 }
 
 #[test]
