@@ -4,6 +4,7 @@ mod clerking;
 mod conveyor;
 mod herald;
 mod keeper;
+mod seconds;
 mod status;
 
 use std::collections::VecDeque;
@@ -61,6 +62,7 @@ enum Input {
     Final(Arc<Certified>, Vec<Batch>),
     /// The clerk has had to refuse this publisher's batches past this end.
     Want(NodeId, Sequence),
+    SkipTo(Box<evencast_tape::Ledger>),
     Synced(io::Result<u64>),
     Stop,
 }
