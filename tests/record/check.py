@@ -3,16 +3,20 @@
 
 import bisect
 import collections
+import gc
 import json
 import sys
 from pathlib import Path
 
 
+def read(path):
+    """A last line that is still being written is left out."""
+    return json.loads("[" + ",".join(path.read_text().split("\n")[:-1]) + "]")
+
+
 def load(folder):
-    return {
-        it.stem: json.loads("[" + ",".join(it.read_text().splitlines()) + "]")
-        for it in sorted(Path(folder).glob("*.jsonl"))
-    }
+    gc.disable()  # a record has millions of lists and no cycles
+    return {it.stem: read(it) for it in sorted(Path(folder).glob("*.jsonl"))}
 
 
 def judge(record):

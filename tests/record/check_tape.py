@@ -1,131 +1,255 @@
 #!/usr/bin/env python3
-"""check_tape.py OUT [plant]: judges the tape in a record of load.py. Exits with 1 if a promise is broken.
+"""check_tape.py OUT [final]: judges the tape in a record of load.py. Exits with 1 if a promise is broken.
 
-With `plant`, it plants one breach at a time in the record, and exits with 1 if one goes unseen.
+With `final`, or if the record was made with `final=1`, the tape alone must decide what stands.
+It also judges a record that is still running, as far as that goes. README.md lists the promises.
 """
 
+import bisect
 import collections
-import copy
+import gc
 import sys
+from pathlib import Path
 
 sys.dont_write_bytecode = True
-from check import load
+from check import read
 
-# A confirmed order may be in no block if its publisher loses its disk, its key or its seat this soon after.
+# Beside witnesses, a confirmed order may be in no block if its publisher loses its disk, key or seat so soon.
 JUST_BEFORE_S = 5
+# The record's times are rounded, and its wall clock is read once.
+CLOCK_SLACK_S = 0.002
+Block = collections.namedtuple("Block", "hash parent end_ns roster orders")
+Place = collections.namedtuple("Place", "sequence block instant_ns")
 
 
-def judge(record):
-    """Returns, by promise, how many things were checked, and the breaches."""
-    checked, broken = collections.Counter(), collections.defaultdict(list)
+def load(folder):
+    """Of the subscribers, it takes those that saw the whole run at a founder or roaming, and one replay."""
+    gc.disable()
+    folder = Path(folder)
+    founders = int(next(it for it in read(folder / "faults.jsonl") if it[1] == "options")[2]["nodes"])
+    names = [
+        "faults",
+        "tape*",
+        "trader*",
+        "reader-roaming*",
+        "reader-wire*",
+        "reader-library-c*",
+        "reader-replay-1",
+    ]
+    names += [f"reader-library-{n}" for n in range(1, founders + 1)]
+    return {it.stem: read(it) for name in names for it in sorted(folder.glob(f"{name}.jsonl"))}
 
-    def check(promise, holds, *what):
-        checked[promise] += 1
+
+class Verdict:
+    """By promise: the number of checks, the breaches, and the known differences from the witnesses."""
+
+    def __init__(self, record, is_final=False):
+        self.record, self.checked = record, collections.Counter()
+        self.broken, self.known = collections.defaultdict(list), collections.defaultdict(list)
+        options = self.rows("options")[0][2]
+        self.is_final, self.wraps = is_final or options["final"] == "1", int(options["mib"]) < 1024
+        self.members = [n for it in self.rows("members") for n in it[2]]  # none while the record runs
+        self.has_true_clocks = not any(it[3] for it in self.rows("clock"))
+        self.losses = collections.defaultdict(list)
+        for t, _, n, *_ in self.rows("disk") + self.rows("key") + self.rows("leave"):
+            self.losses[n].append(t)
+        self.read_traders(), self.judge_readers(), self.judge_blocks(), self.judge_waits()
+        self.judge_partitions(), self.judge_answers(), self.judge_streams()
+
+    def rows(self, kind):
+        return [it for it in self.record["faults"] if it[1] == kind]
+
+    def files(self, prefix):
+        return [it for it in self.record.items() if it[0].startswith(prefix)]
+
+    def check(self, promise, holds, *what, is_known=False):
+        """`is_known` says that a breach would be bug 41.1, which only the switch from the witnesses mends."""
+        self.checked[promise] += 1
         if not holds:
-            broken[promise].append(what)
+            (self.known if is_known and not self.is_final else self.broken)[promise].append(what)
 
-    def rows(kind):
-        return [it for it in record["faults"] if it[1] == kind]
+    def has_lost(self, n, since, until=1e18):
+        return sum(since < it < until for it in self.losses[n])
 
-    tape, wraps = {}, int(rows("options")[0][2]["mib"]) < 1024
-    for name, lines in record.items():
-        if not name.startswith("tape"):
-            continue
-        due = 0
-        for _, kind, *row in lines:
-            if kind == "block":
-                check("InTurn", row[0] == due, name, due, row[0])
-                check("OneTape", tape.setdefault(row[0], row) == row, name, row[0])
-                due = row[0] + 1
-            elif kind == "too_old":
-                check("TooOld", wraps and row[1] > row[0], name, row)
-                due = row[1]
-            elif kind in ("crashed", "rejected"):
-                check("Readers", "cannot read" in row[0], name, row)
-    for _, _, kind, n, seconds in rows("goes-on"):
-        check("GoesOn", seconds is not None, kind, n)
-    for _, _, n, number, code, said in rows("proof"):
-        is_shown = number not in tape or tape[number][1] in said
-        check("Proof", code in (0, 3) and is_shown, n, number, code, said)
+    def read_traders(self):
+        self.sent, self.tries, self.confirmed, self.refused = {}, collections.defaultdict(list), {}, set()
+        for _, lines in self.files("trader"):
+            for t, kind, *row in lines:
+                key = tuple(row[:2])
+                if kind == "send" and row[3] not in ("reuse", "large"):
+                    self.sent.setdefault(key, (t, row[2])), self.tries[key].append(t)
+                elif kind == "confirmed":
+                    self.confirmed.setdefault((key, row[2]), t)
+                elif kind == "outcome" and row[2] == "refused":
+                    self.refused.add(key)
 
-    sent, tries, confirmed = collections.defaultdict(set), collections.defaultdict(list), {}
-    for name, lines in record.items():
-        for t, kind, *row in lines if name.startswith("trader") else ():
-            if kind == "send":
-                sent[tuple(row[:2])].add(row[2]), tries[tuple(row[:2])].append(t)
-            elif kind == "confirmed":
-                confirmed.setdefault(tuple(row[:2]), (t, row[2]))
-    losses = collections.defaultdict(list)
-    for t, _, n, *_ in rows("disk") + rows("key") + rows("leave"):
-        losses[n].append(t)
+    def judge_readers(self):
+        orders = {it[2]: it[3] for _, lines in self.files("tape") for it in lines if it[1] == "orders"}
+        spoiled = {it[2] for it in self.rows("spoiled") if any(name == "tape" for name, _ in it[3])}
+        ailing = list(zip(self.rows("ailing"), self.rows("mended"), strict=False))
 
-    taped, last, latest = collections.defaultdict(list), {}, 0
-    for number, (_, _, parent, end_ns, roster, orders) in sorted(tape.items()):
-        if before := tape.get(number - 1):
-            check("Chain", parent == before[1] and end_ns > before[3] and roster >= before[4], number)
-        for publisher, sequence, id_, mark, instant_ns, time_ns, late in orders:
-            where = number, publisher, sequence
-            check("TimesNeverFall", latest <= time_ns <= end_ns, *where)
-            check("Late", late == (time_ns != instant_ns), *where)
-            check("InSequence", sequence > last.get(publisher, -1), *where)
-            check("OnlyPublished", mark in sent[publisher, id_], *where)
-            latest, last[publisher] = time_ns, sequence
-            taped[publisher, id_].append(sequence)
-            checked["late orders"] += late
-    for (n, id_), sequences in taped.items():
-        times = tries[n, id_] or [0]
-        may_repeat = sum(min(times) < at < max(times) for at in losses[n])  # a retry after a lost disk
-        check("Once", len(sequences) <= 1 + may_repeat, n, id_, sequences)
-    is_whole = len(tape) == max(tape, default=0) + 1
-    for (n, id_), (t, sequence) in confirmed.items() if is_whole else ():
-        if sequence in taped.get((n, id_), ()):
-            check("Taped", True)
-        elif any(-JUST_BEFORE_S < at - t < JUST_BEFORE_S for at in losses[n]):
-            checked["confirmed just before a loss, and in no block"] += 1
-        else:
-            check("Taped", False, n, sequence, t)
-    check("Whole", is_whole or wraps, len(tape))
-    return checked, broken
+        def may_be_unreadable(n, t):
+            """The reader may hear of it a little later."""
+            return n in spoiled or any(
+                a[3] == "unreadable" and n in a[2] and a[0] < t < b[0] + 5 for a, b in ailing
+            )
 
+        self.tape = {}
+        for name, lines in self.files("tape"):
+            due, n = 0, None
+            for t, kind, *row in lines:
+                if kind == "block" and (self.members or row[5] in orders):
+                    block = Block(*row[1:5], orders[row[5]])
+                    self.check("InTurn", row[0] == due, name, t, due, row[0])
+                    self.check("OneTape", self.tape.setdefault(row[0], block) == block, name, t, n, row[0])
+                    due = row[0] + 1
+                elif kind == "at":
+                    n = row[0]
+                elif kind == "too_old":
+                    self.check("TooOld", self.wraps and row[1] > row[0], name, t, n, row)
+                    due = row[1]
+                elif kind == "skipped":
+                    due = row[0]
+                elif kind in ("crashed", "rejected", "unreadable", "ended", "exit"):
+                    is_unreadable = kind == "unreadable" or "cannot read" in str(row)
+                    is_too_old = kind == "exit" and row[0] == 3 and self.wraps
+                    holds = is_too_old or (is_unreadable and may_be_unreadable(n, t))
+                    self.check("Readers", holds, name, t, n, kind, row)
+            if n in self.members:
+                self.check("ToTheEnd", due >= self.rows("end")[0][2], name, due)
+        self.is_whole = bool(self.members) and len(self.tape) == max(self.tape, default=0) + 1
+        if self.members:
+            self.check("Whole", self.is_whole, "no reader got some blocks")
+            _, _, _, roster = self.rows("end")[0]
+            self.check("Rosters", self.tape[max(self.tape)].roster == roster, roster)
 
-def plant(record):
-    """Each breach changes the first block that has two orders, in every reader unless it says otherwise."""
+    def judge_blocks(self):
+        first_read = {}
+        for _, lines in self.files("reader"):
+            for it in lines:
+                if it[1] == "order" and it[0] < first_read.get(key := (it[2], it[3]), 1e18):
+                    first_read[key] = it[0]
+        self.taped, last, latest_ns, newest = collections.defaultdict(list), {}, 0, 0
+        for number, block in sorted(self.tape.items()):
+            if before := self.tape.get(number - 1):
+                holds = block.parent == before.hash and block.end_ns > before.end_ns
+                self.check("Chain", holds and block.roster >= before.roster, number)
+            for publisher, sequence, id_, mark, instant_ns, time_ns, late in block.orders:
+                where, key = (number, publisher, sequence), (publisher, id_)
+                self.check("TimesNeverFall", latest_ns <= time_ns <= block.end_ns, *where)
+                self.check("Late", late == (time_ns != instant_ns), *where)
+                self.check("InSequence", sequence > last.get(publisher, -1), *where)
+                self.check("NeverRefused", key not in self.refused, *where)
+                made, sent_mark = self.sent.get(key, (0, None))
+                if self.members:
+                    self.check("OnlyPublished", mark == sent_mark, *where)
+                if not late and self.has_true_clocks and (read_at := first_read.get((publisher, sequence))):
+                    self.check("Priority", newest <= read_at, *where, newest - read_at)
+                latest_ns, last[publisher], newest = time_ns, sequence, max(newest, made)
+                self.taped[key].append(Place(sequence, number, instant_ns))
+                self.checked["(late orders)"] += late
+        self.taped = dict(self.taped)
+        for key, places in self.taped.items():
+            times = self.tries[key] or [0]
+            is_retry = len(places) <= 1 + self.has_lost(key[0], min(times), max(times))
+            self.check("Once", len(places) == 1, key, places, is_known=is_retry or not self.members)
 
-    def swap(row):
-        row[7].reverse()
+    def judge_waits(self):
+        for t, _, kind, n, seconds in self.rows("goes-on"):
+            self.check("GoesOn", seconds is not None, t, kind, n)
+        since = 0
+        for t, _, number in self.rows("restart-tape"):
+            changes = {it[2][0] for it in self.rows("roster") if since < it[0] < t}
+            self.check("NoOperator", changes & {"remove", "revoke"}, since := t, number)
+        for t, _, n, number, code, said in self.rows("proof"):
+            is_shown = number not in self.tape or self.tape[number].hash in said
+            self.check("Proof", code in (0, 3) and is_shown, t, n, number, code, said)
 
-    def set_field(field, value):
-        return lambda row: row[7][0].__setitem__(field, value(row[7][0][field]))
+    def judge_partitions(self):
+        """While no two nodes hear each other, only a lone clerk can go on, and the rest must say so."""
+        for (since, _, nodes), (until, _) in zip(self.rows("apart"), self.rows("together"), strict=False):
+            if not self.members:
+                break
+            going_on = set()
+            for n in nodes:
+                told = [it for it in self.record.get(f"tape-library-{n}", ()) if since < it[0] < until]
+                if any(it[1] == "block" and it[0] > until - 2 for it in told):
+                    # A reader that is behind gets old blocks, so it is the block's own time that counts.
+                    end_s = max(it[5] for it in told if it[1] == "block") / 1e9 - self.rows("wall")[0][2]
+                    end_s > since + 1 and self.has_true_clocks and going_on.add(n)
+                elif f"tape-library-{n}" in self.record:
+                    self.check("SaysStopped", any(it[1] == "stopped" for it in told), since, n)
+            if self.is_final:
+                going_on |= {
+                    key[0]
+                    for (key, _), t in self.confirmed.items()
+                    if since < self.sent[key][0] and t < until
+                }
+            self.check("NeedsQuorum", len(going_on) <= 1, since, going_on)
 
-    readers = [it for it in record if it.startswith("tape")]
-    blocks = (it for it in record[readers[0]] if it[1] == "block")
-    number = next(it[2] for it in blocks if len({tuple(o[:2]) for o in it[7] if o[0] == it[7][0][0]}) > 1)
-    breaches = {
-        "OneTape": (readers[:1], swap),
-        "InTurn": (readers[:1], lambda row: row.__setitem__(1, "lost")),
-        "InSequence": (readers, swap),
-        "Taped": (readers, lambda row: row[7].clear()),
-        "Once": (readers, lambda row: row[7].append(row[7][-1])),
-        "OnlyPublished": (readers, set_field(3, lambda it: it ^ 1)),
-        "Late": (readers, set_field(6, lambda it: not it)),
-        "TimesNeverFall": (readers, set_field(5, lambda it: it + 10**10)),
-        "Chain": (readers, lambda row: row.__setitem__(4, "0" * 64)),
-    }
-    before, unseen = judge(record)[1], []
-    for promise, (names, change) in breaches.items():
-        changed = record | {name: copy.deepcopy(record[name]) for name in names}
-        [change(it) for name in names for it in changed[name] if it[1:3] == ["block", number]]
-        is_seen = len(judge(changed)[1][promise]) > len(before[promise])
-        print(promise, "is seen" if is_seen else "IS NOT SEEN")
-        is_seen or unseen.append(promise)
-    return unseen
+    def judge_answers(self):
+        wall = self.rows("wall")[0][2]
+        for (key, sequence), t in self.confirmed.items() if self.is_whole else ():
+            place = next((it for it in self.taped.get(key, ()) if it.sequence == sequence), None)
+            is_known = not place and self.has_lost(key[0], t - JUST_BEFORE_S, t + JUST_BEFORE_S)
+            self.check("Taped", place, t, key, sequence, is_known=is_known)
+            if place and self.is_final and self.has_true_clocks:
+                early_s = self.tape[place.block].end_ns / 1e9 - wall - t
+                self.check("FinalFirst", early_s < CLOCK_SLACK_S, t, key, place, early_s)
+        if not (self.is_whole and self.is_final):
+            return
+        # A node owes the answer on a connection that it has said `accepted` on, and that lasts to the end.
+        for name, lines in self.files("trader-wire"):
+            last = max((at for at, it in enumerate(lines) if it[1] == "connected"), default=0)
+            for t, _, n, id_, sequence in (it for it in lines[last:] if it[1] == "accepted"):
+                if n in self.members and any(it.sequence == sequence for it in self.taped.get((n, id_), ())):
+                    self.check("ToldConfirmed", ((n, id_), sequence) in self.confirmed, name, t, id_)
+
+    def judge_streams(self):
+        on_tape = {(key[0], it.sequence): (key, it) for key, places in self.taped.items() for it in places}
+        numbers = collections.defaultdict(list)
+        [numbers[n].append(sequence) for n, sequence in sorted(on_tape)]
+
+        def taped_in(n, first, end):
+            return numbers[n][bisect.bisect_left(numbers[n], first) : bisect.bisect_left(numbers[n], end)]
+
+        for name, lines in self.files("reader"):
+            shown, in_gaps = collections.defaultdict(list), set()
+            for t, kind, *row in lines:
+                if kind == "order":
+                    shown[row[0]].append((row[1], row[2]))
+                    if found := on_tape.get((row[0], row[1])):
+                        holds = found[0][1] == row[2] and found[1].instant_ns == row[4]
+                        self.check("SameOrder", holds, name, t, row)
+                elif kind == "abandoned":
+                    final = taped_in(*row)
+                    self.check("Abandoned", not final, name, t, row, is_known=self.has_lost(row[0], 0, t))
+                    while shown[row[0]] and shown[row[0]][-1][0] >= row[1]:
+                        shown[row[0]].pop()
+                elif kind == "gap":
+                    in_gaps |= {on_tape[row[0], it][0] for it in taped_in(*row)}
+            home = [it[2] for it in lines if it[1] == "at"][-1:]
+            if not self.is_whole or "wire" in name or not ("roaming" in name or {*home} & {*self.members}):
+                continue
+            stands = {(n, id_) for n, orders in shown.items() for _, id_ in orders}
+            self.checked["StreamAgrees"] += len(stands & self.taped.keys())
+            for key in (stands ^ self.taped.keys()) - in_gaps:
+                made = self.sent.get(key, [1e18])[0]
+                where = "only in the stream" if key in stands else "only on the tape"
+                is_known = self.has_lost(key[0], made - JUST_BEFORE_S, made + 60)
+                self.check("StreamAgrees", False, name, made, key, where, is_known=is_known)
+
+    def tell(self):
+        faults = collections.Counter(it[2] for it in self.rows("play"))
+        print(f"{faults.total()} faults:", dict(faults))
+        print(len(self.tape), "blocks,", len(self.taped), "orders,", len(self.confirmed), "confirmed")
+        print("the tape:", dict(self.checked))
+        for label, found in (("KNOWN (41.1)", self.known), ("BROKEN", self.broken)):
+            for promise, cases in found.items():
+                print(f"{label} {promise}, {len(cases)} times:", *cases[:3], *cases[3:][-1:], sep="\n   ")
 
 
 if __name__ == "__main__":
-    if sys.argv[2:] == ["plant"]:
-        sys.exit(bool(plant(load(sys.argv[1]))))
-    checked, broken = judge(load(sys.argv[1]))
-    print("the tape:", dict(checked))
-    for promise, breaches in broken.items():
-        print(f"BROKEN {promise}, {len(breaches)} times:", *breaches[:4], breaches[-1], sep="\n   ")
-    sys.exit(bool(broken))
+    verdict = Verdict(load(sys.argv[1]), sys.argv[2:] == ["final"])
+    verdict.tell()
+    sys.exit(bool(verdict.broken))

@@ -18,12 +18,12 @@ from rig import (
     new_id,
 )
 from run import OPTIONS, RATE, N, now, recorder
-from tape_readers import library_tape, mark
+from tape_readers import is_over, library_tape, mark
 
 # isort: split
 import evencast
 
-kids = {"trader": [], "reader": []}
+kids = {"trader": [], "reader": [], "replay": []}
 
 
 def is_set(flag):
@@ -146,7 +146,7 @@ def library_reader(note, r, home):
     """From the beginning. With no home it moves to another node every few seconds, by its whole saved
     cursor."""
     saved = "beginning"
-    while not is_set("over"):
+    while not is_over(home):
         n = home or any_member(r)
         try:
             reader = evencast.Subscriber(f"unix:{n}.sock", start=saved)
@@ -180,7 +180,7 @@ def library_reader(note, r, home):
                 note("fork", e.publisher, e.equivocated)
             elif isinstance(e, (evencast.Live, evencast.Disconnected)):
                 note(type(e).__name__.lower())
-            if now() > looked + 0.2 and (looked := now()) and is_set("over"):
+            if now() > looked + 0.2 and (looked := now()) and is_over(home):
                 break
         saved = json.loads(json.dumps(reader.save()))
         reader.close()

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from clients import serve
+from disks import drop_unsynced, spoil_tape
 from rig import (
     apart,
     block,
@@ -22,9 +23,11 @@ from rig import (
     resume,
     say,
     start,
+    status,
+    until,
     wipe,
 )
-from run import KEEPER, OPTIONS, N, now, recorder, rng
+from run import KEEPER, OPTIONS, OUT, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
 named_clerks = []
@@ -89,6 +92,7 @@ def lose(n, old=False):
 def admit(n, how):
     how("add", f"n{n}", f"127.0.1.{n}:7400", ec("keygen", f"{n}.key"))
     config = f'version = 1\nkey_file = "{n}.key"\nvenue_file = "venue{n}.toml"\ndata_dir = "data{n}"\n'
+    Path(f"{n}.log").symlink_to(OUT / f"{n}.log")
     mib = 1024 if n == KEEPER else OPTIONS["mib"]
     config += f'[api]\nlisten = ["unix:/run/w/{n}.sock"]\n[log]\nretention_mib = {mib}\n'
     Path(f"{n}.toml").write_text(
@@ -105,7 +109,7 @@ def change(*words, but=None, away=None):
     """The signed roster goes to one member, which passes it on."""
     ec("venue", "propose", *words)
     ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late")
-    ec("venue", "submit")
+    ec("venue", "submit"), log("roster", words)
     hand_out(rng.choice(rest(but, away)))
 
 
@@ -127,6 +131,21 @@ def remove(n, away=None):
     if [it for it in named_clerks if it in members] == [n]:  # a roster must keep a clerk
         name_clerks(rest(n), away)
     members.remove(n), fault("leave", n), os.remove(f"member{n}"), change("remove", f"n{n}", away=away)
+
+
+def restart_if_asked():
+    """As docs/clerks.md tells the signers to, once too few clerks are left to hand over."""
+
+    def tapes():
+        return [status(n).get("tape") for n in members]
+
+    if not any(it and it.get("needs_restart") for it in tapes()):
+        return
+    time.sleep(2)
+    if all(told := tapes()) and any(it["needs_restart"] for it in told):
+        longest = max(told, key=lambda it: it["next"])
+        fault("restart-tape", longest["next"]), change("restart-tape", longest["next"], longest["hash"])
+        until(lambda: not any(it and it["needs_restart"] for it in tapes()), 20)
 
 
 def retire(n):
@@ -227,12 +246,19 @@ def play(kind):
         net(apart(side := rng.sample(members, len(members) // 2), rest(*side))), nap(95, 110), net()
     elif kind == "power-cut":  # what they had not synced is lost
         some = rng.choice((few, members))
+        state = rng.choice(("sound", "hung", "sync-hangs", "sync-hangs"))
+        [host(it, disk=state) for it in some], nap(0.02, 0.6), down(*some)
+        fault("power-cut", some, state, sum(drop_unsynced(it, rng) for it in some))
+        [host(it, disk="sound") for it in some], up(*some)
+    elif kind == "spoil-tape" and may_lose(n):
+        down(n), bare.add(n), fault("spoiled", n, spoil_tape(n, rng)), up(n)
+    elif kind == "all-apart":
+        net(apart(members, members)), log("apart", members), nap(8, 10), log("together"), net()
+    elif kind == "handover":  # another fault comes while the clerks change
         (
-            [host(it, disk="hung") for it in some],
-            nap(0.02, 0.3),
-            down(*some),
-            [host(it, disk="sound") for it in some],
-            up(*some),
+            play("clerks"),
+            nap(0, 2.5),
+            play(rng.choice(("kill", "split", "power-cut", "wipe", "leave", "clerks"))),
         )
     elif kind == "starve":  # they run for one part in five, so they are behind, and ration
         fault("pause", few)

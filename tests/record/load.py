@@ -8,7 +8,6 @@ check.py judge it. See README.md.
 import json
 import os
 import random
-import shutil
 import subprocess
 import sys
 import time
@@ -33,9 +32,22 @@ from rig import (
 
 # isort: split
 from clients import any_member, command_reader, kids, library_reader, note_message, serve, spawn
-from faults import admit, come_back, fault, hand_out, log, look, members, nap, play, up
-from run import OPTIONS, OUT, now, recorder, rng
-from tape_readers import command_tape, library_tape, prove, tip, web_tape
+from faults import (
+    admit,
+    come_back,
+    fault,
+    hand_out,
+    log,
+    look,
+    members,
+    named_clerks,
+    nap,
+    play,
+    restart_if_asked,
+    up,
+)
+from run import KINDS, OPTIONS, OUT, now, recorder, rng
+from tape_readers import command_tape, library_tape, prove, replay_tape, tip, web_tape
 
 
 def tape_goes_on(after, limit):
@@ -43,10 +55,13 @@ def tape_goes_on(after, limit):
     began, newest = now(), max(tip(n) or 0 for n in members) + 2
     stuck = []
     for n in members:
-        has_it = until(lambda n=n: look() or (tip(n) or 0) > newest, began + limit - now())
+        has_it = until(
+            lambda n=n: look() or restart_if_asked() or (tip(n) or 0) > newest, began + limit - now()
+        )
         log("goes-on", after, n, now() - began if has_it else None)
         if not has_it:
             stuck.append(n), say(f"node {n} is at block {tip(n)}, short of {newest}:", status(n).get("tape"))
+            log("stuck", n, status(n))
     say(f"waited {now() - began:.1f} s for the tape")
     if not stuck and (last := tip(n)):
         log("proof", n, last - 1, *prove(n, last - 1))
@@ -56,6 +71,9 @@ def tape_goes_on(after, limit):
 ec("venue", "new", "case")
 for n in members:
     admit(n, lambda *words: ec("venue", *words))
+if clerks := members[: int(OPTIONS["clerks"])]:
+    named_clerks[:] = clerks
+    ec("venue", "clerks", *[f"n{it}" for it in clerks])
 ec("venue", "found")
 hand_out(*members)
 if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one datagram in fifty is overtaken
@@ -63,7 +81,7 @@ if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one dat
     delay_links(lambda a, b: abs(places[a] - places[b]) + (0.005 if jitter.random() < 0.02 else 0))
 up(*members)
 need(ready(*members), "a cold start")
-log("options", OPTIONS)
+log("options", OPTIONS), log("wall", time.time() - now())
 for n in members:
     serve(n, {1: 0.6, 2: 0.25, 3: 0.1}.get(n, 0.005))
 if OPTIONS["clients"] == "all":
@@ -73,11 +91,14 @@ if OPTIONS["clients"] == "all":
 spawn("reader", "tape-roaming", library_tape, any_member)
 spawn("reader", "tape-web", web_tape, 1), spawn("reader", "tape-command", command_tape, members[:2][-1])
 stop_at, script = now() + float(OPTIONS["seconds"]), OPTIONS["script"].split(",")
+stalls = 0
 while script if OPTIONS["script"] else now() < stop_at:
     nap(0, 1.5), look(), come_back(now())
-    if kind := script.pop(0) if OPTIONS["script"] else rng.choice(OPTIONS["faults"].split(",")):
+    if kind := script.pop(0) if OPTIONS["script"] else rng.choice(KINDS):
         play(kind)
-    if (limit := float(OPTIONS["tape_wait"])) and not tape_goes_on(kind, limit):
+    if (limit := float(OPTIONS["tape_wait"])) and rng.random() >= float(OPTIONS["overlap"]):
+        stalls = 0 if tape_goes_on(kind, limit) else stalls + 1
+    if stalls == 3:
         break
 look(), come_back(1e18), fault("calm")
 fault("recovered", bool(ready(*members, limit=float(OPTIONS["settle"]))))
@@ -96,7 +117,13 @@ until(lambda: all(is_ready(n) and status(n)["health"]["confirming"] for n in mem
 for n in members:
     log("health", n, status(n)["health"])
 tape_goes_on("calm", float(OPTIONS["settle"]))
-time.sleep(6), Path("over").touch(), log("members", members)
+log(
+    "end", end := max(tip(n) or 0 for n in members), max(status(n).get("roster_number") or 0 for n in members)
+)
+for n in members:
+    spawn("replay", f"tape-replay-{n}", replay_tape, n, end)
+time.sleep(6), [os.waitpid(it, 0) for it in kids["replay"]]
+Path("over").touch(), log("members", members)
 for pid in kids["trader"] + kids["reader"]:
     os.waitpid(pid, 0)
 for n in members:
@@ -105,9 +132,6 @@ for n in members:
     while (got := link.read(20)) and not any([note_message(note, it) or it[0] == "live" for it in got]):
         pass
     note.file.close(), (OUT / f"status-{n}.json").write_text(json.dumps(status(n)))
-for it in Path().glob("*.log"):
-    shutil.copy(it, OUT)
 say("recorded"), kill(*nodes)
-leave(
-    max(subprocess.run([sys.executable, HERE / it, OUT]).returncode for it in ("check_tape.py", "check.py"))
-)
+judges = [subprocess.Popen([sys.executable, HERE / it, OUT]) for it in ("check_tape.py", "check.py")]
+leave(max(abs(it.wait()) for it in judges))

@@ -304,7 +304,7 @@ def new_id():
 
 
 # ---- One daemon's clock and disk. They need cc. ----
-DISKS = ["sound", "full", "torn", "unsynced", "slow", "hung", "unreadable"]
+DISKS = ["sound", "full", "torn", "unsynced", "slow", "hung", "unreadable", "sync-hangs"]
 
 
 def host(n, clock=None, disk=None):
@@ -315,7 +315,7 @@ def host(n, clock=None, disk=None):
             ["cc", "-shared", "-fPIC", "-O2", HERE / "shim.c", "-o", "shim.so", "-ldl"], check=True
         )
     if not os.path.exists(f"host{n}"):
-        Path(f"host{n}").write_bytes(bytes(16))
+        Path(f"host{n}").write_bytes(bytes(16)), os.mkdir(f"host{n}.unsynced")
     with open(f"host{n}", "r+b", 0) as file:
         if clock is not None:
             file.write(struct.pack("q", int(clock * 1e9)))

@@ -13,7 +13,8 @@ from rig import (
 ALL = "kill,term,blackout,rolling,pause,isolate,split,oneway,loss,wipe,strand,backup,restore"
 ALL += ",rotate,revoke,join,leave"
 ALL += ",disk,power-cut,starve,reseed,hidden-key"
-ALL += ",unreadable,damage,hot-backup,stale"  # and clerks, revive, away, move, clock, long-split
+ALL += ",unreadable,damage,hot-backup,stale"
+TAPE = "clerks,handover,handover,spoil-tape,spoil-tape,spoil-tape,power-cut,power-cut,all-apart,revive,move"
 OPTIONS = {
     "seed": "1",
     "delay": "0",
@@ -23,10 +24,13 @@ OPTIONS = {
     "mib": "1024",
     "settle": "90",
     "keeper": "0",
-    "faults": ALL,
+    "faults": "ALL",
     "script": "",
     "clients": "all",
     "tape_wait": "0",
+    "overlap": "0",
+    "clerks": "0",
+    "final": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),
@@ -34,6 +38,7 @@ OUT, N, RATE, rng = (
     float(OPTIONS["rate"]),
     random.Random(OPTIONS["seed"]),
 )
+KINDS = OPTIONS["faults"].replace("ALL", ALL).replace("TAPE", TAPE).split(",")
 KEEPER = int(OPTIONS["keeper"])
 OUT.mkdir(parents=True, exist_ok=True), [it.unlink() for it in OUT.iterdir()]
 now = time.monotonic

@@ -2,10 +2,13 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timex.h>
 #include <time.h>
@@ -45,16 +48,52 @@ int adjtimex(struct timex *state) {
     memset(state, 0, sizeof *state), state->maxerror = 50 + turn++ % 2;
     return TIME_OK;
 }
-enum { SOUND, FULL, TORN, UNSYNCED, SLOW, HUNG, UNREADABLE };
-/* A write that waits here is not in the file yet, so a kill loses it as a power cut would. */
+enum { SOUND, FULL, TORN, UNSYNCED, SLOW, HUNG, UNREADABLE, SYNC_HANGS };
+/* Until a file is synced, FAULT_FILE.unsynced/INODE says how to undo each write to it. A power cut in disks.py does that. */
+static pthread_mutex_t undoing = PTHREAD_MUTEX_INITIALIZER;
+static long long undo_path(int fd, char path[static 256]) {
+    struct stat file;
+    if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return -1;
+    snprintf(path, 256, "%s.unsynced/%lu", getenv("FAULT_FILE"), file.st_ino);
+    return file.st_size;
+}
+static void keep_undo(int fd, long long count, long long at) {
+    char path[256], own[64];
+    long long size = undo_path(fd, path), replaced = size <= at ? 0 : size - at < count ? size - at : count;
+    if (size < 0) return;
+    struct timespec now;
+    real_clock(CLOCK_MONOTONIC, &now);
+    long long *entry = malloc(32 + replaced);
+    entry[0] = now.tv_sec, entry[1] = at, entry[2] = size, entry[3] = 0;
+    if (replaced) {
+        snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
+        int readable = open(own, O_RDONLY);
+        long long got = syscall(SYS_pread64, readable < 0 ? fd : readable, entry + 4, replaced, at);
+        entry[3] = got < 0 ? 0 : got, close(readable);
+    }
+    int undo = open(path, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    syscall(SYS_write, undo, entry, 32 + entry[3]), close(undo), free(entry);
+}
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
     while (offset[1] == HUNG) usleep(2000);
     if (offset[1] == SLOW) usleep(rand() % 150000);
     if (offset[1] == FULL) return errno = ENOSPC, -1;
-    if (offset[1] == TORN) return syscall(SYS_pwrite64, fd, bytes, count / 2, at), errno = EIO, -1;
-    return syscall(SYS_pwrite64, fd, bytes, count, at);
+    int is_torn = offset[1] == TORN;
+    pthread_mutex_lock(&undoing), keep_undo(fd, count, at);
+    ssize_t written = syscall(SYS_pwrite64, fd, bytes, is_torn ? count / 2 : count, at);
+    pthread_mutex_unlock(&undoing);
+    return is_torn ? (errno = EIO, -1) : written;
 }
-int fdatasync(int fd) { return offset[1] == UNSYNCED ? (errno = EIO, -1) : syscall(SYS_fdatasync, fd); }
+static int sync_by(long call, int fd) {
+    char path[256];
+    while (offset[1] == SYNC_HANGS) usleep(2000);
+    pthread_mutex_lock(&undoing);
+    if (undo_path(fd, path) >= 0) unlink(path);
+    pthread_mutex_unlock(&undoing);
+    return syscall(call, fd);
+}
+int fsync(int fd) { return sync_by(SYS_fsync, fd); }
+int fdatasync(int fd) { return offset[1] == UNSYNCED ? (errno = EIO, -1) : sync_by(SYS_fdatasync, fd); }
 ssize_t pread64(int fd, void *bytes, size_t count, off64_t at) {
     return offset[1] == UNREADABLE ? (errno = EIO, -1) : syscall(SYS_pread64, fd, bytes, count, at);
 }

@@ -1,12 +1,15 @@
 """The readers of the tape in load.py. Each is a process that records every block that it gets."""
 
 import base64
+import contextlib
+import hashlib
 import json
 import os
 import select
 import subprocess
 import time
 import zlib
+from pathlib import Path
 
 from rig import BINARY, WebLink
 
@@ -18,8 +21,16 @@ def mark(data):
     return len(data) << 32 | zlib.crc32(data)
 
 
-def is_over():
-    return os.path.exists("over")
+def is_over(home=None):
+    return os.path.exists("over") or os.path.exists(f"left{home}")
+
+
+def note_orders(note, orders):
+    """Returns a digest of a block's orders. Only the first reader that gets them writes them out."""
+    digest = hashlib.sha256(json.dumps(orders).encode()).hexdigest()[:24]
+    with contextlib.suppress(FileExistsError):
+        os.makedirs(f"noted/{digest}"), note("orders", digest, orders), note.file.flush()
+    return digest
 
 
 def note_block(note, it):
@@ -27,7 +38,7 @@ def note_block(note, it):
         (o.publisher, o.sequence, f"{o.id:032x}", mark(o.data), o.instant_ns, o.time_ns, o.late)
         for o in it.orders
     ]
-    note("block", it.number, it.hash, it.parent, it.end_ns, it.roster, orders)
+    note("block", it.number, it.hash, it.parent, it.end_ns, it.roster, note_orders(note, orders))
 
 
 def note_json(note, it, parts):
@@ -38,19 +49,27 @@ def note_json(note, it, parts):
             (o["publisher"], o["sequence"], o["id"], mark(data), o["instant_ns"], o["time_ns"], o["late"])
         )
     if not it.get("more"):
-        note("block", it["number"], it["hash"], it["parent"], it["end_ns"], it["roster"], parts)
+        note(
+            "block",
+            it["number"],
+            it["hash"],
+            it["parent"],
+            it["end_ns"],
+            it["roster"],
+            note_orders(note, parts),
+        )
         parts.clear()
 
 
 def library_tape(note, r, place):
     """From block 0, at the node that `place` gives. It asks for that again every few seconds."""
     number, parent = 0, None
-    while not is_over():
+    while not is_over(n := place(r)):
         try:
-            with evencast.Tape(f"unix:{(n := place(r))}.sock", start=number, parent=parent) as tape:
+            with evencast.Tape(f"unix:{n}.sock", start=number, parent=parent) as tape:
                 note("at", n)
                 look_at = time.monotonic() + r.uniform(1, 5)
-                while not is_over() and (time.monotonic() < look_at or place(r) == n):
+                while not is_over(n) and (time.monotonic() < look_at or place(r) == n):
                     if isinstance(it := tape.receive(0.3), evencast.Block):
                         note_block(note, it)
                         number, parent = it.number + 1, it.hash
@@ -60,9 +79,28 @@ def library_tape(note, r, place):
             note("too_old", number, error.first)
             number, parent = error.first, None
         except evencast.Rejected as error:
-            note("rejected", str(error)), time.sleep(1)
+            note("rejected", str(error), number), time.sleep(1)
+            parent = None  # the breach is on record, and the rest of that node's tape is judged too
         except OSError:
             time.sleep(0.2)
+
+
+def replay_tape(note, r, n, end):
+    """What node n holds once the faults are over, up to block `end`."""
+    number = 0
+    note("at", n)
+    while number < end:
+        try:
+            with evencast.Tape(f"unix:{n}.sock", start=number, silence_limit_s=30) as tape:
+                while number < end:
+                    if not isinstance(it := tape.receive(30), evencast.Block):
+                        return note("ended", repr(it))
+                    note_block(note, it)
+                    number += 1
+        except evencast.TooOld as error:
+            note("too_old", number, number := error.first)
+        except evencast.Rejected as error:
+            note("rejected", str(error), number), note("skipped", number := number + 1)
 
 
 class WebTape(WebLink):
@@ -92,12 +130,14 @@ def command_tape(note, r, n):
     number = 0
     while not is_over():
         words = [BINARY, "tape", "--json", "--from", str(number), "--api", f"unix:{n}.sock"]
-        run, rest = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL), b""
+        errors = open("tape-command.errors", "w+")  # noqa: SIM115
+        run, rest = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=errors), b""
+        note("at", n)
         while not is_over():
             if not select.select([run.stdout], [], [], 0.3)[0]:
                 continue
             if not (chunk := os.read(run.stdout.fileno(), 1 << 18)):
-                note("exit", run.wait()), time.sleep(0.5)
+                note("exit", run.wait(), Path(errors.name).read_text()[-200:]), time.sleep(0.5)
                 break
             *lines, rest = (rest + chunk).split(b"\n")
             for it in map(json.loads, lines):
