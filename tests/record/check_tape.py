@@ -73,9 +73,13 @@ class Verdict:
 
     def read_traders(self):
         self.sent, self.tries, self.confirmed, self.refused = {}, collections.defaultdict(list), {}, set()
-        for _, lines in self.files("trader"):
+        for name, lines in self.files("trader"):
             for t, kind, *row in lines:
                 key = tuple(row[:2])
+                if (
+                    kind in ("confirmed", "outcome") and "wire" not in name
+                ):  # a library retries unseen till then
+                    self.tries[key].append(t)
                 if kind == "send" and row[3] not in ("reuse", "large"):
                     self.sent.setdefault(key, (t, row[2])), self.tries[key].append(t)
                 elif kind == "confirmed":
@@ -96,15 +100,15 @@ class Verdict:
 
         self.tape = {}
         for name, lines in self.files("tape"):
-            due, n = 0, None
+            due, n, has_read = 0, None, False
             for t, kind, *row in lines:
                 if kind == "block" and (self.members or row[5] in orders):
                     block = Block(*row[1:5], orders[row[5]])
                     self.check("InTurn", row[0] == due, name, t, due, row[0])
                     self.check("OneTape", self.tape.setdefault(row[0], block) == block, name, t, n, row[0])
-                    due = row[0] + 1
+                    due, has_read = row[0] + 1, True
                 elif kind == "at":
-                    n = row[0]
+                    n, has_read = row[0], False
                 elif kind == "too_old":
                     self.check("TooOld", self.wraps and row[1] > row[0], name, t, n, row)
                     due = row[1]
@@ -113,7 +117,9 @@ class Verdict:
                 elif kind in ("crashed", "rejected", "unreadable", "ended", "exit"):
                     is_unreadable = kind == "unreadable" or "cannot read" in str(row)
                     is_too_old = kind == "exit" and row[0] == 3 and self.wraps
-                    holds = is_too_old or (is_unreadable and may_be_unreadable(n, t))
+                    # The command does not retry its first connection.
+                    is_down = kind == "exit" and "cannot use the node" in row[1] and not has_read
+                    holds = is_too_old or is_down or (is_unreadable and may_be_unreadable(n, t))
                     self.check("Readers", holds, name, t, n, kind, row)
             if n in self.members:
                 self.check("ToTheEnd", due >= self.rows("end")[0][2], name, due)
@@ -148,10 +154,11 @@ class Verdict:
                 latest_ns, last[publisher], newest = time_ns, sequence, max(newest, made)
                 self.taped[key].append(Place(sequence, number, instant_ns))
                 self.checked["(late orders)"] += late
-        self.taped = dict(self.taped)
+        self.taped, disks = dict(self.taped), self.rows("disk")
         for key, places in self.taped.items():
             times = self.tries[key] or [0]
-            is_retry = len(places) <= 1 + self.has_lost(key[0], min(times), max(times))
+            losses = sum(n == key[0] and min(times) < t < max(times) for t, _, n, _ in places[1:] and disks)
+            is_retry = len(places) <= 1 + losses
             self.check("Once", len(places) == 1, key, places, is_known=is_retry or not self.members)
 
     def judge_waits(self):

@@ -62,6 +62,8 @@ def tape_goes_on(after, limit):
         if not has_it:
             stuck.append(n), say(f"node {n} is at block {tip(n)}, short of {newest}:", status(n).get("tape"))
             log("stuck", n, status(n))
+    if stuck and not (OUT / "stall.tar").exists():  # the venue's files, from which to start it again
+        subprocess.run(f"tar cf '{OUT}/stall.tar' data* *.toml *.key 2> /dev/null", shell=True)
     say(f"waited {now() - began:.1f} s for the tape")
     if not stuck and (last := tip(n)):
         log("proof", n, last - 1, *prove(n, last - 1))
