@@ -34,6 +34,7 @@ def judge(record):
         return [it for it in faults if it[1] == kind]
 
     members, wraps = rows("members")[0][2], int(rows("options")[0][2]["mib"]) < 1024
+    is_final = rows("options")[0][2].get("final") == "1"
     has_keeper = rows("options")[0][2].get("keeper", "0") != "0"
     disks = collections.defaultdict(list)
     for t, _, n, _ in rows("disk"):
@@ -173,13 +174,14 @@ def judge(record):
                 position[row[0]] = row[2]
             elif kind == "abandoned":
                 p, first, last = row
-                check("D12", lost_disk(p, 0, t), name, t, row, "abandoned with no lost disk")
+                has_left = is_final and any(it[2] == p and it[0] < t for it in rows("leave"))
+                check("D12", has_left or lost_disk(p, 0, t), name, t, row, "abandoned with no lost disk")
                 check("C9", first < last and (is_library or last == position.get(p, 0)), name, t, row)
                 position[p] = first
                 while is_library and jumps[p] and first < jumps[p][-1][1]:
                     position[p] = min(position[p], jumps[p].pop()[0])
                 # A node that has itself lost the other history can hold no proof of it.
-                if is_live and "roaming" not in name and not lost_disk(node, t - 60, t):
+                if is_live and "roaming" not in name and not has_left and not lost_disk(node, t - 60, t):
                     abandoners[p].append((t, node))
                 while shown[p] and shown[p][-1][0] >= first:
                     number, key = shown[p].pop()
@@ -294,7 +296,7 @@ def judge(record):
         venue |= {it[2] for it in rows("join") if it[0] < t}
         venue -= {it[2] for it in rows("leave") if it[0] < t}
         is_changing = any(since - 5 < it[0] < after[0] for it in rows("leave") + rows("join"))
-        if is_changing or len(venue) > 49:  # a larger venue draws its witnesses
+        if is_final or is_changing or len(venue) > 49:  # a larger venue draws its witnesses
             continue
         heard = {n: sum([m, n] not in pairs for m in venue - {n}) for n in venue}
         short = {n for n in venue if 3 * heard[n] < 2 * (len(venue) - 1)}

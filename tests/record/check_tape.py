@@ -168,6 +168,8 @@ class Verdict:
         for t, _, number in self.rows("restart-tape"):
             changes = {it[2][0] for it in self.rows("roster") if since < it[0] < t}
             self.check("NoOperator", changes & {"remove", "revoke"}, since := t, number)
+        for t, _, advised, longest in self.rows("false-advice"):
+            self.check("NoOperator", False, t, f"status advises a restart at {advised} of {longest} blocks")
         for t, _, n, number, code, said in self.rows("proof"):
             is_shown = number not in self.tape or self.tape[number].hash in said
             self.check("Proof", code in (0, 3) and is_shown, t, n, number, code, said)

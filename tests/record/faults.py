@@ -30,7 +30,7 @@ from rig import (
 from run import KEEPER, OPTIONS, OUT, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
-named_clerks = []
+named_clerks, LEAST_CLERKS = members[:], int(OPTIONS["least_clerks"])
 
 
 def fault(*row):
@@ -107,7 +107,8 @@ def hand_out(*some):
 
 def change(*words, but=None, away=None):
     """The signed roster goes to one member, which passes it on."""
-    ec("venue", "propose", *words)
+    if ec("venue", "propose", *words, unless="this would change nothing") is None:
+        return
     ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late")
     ec("venue", "submit"), log("roster", words)
     hand_out(rng.choice(rest(but, away)))
@@ -128,7 +129,7 @@ def name_clerks(some, away=None):
 
 
 def remove(n, away=None):
-    if [it for it in named_clerks if it in members] == [n]:  # a roster must keep a clerk
+    if n in (clerks := [it for it in named_clerks if it in members]) and len(clerks) <= LEAST_CLERKS:
         name_clerks(rest(n), away)
     members.remove(n), fault("leave", n), os.remove(f"member{n}"), change("remove", f"n{n}", away=away)
 
@@ -142,10 +143,13 @@ def restart_if_asked():
     if not any(it and it.get("needs_restart") for it in tapes()):
         return
     time.sleep(2)
-    if all(told := tapes()) and any(it["needs_restart"] for it in told):
-        longest = max(told, key=lambda it: it["next"])
-        fault("restart-tape", longest["next"]), change("restart-tape", longest["next"], longest["hash"])
-        until(lambda: not any(it and it["needs_restart"] for it in tapes()), 20)
+    if not (all(told := tapes()) and (asking := [it for it in told if it["needs_restart"]])):
+        return
+    end = max(asking, key=lambda it: it["next"])
+    if end["next"] < (longest := max(it["next"] for it in told)):
+        return fault("false-advice", end["next"], longest)
+    fault("restart-tape", end["next"]), change("restart-tape", end["next"], end["hash"])
+    until(lambda: not any(it and it["needs_restart"] for it in tapes()), 20)
 
 
 def retire(n):
@@ -269,7 +273,7 @@ def play(kind):
         fault("move", n), change("move", f"n{n}", f"127.0.1.{n}:{rng.randint(7401, 7499)}", but=n)
         nap(0, 4), down(n), hand_out(n), up(n), nap(0, 3)
     elif kind == "clerks":
-        name_clerks(rng.sample(members, rng.randint(1, len(members))))
+        name_clerks(rng.sample(members, rng.randint(LEAST_CLERKS, len(members))))
     elif kind == "reseed":
         change("reseed")
     elif kind == "wipe" and may_lose(n):

@@ -64,6 +64,7 @@ def tape_goes_on(after, limit):
             log("stuck", n, status(n))
     if stuck and not (OUT / "stall.tar").exists():  # the venue's files, from which to start it again
         subprocess.run(f"tar cf '{OUT}/stall.tar' data* *.toml *.key 2> /dev/null", shell=True)
+        subprocess.run(f"ps -eLo pid,stat,pcpu,wchan:20,comm,args > '{OUT}/stall-threads.txt'", shell=True)
     say(f"waited {now() - began:.1f} s for the tape")
     if not stuck and (last := tip(n)):
         log("proof", n, last - 1, *prove(n, last - 1))

@@ -30,6 +30,7 @@ OPTIONS = {
     "tape_wait": "0",
     "overlap": "0",
     "clerks": "0",
+    "least_clerks": "1",
     "final": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
