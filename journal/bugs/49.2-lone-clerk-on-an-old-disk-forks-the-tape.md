@@ -1,0 +1,10 @@
+# 49.2: The only clerk starts on an old copy of its disk, and makes final blocks again
+
+[The tape's long record](../tape-record.md), by a model, found it at 388d33c0. Its grade is Loss, and it is fixed.
+
+**How it shows.** One of four members is the clerk, and only member 2 gets its last blocks. Member 2 is cut off while the clerk starts on a backup. Four blocks then differed between two members, in three runs of three.
+
+**Cause.** A clerk learns that a sound disk is old from the other clerks, and there were none.
+
+**Fix.** Since 0ed71a29, a lone clerk asks every member at each start. So one absent member keeps such a tape stopped after the clerk restarts.
+`a_lone_clerk_waits_for_the_member_that_may_hold_its_last_blocks` in testbed/clerks guards it.

@@ -1,0 +1,83 @@
+# The tape's long record
+
+The tape may replace the witnesses only once it has passed `evencast check` under every fault, and a record of 30 minutes by someone who did not write it. A model that wrote none of it made that record.
+
+**The tape did not pass.** The records found seven bugs in it. Five were mended meanwhile, and [49.6](bugs/49.6-lone-clerks-disk-takes-final-orders.md) and [49.7](bugs/49.7-lagging-tape-stops-when-a-clerks-key-ends.md) are open.
+Tapes differed only where there was a single clerk. No build with all five mends has had 30 minutes.
+
+## Method
+
+[tests/record](../tests/record/README.md) lists the promises. The rig of [the first record](tape-under-faults.md) gained these:
+
+- A power cut undoes the writes that were not synced. Before, it lost only writes that had not begun.
+- The clerk's file and the tape's are flipped, zeroed, cut, deleted or rolled back, and faults come during a handover.
+- After half of the faults, the next comes before the tape has recovered.
+- The signers restart the tape when `status` asks them to.
+- The judge also checks priority, rosters, that a stop is told, and a last replay at every node. With `final=1`, it excuses nothing for a lost disk, key or seat.
+
+The judge saw all of 30 planted breaches, with at least one for each promise. These commands repeat the long records. Leave out `final=1` for a build with witnesses.
+
+```sh
+long="seconds=1800 tape_wait=60 overlap=0.5 final=1"
+tests/record/load.py evencast A $long seed=49201 nodes=7 rate=200 delay=40 clients=few faults=ALL,TAPE
+tests/record/load.py evencast B $long seed=49202 nodes=4 rate=150 faults=ALL,TAPE
+tests/record/load.py evencast C $long seed=49203 nodes=5 clerks=3 rate=300 mib=16 clients=few faults=ALL,TAPE,clock
+```
+
+Each may name a lone clerk, and so meet 49.6. `least_clerks=2` leaves that case out. Three venues need about eight cores to themselves.
+These runs did not have that: the load on 32 cores was 40 to 340. All but 388d33c0 were debug builds, some from a developer's tree just before the commit that is named.
+
+## Records with witnesses
+
+"Known" counts the orders that were on the tape twice after a lost disk, which is [41.1](bugs/41.1-the-tape-and-the-witnesses-differ.md). A drawn fault counts even if its conditions made it do nothing.
+
+| Build | Seed | Founders | Seconds | Faults | Orders on the tape | Known | Result |
+|---|---|---|---|---|---|---|---|
+| 388d33c0 | 49101 | 4 | 40 | 11 | 11,079 | 1 | Held |
+| | 49102 | 5 | 45 | 16 | 11,260 | 0 | Stalled: [49.1](bugs/49.1-new-disk-never-passes-two-removals.md) |
+| | 49103 | 3 | 240 | 91 | 89,472 | 0 | Held |
+| | 49104 | 7 | 240 | 68 | 102,160 | 1,104 | Held |
+| | 49105 | 4, one a clerk | 200 | 31 | 52,942 | | Forked: [49.2](bugs/49.2-lone-clerk-on-an-old-disk-forks-the-tape.md) |
+| | 49106 | 4 | 200 | 127 | 35,385 | 39 | Held |
+| c97c039a | 49107 | 4 | 81 | 36 | 11,212 | | Stalled: [49.3](bugs/49.3-clerk-spins-after-a-restart-of-the-tape.md) |
+| | 49108, 49109 | 5 | 150 each | 88 | 49,620 | 24 | Held |
+| | 49105 | 4, one a clerk | 200 | 57 | 41,044 | 194 | Forked: [49.4](bugs/49.4-stale-answer-lets-a-lone-clerk-fork.md). A node also exited, with a clear error, when its disk failed during its start |
+| | 49111 | 4 | 430 of 1,800 | 145 | 69,501 | 38 | Stalled: 49.3 |
+| | 49201 | 7 | 892 of 1,800 | 282 | 166,537 | 1 | Stalled: [49.5](bugs/49.5-new-disk-advises-giving-up-the-tape.md) |
+| | 49202 | 4 | 166 of 1,800 | | | | The rig failed on a change that changed nothing |
+| | 49202 | 4 | 473 of 1,800 | 147 | | | Stalled: 49.5. It was not judged further |
+| | 49203 | 5 | 474 of 1,800 | 125 | 98,251 | 308 | Stalled: 49.5 |
+| 0ed71a29 | 49112 | 3 | 150 | 46 | 13,556 | 0 | Held, with three restarts of the tape |
+
+## Records in which the tape alone decides
+
+| Build | Seed | Founders | Seconds | Faults | Orders on the tape | Result |
+|---|---|---|---|---|---|---|
+| 4e74c1fa | 49301 | 4 | 150 | 61 | 49,256 | 20 confirmed orders were lost: 49.6. All else held |
+| | 49302 | 5 | 202 of 300 | 49 | 44,583 | Stalled: 49.7 |
+
+## `evencast check`
+
+| Where | Runs | Orders | Lost disks | Breaches |
+|---|---|---|---|---|
+| Simulator, at 388d33c0 and c97c039a | 1,540 seeds, from 4900000 | 21.7 million | 14,758 | None of the tape's promises. One of CutOff, like [14.1](bugs/14.1-starting-node-says-cut-off-late.md), and [one each of Proof and Retention](bugs/49.8-two-simulated-seeds-break-old-promises.md) |
+| Lab, at the same | 10 of 3 minutes | 363,294 | 319 | One CutOff of 1,235 ms, at a load of about 200 |
+| Simulator, at 4e74c1fa | 30 seeds | 252,232 | 239 | Seed 4940019 never recovered. It passed on a build of ten minutes later |
+
+The simulator ran with each of its options, and with `withhold` as its one attack. Under 41.1 it excused 1,464 confirmed orders that were in no block, and 2,559 that were in two.
+The lab ran with rosters and signers, rolling restarts, small logs, relays, posts and all three clients. `check absence` and `check reroute` were not run.
+
+**`evencast check` found none of the seven bugs.** The simulator has an ideal engine in place of the clerks, and the lab's runs are short.
+
+## What was wrong with the test
+
+- The judge called 562 repeats breaches, because it saw a library's first sending and not its retries. It now counts a disk that is lost before the order's outcome.
+- It blamed `evencast tape` for not retrying its first connection, which no client does.
+- The signers at first obeyed any node that asked for a restart. They now obey only one that has the most blocks, and the other advice is a breach.
+
+No second reader has checked those three changes.
+
+## Not tried
+
+Hostile clerks on real sockets, auctions, an upgrade, and the targets for latency. No run stopped the tape for longer than the logs retain and then let it go on, so [38.3](bugs/38.3-orders-retire-before-they-are-taped.md) was not met.
+GoesOn asks only for new blocks, so it passes a tape that is far behind.
