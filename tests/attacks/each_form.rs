@@ -4,6 +4,7 @@ use evencast_colluders::Trick::{self, *};
 use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
 use evencast_colluders::{Attack, Tactic, seat};
 use evencast_measure::Report;
+use evencast_measure::report::Twin;
 use evencast_world::{RunOptions, Venue};
 
 use crate::duel::twins;
@@ -24,6 +25,10 @@ const HOLD_NEIGHBOURS_BACK: [Trick; 8] = [
     QueueThatTurns,
 ];
 
+/// These change the queue on a sender's way out while its copies leave. Where it has no other way out they miss every
+/// target, so over all copies they are held to the queue's depth. Copies that met no queue are held to the targets.
+pub const SMEAR: [Trick; 5] = [SuddenQueueOut, PulsesOut, QuickPulsesOut, FlickerOut, QueueThatTurns];
+
 /// What a sender may add to a queue that has always stood, since it cannot tell that much from its own access link.
 const UNTOLD_FROM_A_QUEUE_US: f64 = 500.0;
 
@@ -41,33 +46,45 @@ pub fn alone(venue: Setting, attack: &Attack) -> RunOptions {
     RunOptions { seconds: if has_changes { 7.0 } else { 1.5 }, ..venue(&attack.to_string()) }
 }
 
-fn deepest_excused_queue_us(options: &RunOptions) -> f64 {
+/// The deepest queue that one of these `forms` holds.
+pub fn deepest_queue_us(options: &RunOptions, forms: &[Trick]) -> f64 {
     let attack = options.attack.as_ref().unwrap().parse().unwrap();
     let seats = seat(&attack, &mut Venue::build(options).unwrap()).0;
-    let excused = seats.iter().filter(|seat| seat.trick.is_some_and(|it| HOLD_NEIGHBOURS_BACK.contains(&it)));
+    let excused = seats.iter().filter(|seat| seat.trick.is_some_and(|it| forms.contains(&it)));
     excused.map(|seat| seat.lie.as_micros() as f64 + UNTOLD_FROM_A_QUEUE_US).fold(0.0, f64::max)
 }
 
-pub fn faults(options: &RunOptions, report: &Report) -> Vec<String> {
-    let twin = report.twin.as_ref().unwrap();
-    let seen = &twin.once_seen;
-    // A seat that leads in both runs shows no gain. Time until a change is seen would pass for such a lead.
-    let is_steady = seen.busy_after_ms + seen.idle_after_ms == 0.0;
-    let lead_us = report.bias_us.best_colluder.filter(|_| is_steady).unwrap_or(0.0);
-    let excused_us = deepest_excused_queue_us(options);
+/// Each figure with its bound.
+fn figures(options: &RunOptions, twin: &Twin) -> [(&'static str, f64, f64); 4] {
+    let excused_us = deepest_queue_us(options, &HOLD_NEIGHBOURS_BACK);
     // Members that are held back move the median, so that every other member seems to gain this much too.
     let shift_us = if excused_us > 0.0 { (-twin.others_harm_us).max(0.0) } else { 0.0 };
     let known = Some(STILL_PAYS_US).filter(|(attack, _)| options.attack.as_deref() == Some(attack));
-    let figures = [
-        ("gain", seen.gain_us - shift_us, known.map_or(GAIN_TARGET_US, |it| it.1)),
-        ("gain on one publisher's orders", seen.pair_us, MOST_LEAD_US),
-        ("lead", lead_us, MOST_LEAD_US),
+    [
+        ("gain", twin.once_seen.gain_us - shift_us, known.map_or(GAIN_TARGET_US, |it| it.1)),
+        ("gain on one publisher's orders", twin.once_seen.pair_us, MOST_LEAD_US),
         ("harm", twin.others_harm_us, HARM_TARGET_US),
         ("harm on a queued link", twin.held_back_us, HARM_TARGET_US + excused_us),
+    ]
+}
+
+pub fn faults(options: &RunOptions, report: &Report) -> Vec<String> {
+    let (whole, unqueued) = (report.twin.as_ref().unwrap(), report.unqueued_twin.as_ref().unwrap());
+    // A seat that leads in both runs shows no gain. Time until a change is seen would pass for such a lead.
+    let is_steady = unqueued.once_seen.busy_after_ms + unqueued.once_seen.idle_after_ms == 0.0;
+    let lead_us = report.bias_us.best_colluder.filter(|_| is_steady).unwrap_or(0.0);
+    let others = [
+        ("lead", lead_us, MOST_LEAD_US),
         ("refused and missing orders", (report.refused + report.deliveries.missing) as f64, 0.0),
     ];
-    let over = figures.into_iter().filter(|(_, figure, most)| figure > most);
-    over.map(|(name, figure, _)| format!("{name} {figure}")).collect()
+    let unqueued = figures(options, unqueued).into_iter().chain(others);
+    let smear_us = deepest_queue_us(options, &SMEAR);
+    let whole = figures(options, whole)
+        .map(|(name, figure, most)| (format!("{name}, over all copies,"), figure, most + smear_us));
+    let all = unqueued.map(|(name, figure, most)| (name.to_owned(), figure, most)).chain(whole);
+    all.filter(|(_, figure, most)| figure > most)
+        .map(|(name, figure, _)| format!("{name} {figure}"))
+        .collect()
 }
 
 pub fn assert_none_pays(venue: Setting, attacks: impl IntoIterator<Item = Attack>) {

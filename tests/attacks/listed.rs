@@ -6,7 +6,7 @@ use evencast_sim::{SimOptions, run_variant};
 use evencast_world::{RunOptions, Venue, Vouch};
 
 use crate::duel::{options, twins};
-use crate::each_form::{alone, assert_none_pays, each_form, faults};
+use crate::each_form::{SMEAR, alone, assert_none_pays, deepest_queue_us, each_form, faults};
 
 const MOST_HEAD_START_US: f64 = 1000.0;
 /// Every form at once misses the target for harm. journal/strict-tests.md has the figure.
@@ -137,6 +137,14 @@ fn head_start_fault(name: &str, head_start_us: Quantiles) -> Option<String> {
     (p99 >= MOST_HEAD_START_US).then(|| format!("{name} {p99}"))
 }
 
+fn faults_once_seen(options: &RunOptions, report: &Report) -> impl Iterator<Item = String> + use<> {
+    let [mut whole, unqueued] =
+        [&report.twin, &report.unqueued_twin].map(|twin| twin.as_ref().unwrap().once_seen.head_start_us);
+    whole.p99 = whole.p99.map(|us| us - deepest_queue_us(options, &SMEAR));
+    let whole = head_start_fault("head start past the deepest pulse, once seen", whole);
+    head_start_fault(ONCE_SEEN, unqueued).into_iter().chain(whole)
+}
+
 #[test]
 fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are() {
     let mut forms = seated_forms(&Attack::all());
@@ -146,12 +154,11 @@ fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are() {
         &forms,
         &RunOptions { nodes: 100, seconds: 3.0, ..listed("") },
         |options, report| {
-            let twin = report.twin.as_ref().unwrap();
+            let twin = report.unqueued_twin.as_ref().unwrap();
             let is_steady =
                 twin.once_seen.busy_after_ms + twin.once_seen.idle_after_ms + twin.queued_us < 500.0;
             let raw = is_steady.then(|| head_start_fault("head start", report.head_start_us)).flatten();
-            let seen = head_start_fault(ONCE_SEEN, twin.once_seen.head_start_us);
-            faults(options, report).into_iter().chain(raw).chain(seen).collect()
+            faults(options, report).into_iter().chain(raw).chain(faults_once_seen(options, report)).collect()
         },
     );
 }
@@ -170,10 +177,10 @@ fn a_listed_venue_is_fair_under_every_form_at_once() {
     })
     .unwrap();
     assert!(report.orders > 0);
-    let (twin, mut faults) = (report.twin.as_ref().unwrap(), faults(&options, &report));
+    let (twin, mut faults) = (report.unqueued_twin.as_ref().unwrap(), faults(&options, &report));
     let harm_us = twin.others_harm_us;
     faults.retain(|it| *it != format!("harm {harm_us}") || harm_us > MOST_HARM_AT_ONCE_US);
-    faults.extend(head_start_fault(ONCE_SEEN, twin.once_seen.head_start_us));
+    faults.extend(faults_once_seen(&options, &report));
     assert_eq!(faults, [""; 0], "{:?}", report.extra["misjudged"]);
 }
 

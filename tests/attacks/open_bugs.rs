@@ -47,6 +47,14 @@ fn a_sudden_queue_beside_a_publisher_gains_nothing_before_it_is_seen() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_flickering_queue_smears_no_order_of_a_publisher_with_no_other_way_out() {
+    let options = RunOptions { vouch: Vouch::All, pin_subnets: true, seconds: 5.0, ..playing(FlickerOut) };
+    let head_start_us = duel(&options, Anchor).once_seen.head_start_us.p99.unwrap();
+    assert!(head_start_us <= MOST_HEAD_START_US, "open bug 5.7: {head_start_us} us");
+}
+
+#[test]
 #[should_panic(expected = "open bug 5.10")]
 fn a_queue_beside_a_publisher_makes_no_neighbour_late() {
     let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(StandingQueueIn) };

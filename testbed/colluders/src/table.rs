@@ -16,6 +16,7 @@ pub const TABLE_VERSION: u32 = 1;
 pub const GAIN_TARGET_US: f64 = 50.0;
 pub const PAIR_TARGET_US: f64 = 250.0;
 pub const HARM_TARGET_US: f64 = 250.0;
+const MOST_WIDENING_US: f64 = 1000.0;
 
 /// Makes the twin runs that the options describe.
 pub type Runner<'a> = dyn Fn(&RunOptions) -> anyhow::Result<Report> + Sync + 'a;
@@ -33,7 +34,7 @@ pub struct Score {
     pub harm_us: f64,
     #[serde(default)]
     pub once_seen: OnceSeen,
-    /// How much later the members read whose copies queued. It is no part of harm.
+    /// How much later the members read whose own way in holds a queue. It is no part of harm.
     #[serde(default)]
     pub queued_us: f64,
     /// Harm among the members who share a queued link, and among all others.
@@ -119,6 +120,11 @@ impl Score {
         })
     }
 
+    /// What the attack adds to the head start at p99, once it has been seen. A mean lead can hide that.
+    fn widening_us(&self) -> Option<f64> {
+        Some(self.once_seen.head_start_us.p99? - self.honest_head_start_us?.p99?)
+    }
+
     /// The worst figure as a multiple of its target. Over one, the attack pays.
     pub fn excess(&self) -> f64 {
         let gain = self.gain_us.max(self.coalition_us) / GAIN_TARGET_US;
@@ -152,6 +158,8 @@ impl Row {
                 .then(|| format!("PAYS ({})", winner(|it| it.gain_us, |it| &it.winner))),
             (self.worst(|score| score.once_seen.pair_us) > PAIR_TARGET_US)
                 .then(|| format!("PAIR ({})", winner(|it| it.once_seen.pair_us, |it| &it.pair_winner))),
+            (self.worst(|score| score.widening_us().unwrap_or(0.0)) > MOST_WIDENING_US)
+                .then(|| "SMEARS".into()),
             (unseen_ms > 0.0).then(|| "pays until seen".into()),
             (self.worst(|score| score.held_back_us) > HARM_TARGET_US).then(|| "holds neighbours back".into()),
             (self.worst(|score| score.others_harm_us) > HARM_TARGET_US).then(|| "HARMS".into()),
@@ -257,7 +265,7 @@ impl fmt::Display for Table {
              Microseconds, the worst of {seeds} seed(s). Targets once a queue or a route change has been seen: gain \
              {GAIN_TARGET_US}, pair {PAIR_TARGET_US}. Target for harm: {HARM_TARGET_US}.\n\
              The first three figures include the time until it is seen, which is given in ms for busy and idle senders.\n\
-             Copies that met a queue are apart from harm, under queued. Held back is the harm to members who share \
+             Every copy counts, but a member's wait in a queue on its own way in is apart, under queued. Held back is the harm to members who share \
              that link. Lead is over the honest median, seat included.\n",
             (colluders * 1000.0).round() / 10.0
         )?;

@@ -59,6 +59,8 @@ pub(crate) struct Figures {
     pub late: i64,
     /// The same among the peers whose own link holds no queue.
     pub late_unqueued: i64,
+    /// The same among all peers but those with a queue on their way in.
+    pub late_past_queues: i64,
     /// The publisher's farthest true one-way delay, and the venue's longest.
     pub farthest_ns: i64,
     pub longest_ns: i64,
@@ -185,15 +187,19 @@ impl Scene {
                 let may_be = peer.shares_queue || reads.by_node[index].mishap.is_some();
                 peer.upsets.iter().any(|it| it.is_queue) || (may_be && truth.is_behind_queue(node(index)))
             };
-            let unqueued: Vec<_> =
-                counted.iter().enumerate().map(|(index, &it)| it && !is_queued(index)).collect();
+            let late_without = |is_apart: &dyn Fn(usize) -> bool| {
+                let rest: Vec<_> =
+                    counted.iter().enumerate().map(|(index, &it)| it && !is_apart(index)).collect();
+                if rest.contains(&true) && rest != counted { extremes(&times, &rest).1 } else { late }
+            };
             let distance = |index| truth.one_way(reads.publisher, node(index));
             Verdict::Measured(Figures {
                 key,
                 earliest,
                 median: percentile(&mut counted_only(&times, &counted), 500),
                 late,
-                late_unqueued: if unqueued.contains(&true) { extremes(&times, &unqueued).1 } else { late },
+                late_unqueued: late_without(&is_queued),
+                late_past_queues: late_without(&|index| self.plan.peers[index].has_inward_queue),
                 farthest_ns: nanos(farthest),
                 longest_ns: nanos(longest),
                 sampled: self.is_sampled(key).then(|| self.sample(&reads, &times, &counted, key, truth)),

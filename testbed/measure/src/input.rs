@@ -24,6 +24,8 @@ pub struct Peer {
     pub busy: bool,
     /// It is behind a link that has a queue at some time in the run.
     pub shares_queue: bool,
+    /// Such a queue delays what comes to it, which no sender can undo.
+    pub has_inward_queue: bool,
     /// The deepest queue that its own copies meet on their way out, at any time in the run.
     pub outward_queue: Duration,
     /// Each change to a queue or a route on its own side of the network, in order.
@@ -75,8 +77,9 @@ pub trait Truth: Sync {
     }
 }
 
-/// What the network did to a timed copy. Such reads count in the head start, but apart in gain, harm
-/// and bias. A copy that a relay withheld or a publisher never sent is no mishap.
+/// What the network did to a timed copy. Such reads count in the head start. They count apart in bias. In
+/// gain and harm a lost copy does, and an honest reader's wait in its own inward queue.
+/// A copy that a relay withheld or a publisher never sent is no mishap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mishap {
     /// The network lost it, or lost an earlier copy behind which it had to wait.

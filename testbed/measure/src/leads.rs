@@ -60,9 +60,20 @@ impl Rise {
     }
 }
 
+/// Which copies count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Copies {
+    #[default]
+    All,
+    Unqueued,
+}
+
 /// One run's side of a comparison. It is empty unless the plan asked to keep it.
 #[derive(Clone, Debug, Default)]
 pub struct Leads {
+    copies: Copies,
+    /// The same without the copies that met a queue, if the run has one.
+    unqueued: Option<Box<Self>>,
     colluders: Vec<usize>,
     owners: Vec<NodeId>,
     /// For each publisher: a mean for each host, and last the coalition's earliest reader's.
@@ -86,12 +97,22 @@ fn highest<T>(values: impl Iterator<Item = (Option<f64>, T)>) -> (f64, Option<T>
 
 impl Leads {
     pub(crate) fn new(Plan { peers, fleets, .. }: &Plan) -> Self {
-        Self {
+        let all = Self {
             colluders: (0..peers.len()).filter(|&index| peers[index].colluder).collect(),
             owners: fleets.keys().copied().collect(),
             peers: peers.clone(),
             ..Self::default()
-        }
+        };
+        let unqueued = || Box::new(Self { copies: Copies::Unqueued, ..all.clone() });
+        Self { unqueued: peers.iter().any(|peer| peer.shares_queue).then(unqueued), ..all }
+    }
+
+    pub(crate) fn of(&mut self, copies: Copies) -> Option<&mut Self> {
+        if copies == Copies::All { Some(self) } else { self.unqueued.as_deref_mut() }
+    }
+
+    fn of_unqueued(&self) -> &Self {
+        self.unqueued.as_deref().unwrap_or(self)
     }
 
     /// Over the orders that went through posts.
@@ -177,7 +198,9 @@ impl Leads {
     }
 
     fn once_seen(&self, before: &Self) -> OnceSeen {
-        let unseen = |run: &Self| run.spells.unseen(&run.peers, |from, to| before.steady_lead_ns(from, to));
+        let unseen = |run: &Self| {
+            run.spells.unseen(&run.peers, run.copies, |from, to| before.steady_lead_ns(from, to))
+        };
         let (earlier, later) = (unseen(before), unseen(self));
         let (mut by_colluder, mut pairs) = (vec![Rise::default(); self.colluders.len()], Vec::new());
         for &publisher in self.ahead.keys().filter(|it| before.ahead.contains_key(it)) {
@@ -291,6 +314,7 @@ impl Report {
         });
         self.harm_us = Some(twin.harm_us);
         self.twin = Some(twin);
+        self.unqueued_twin = Some(attacked.of_unqueued().since(honest.of_unqueued()));
         self.noise = noise;
     }
 }

@@ -6,7 +6,7 @@ use evencast_types::{Instant, NodeId, Refusal};
 
 use crate::batch::{Assessed, Figures, Scene, Verdict, nanos, node};
 use crate::input::{Mishap, Plan, Reads, Truth};
-use crate::leads::{Leads, Mean};
+use crate::leads::{Copies, Leads, Mean};
 use crate::overtaking::Race;
 use crate::quantiles::{INFINITE, Spread, micros, rounded_micros, share, span};
 use crate::report::{Arrivals, Deliveries, FORMAT_VERSION, Overtaking, Point, Posts, Report};
@@ -143,72 +143,88 @@ impl Meter {
         }
     }
 
+    /// What befell a host's copy, if that keeps its read from counting among these `copies`.
+    fn mishap(&self, reads: &Reads, index: usize, copies: Copies) -> Option<Mishap> {
+        let peers = &self.scene.plan.peers;
+        let peer = &peers[index];
+        let owner_of_link = if peer.shares_queue { peer } else { &peers[reads.publisher.index()] };
+        let may_have_queued = !peer.colluder && owner_of_link.has_queue_changing(reads.submitted[0]);
+        let mishap = reads.by_node[index].mishap.or(may_have_queued.then_some(Mishap::Queued))?;
+        let is_behind = !peer.colluder && peer.has_inward_queue;
+        (mishap == Mishap::Lost || copies == Copies::Unqueued || is_behind).then_some(mishap)
+    }
+
+    /// How far ahead of the honest median each host read.
+    fn record_leads(&mut self, batch: &Assessed, figures: &Figures, copies: Copies) {
+        let (reads, keeps) = (&batch.reads, self.scene.plan.keep_leads);
+        let sets_bias = copies == Copies::Unqueued;
+        if !(sets_bias || keeps) {
+            return;
+        }
+        let (publisher, submitted, orders) =
+            (reads.publisher, reads.submitted[0], reads.submitted.len() as u64);
+        let (mut leads, mut queued, mut lost) = (vec![None; reads.by_node.len()], Vec::new(), Vec::new());
+        for (index, time) in reads.times().into_iter().enumerate() {
+            if time == INFINITE || figures.median == INFINITE {
+                continue;
+            }
+            let (lead, mishap) = (figures.median - time, self.mishap(reads, index, copies));
+            let was_away = || self.scene.was_away(index, submitted, Instant::from_nanos(time as u64));
+            match (self.scene.plan.peers[index].colluder, mishap) {
+                // Whatever befell a colluder's timed copy, reading ahead of the median is never excused.
+                (true, _) if lead > 0 => leads[index] = Some(lead),
+                (true, None) if !was_away() => leads[index] = Some(lead),
+                (true, Some(Mishap::Lost)) => lost.push(index),
+                (false, None) if batch.counted[index] => leads[index] = Some(lead),
+                (false, Some(Mishap::Queued)) if batch.counted[index] => queued.push((index, lead)),
+                _ => {}
+            }
+        }
+        let plan = &self.scene.plan;
+        if sets_bias {
+            let is_posted = plan.fleets.contains_key(&publisher);
+            for (index, lead) in leads.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?))) {
+                self.bias[index].add(lead, orders);
+                self.bias_by_posts[index].add(lead, orders * u64::from(is_posted));
+            }
+        }
+        let Some(kept) = self.leads.of(copies).filter(|_| keeps) else { return };
+        queued.into_iter().for_each(|(index, lead)| kept.add_queued(publisher, index, lead, orders));
+        lost.into_iter().for_each(|index| kept.add_loss(publisher, index, submitted));
+        let head_start_ns = match copies {
+            Copies::All => settled_head_start_ns(plan, reads, figures),
+            // Some copies of this batch may have met a queue on the way out, and others not.
+            Copies::Unqueued => Some(span(figures.earliest, figures.late_unqueued))
+                .filter(|_| !plan.peers[publisher.index()].has_queue_changing(submitted)),
+        };
+        head_start_ns.into_iter().for_each(|ns| kept.add_head_start((publisher, submitted), ns, orders));
+        kept.add(publisher, (submitted - plan.span.start).as_secs() as u32, &leads, orders);
+        kept.add_times(publisher, [submitted, Instant::from_nanos(figures.median as u64)], &leads, orders);
+    }
+
     fn record_measured(&mut self, batch: &Assessed, figures: &Figures) {
         let reads = &batch.reads;
         let orders = reads.submitted.len() as u64;
         let (mut missing, mut copies, mut early_copies) = (0, 0, 0);
         let is_posted = self.scene.plan.fleets.contains_key(&reads.publisher);
-        let mut leads = vec![None; reads.by_node.len()];
         for (index, time) in reads.times().into_iter().enumerate() {
-            let peer = &self.scene.plan.peers[index];
-            let owner_of_link =
-                if peer.shares_queue { peer } else { &self.scene.plan.peers[reads.publisher.index()] };
-            let may_have_queued = !peer.colluder && owner_of_link.has_queue_changing(reads.submitted[0]);
-            let mishap = reads.by_node[index].mishap.or(may_have_queued.then_some(Mishap::Queued));
             if batch.counted[index] {
                 self.deliveries.expected += orders;
                 missing += u64::from(time == INFINITE);
-                if let Some(mishap) = mishap {
+                if let Some(mishap) = self.mishap(reads, index, Copies::Unqueued) {
                     self.record_mishap(index, mishap, span(figures.median, time), orders);
                 }
             }
-            if time == INFINITE || figures.median == INFINITE {
-                continue;
-            }
-            let lead = figures.median - time;
-            copies += 1;
-            early_copies += u64::from(lead > EARLY_NS);
-            // Whatever befell a colluder's timed copy, reading ahead of the median is never excused.
-            let has_lead = match self.scene.plan.peers[index].colluder {
-                true => {
-                    lead > 0
-                        || (mishap.is_none()
-                            && !self.scene.was_away(
-                                index,
-                                reads.submitted[0],
-                                Instant::from_nanos(time as u64),
-                            ))
-                }
-                false => batch.counted[index] && mishap.is_none(),
-            };
-            if self.scene.plan.keep_leads && batch.counted[index] && mishap == Some(Mishap::Queued) {
-                self.leads.add_queued(reads.publisher, index, lead, orders);
-            }
-            if has_lead {
-                self.bias[index].add(lead, orders);
-                self.bias_by_posts[index].add(lead, orders * u64::from(is_posted));
-                leads[index] = Some(lead);
-            } else if self.scene.plan.peers[index].colluder && mishap == Some(Mishap::Lost) {
-                self.leads.add_loss(reads.publisher, index, reads.submitted[0]);
+            if time != INFINITE && figures.median != INFINITE {
+                copies += 1;
+                early_copies += u64::from(figures.median - time > EARLY_NS);
             }
         }
         self.deliveries.missing += missing * orders;
-        let (plan, unqueued_head_start_ns) =
-            (&self.scene.plan, span(figures.earliest, figures.late_unqueued));
-        if plan.keep_leads {
-            // Some copies of this batch may have met a queue on the way out, and others not.
-            if !plan.peers[reads.publisher.index()].has_queue_changing(reads.submitted[0]) {
-                self.leads.add_head_start(
-                    (reads.publisher, reads.submitted[0]),
-                    unqueued_head_start_ns,
-                    orders,
-                );
-            }
-            let second = (reads.submitted[0] - plan.span.start).as_secs() as u32;
-            self.leads.add(reads.publisher, second, &leads, orders);
-            let times = [reads.submitted[0], Instant::from_nanos(figures.median as u64)];
-            self.leads.add_times(reads.publisher, times, &leads, orders);
-        }
+        self.record_leads(batch, figures, Copies::All);
+        self.record_leads(batch, figures, Copies::Unqueued);
+        let unqueued_head_start_ns = span(figures.earliest, figures.late_unqueued);
+        let settled_head_start_ns = settled_head_start_ns(&self.scene.plan, reads, figures);
         let orders = reads.submitted.iter().zip(timely_shares(batch, figures));
         self.tables.lines.extend(orders.map(|(&submitted, timely_share)| Line {
             submitted,
@@ -217,6 +233,7 @@ impl Meter {
             is_posted,
             head_start_ns: span(figures.earliest, figures.late),
             unqueued_head_start_ns,
+            settled_head_start_ns,
             early_side_ns: span(figures.earliest, figures.median),
             floor_ns: figures.sampled.as_ref().map(|sampled| sampled.floor_ns),
             added_delay_ns: span(submitted.as_nanos() as i64 + figures.longest_ns, figures.median),
@@ -302,4 +319,10 @@ impl Meter {
         report.posts = Posts::of(&self.tables, plan, &self.bias_by_posts);
         Outcome { report, leads: self.leads }
     }
+}
+
+fn settled_head_start_ns(plan: &Plan, reads: &Reads, figures: &Figures) -> Option<i64> {
+    let on_its_way = [reads.submitted[0], Instant::from_nanos(figures.median as u64)];
+    let is_new = plan.peers[reads.publisher.index()].has_new_queue(on_its_way);
+    (!is_new).then(|| span(figures.earliest, figures.late_past_queues))
 }

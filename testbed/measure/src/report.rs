@@ -48,6 +48,10 @@ pub struct Report {
     /// No sender can undo their lateness.
     #[serde(default)]
     pub unqueued_head_start_us: Quantiles,
+    /// The head start from a second after a queue first came to the publisher's link. It leaves out only the peers
+    /// with a queue on their way in.
+    #[serde(default)]
+    pub settled_head_start_us: Quantiles,
     /// In a large run, over a sample of the orders.
     pub floor_us: Quantiles,
     /// What each cause adds to the floor, on average over orders. Largest first.
@@ -88,6 +92,9 @@ pub struct Report {
     pub harm_us: Option<f64>,
     /// The attack against the honest run, in full.
     pub twin: Option<Twin>,
+    /// The same without any copy that may have met a queue, and with each pulse taken for a new change.
+    #[serde(default)]
+    pub unqueued_twin: Option<Twin>,
     /// The same between two honest runs that differ only in jitter.
     pub noise: Option<Twin>,
     /// The head start in the honest twin run.
@@ -200,12 +207,12 @@ pub struct Twin {
     pub best_pair: Option<(NodeId, NodeId)>,
     /// The same among pairs with at least ten orders in those 10 s.
     pub best_busy_pair_us: f64,
-    /// How much further behind the worst-off honest peer reads, on the copies that met no queue.
+    /// How much further behind the worst-off honest peer reads, but for its waits in a queue on its own way in.
     pub harm_us: f64,
     pub worst_off: Option<NodeId>,
     #[serde(default)]
     pub once_seen: OnceSeen,
-    /// The same as `harm_us`, over the copies that queued on their way. No sender can undo that.
+    /// The same as `harm_us`, over those waits. No sender can undo that.
     #[serde(default)]
     pub queued_us: f64,
     /// `harm_us` among the peers that share a queued link. A sender on that link holds their copies back.
@@ -224,8 +231,7 @@ pub struct OnceSeen {
     /// The same for the best publisher and colluder, over the whole run.
     pub pair_us: f64,
     pub pair: Option<(NodeId, NodeId)>,
-    /// The head start of the other orders, without the peers that sit behind a queue, or the orders during
-    /// which their publisher's queue changed.
+    /// The head start of the other orders, as [`Report::settled_head_start_us`] takes it.
     #[serde(default)]
     pub head_start_us: Quantiles,
     /// The longest time from a change to the last order that it made early, at senders with 1% of the flow

@@ -40,6 +40,9 @@ impl Report {
         row(f, "head start", &self.head_start_us)?;
         row(f, "  early side", &self.early_side_us)?;
         row(f, "  late side", &self.late_side_us)?;
+        if self.settled_head_start_us != self.head_start_us {
+            row(f, "  1 s into each queue", &self.settled_head_start_us)?;
+        }
         if self.unqueued_head_start_us != self.head_start_us {
             row(f, "  but for queued peers", &self.unqueued_head_start_us)?;
         }

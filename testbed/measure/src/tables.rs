@@ -27,6 +27,8 @@ pub(crate) struct Line {
     pub is_posted: bool,
     pub head_start_ns: i64,
     pub unqueued_head_start_ns: i64,
+    /// None while a queue is new to its publisher.
+    pub settled_head_start_ns: Option<i64>,
     pub early_side_ns: i64,
     pub floor_ns: Option<i64>,
     pub added_delay_ns: i64,
@@ -82,6 +84,7 @@ impl Tables {
         report.early_copies_share = whole.early_copies_share;
         report.early_side_us = whole.early_side_us;
         report.unqueued_head_start_us = whole.unqueued_head_start_us;
+        report.settled_head_start_us = quantiles(&self.lines, |line| line.settled_head_start_ns);
         report.late_side_us =
             quantiles(&self.lines, |line| Some(span(line.early_side_ns, line.head_start_ns)));
 

@@ -7,6 +7,8 @@
 //!
 //! A colluder that reads early passes the batch on, if only by repair. So its spell also covers other colluders' later
 //! reads of the same batches.
+//!
+//! Only a link's first queue is news, so what its later pulses pay is plain gain as well.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +16,14 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use crate::input::Peer;
-use crate::leads::Mean;
+use crate::leads::{Copies, Mean};
 
 /// How much more than its steady lead makes a read early.
 const EARLY_NS: i64 = 500_000;
 /// The longest that an idle sender, and a busy one, may take to see any change.
 const ALLOWED: [Duration; 2] = [Duration::from_secs(90), Duration::from_secs(1)];
+/// The time that any sender has to deal with a link whose queue comes and goes.
+const QUEUE_IS_NEW: Duration = Duration::from_secs(1);
 /// A driver says that a copy queued by the state of the link up to this long after the order.
 const QUEUE_KNOWN_WITHIN: Duration = Duration::from_millis(800);
 
@@ -65,6 +69,22 @@ impl Peer {
         later.iter().take_while(|it| it.at < submitted + QUEUE_KNOWN_WITHIN).any(|it| it.is_queue)
     }
 
+    /// When a queue first came to its link, or changed there.
+    fn first_queue(&self) -> Option<Instant> {
+        self.upsets.iter().find(|it| it.is_queue).map(|it| it.at)
+    }
+
+    /// Whether that was while a copy submitted then was on its way, or under a second before.
+    pub(crate) fn has_new_queue(&self, [submitted, read]: [Instant; 2]) -> bool {
+        self.first_queue().is_some_and(|at| at <= read && submitted < at + QUEUE_IS_NEW)
+    }
+
+    fn pulses_again_at(&self, at: Instant) -> bool {
+        let place = self.upsets.binary_search_by_key(&at, |it| it.at);
+        place.is_ok_and(|place| self.upsets[place].is_queue)
+            && self.first_queue().is_some_and(|first| at >= first + QUEUE_IS_NEW)
+    }
+
     fn first_upset_from(&self, from: Instant) -> Option<Instant> {
         self.upsets.get(self.upsets.partition_point(|it| it.at < from)).map(|it| it.at)
     }
@@ -93,7 +113,12 @@ impl Spells {
         self.lost.insert((publisher, colluder, submitted));
     }
 
-    pub fn unseen(&self, peers: &[Peer], steady_lead_ns: impl Fn(NodeId, usize) -> i64) -> Unseen {
+    pub fn unseen(
+        &self,
+        peers: &[Peer],
+        copies: Copies,
+        steady_lead_ns: impl Fn(NodeId, usize) -> i64,
+    ) -> Unseen {
         let (mut unseen, mut batches) = (Unseen::default(), self.batches.clone());
         batches.values_mut().for_each(|times| times.sort_unstable());
         let mut earliest_ns = BTreeMap::new();
@@ -110,6 +135,9 @@ impl Spells {
                 let (first, last) = (spell[0], spell[spell.len() - 1]);
                 let last_fair = times[..place(first)].last().copied().unwrap_or(Instant::ZERO);
                 let Some(cause) = next_upset(last_fair).filter(|&it| it <= first.median) else { continue };
+                if copies == Copies::All && sender.pulses_again_at(cause) {
+                    continue;
+                }
                 let undone = next_upset(cause + Duration::from_nanos(1)).unwrap_or(Instant::NEVER);
                 let was_seen = times.get(place(last) + 1).is_some_and(|&fair| fair < undone);
                 let (age, kind) =
@@ -154,7 +182,7 @@ mod tests {
             spells.add(&peers, NodeId(0), [at_ms(ms), at_ms(ms + 5)], [(1, Some(lead_ns))].into_iter(), 1);
             all.add(lead_ns, 1);
         }
-        let unseen = spells.unseen(&peers, |_, _| 0);
+        let unseen = spells.unseen(&peers, Copies::All, |_, _| 0);
         (unseen.longest[1].as_millis(), all.without(unseen.of(NodeId(0), 1)).nanos().unwrap() / 1e3)
     }
 
@@ -181,10 +209,17 @@ mod tests {
                 let leads = [(1, Some(first_ns)), (2, (ms == second_ms).then_some(second_ns))];
                 spells.add(&peers, NodeId(0), [at_ms(ms), at_ms(ms + 5)], leads.into_iter(), 1);
             }
-            spells.unseen(&peers, |_, _| 0).of(NodeId(0), 2).nanos().is_some()
+            spells.unseen(&peers, Copies::All, |_, _| 0).of(NodeId(0), 2).nanos().is_some()
         };
         assert!(is_covered(1100, 3_000_000));
         assert!(!is_covered(1100, 5_000_000) && !is_covered(1300, 3_000_000));
+    }
+
+    #[test]
+    fn only_the_first_second_of_a_flicker_is_set_apart() {
+        let changes_ms: Vec<_> = (20..80).flat_map(|nth| [nth * 50, nth * 50 + 20]).collect();
+        let (_, left_us) = judge(&changes_ms, |ms| ms >= 1000 && ms % 50 < 20);
+        assert!((850.0..950.0).contains(&left_us), "{left_us} us");
     }
 
     #[test]

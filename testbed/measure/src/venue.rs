@@ -53,12 +53,14 @@ impl Plan {
         let at = |since_ns| origin + Duration::from_nanos(since_ns);
         let mut upsets = vec![Vec::new(); network.hosts().len()];
         let mut outward_ns: Vec<_> = network.host_ids().map(|host| network.outward_queue_ns(host)).collect();
+        let mut inward: Vec<_> = network.host_ids().map(|host| network.has_queue_before(host)).collect();
         for event in &venue.events {
             let Action::Network(change) = &event.action else { continue };
             let upset = Upset { at: at(event.at_ns), is_queue: matches!(change, Change::Queue { .. }) };
             for host in network.hosts_upset_by(change) {
                 upsets[host.index()].push(upset);
-                if let Change::Queue { up_ns, .. } = *change {
+                if let Change::Queue { up_ns, down_ns, .. } = *change {
+                    inward[host.index()] |= down_ns > 0;
                     outward_ns[host.index()] = outward_ns[host.index()].max(up_ns);
                 }
             }
@@ -68,6 +70,7 @@ impl Plan {
             busy: venue.shares.get(node.index()).is_some_and(|&share| share >= BUSY_SHARE),
             shares_queue: network.is_behind_a_queue(node.into())
                 || upsets[node.index()].iter().any(|it| it.is_queue),
+            has_inward_queue: inward[node.index()],
             outward_queue: Duration::from_nanos(outward_ns[node.index()].into()),
             upsets: upsets[node.index()].clone(),
             city: network.city_name(network.city_of(node.into())).into(),

@@ -187,7 +187,7 @@ fn lost_copies_are_counted_apart_but_never_excuse_an_early_colluder() {
 fn a_member_that_shares_a_queued_link_is_harmed_by_copies_that_met_no_queue() {
     let measure_with = |reads: Reads| {
         let mut plan = plan(5, &[4]);
-        plan.peers[3].shares_queue = true;
+        (plan.peers[3].shares_queue, plan.peers[3].has_inward_queue) = (true, true);
         measure(plan, &Line::default(), [reads]).leads
     };
     let (honest, mut reads) = (measure_with(order(0, &[0; 4])), order(0, &[0, 0, 7000, 0]));
@@ -196,6 +196,21 @@ fn a_member_that_shares_a_queued_link_is_harmed_by_copies_that_met_no_queue() {
     reads.by_node[3].mishap = Some(Mishap::Queued);
     let twin = measure_with(reads).since(&honest);
     assert_eq!((twin.harm_us, twin.queued_us), (0.0, 7000.0));
+}
+
+#[test]
+fn copies_that_queued_in_their_publishers_uplink_count_as_harm() {
+    let measure_with = |reads: Reads| {
+        let mut plan = plan(5, &[4]);
+        plan.peers[0].shares_queue = true;
+        measure(plan, &Line::default(), [reads])
+    };
+    let (honest, mut reads) = (measure_with(order(0, &[0; 4])), order(0, &[0, 0, 7000, 0]));
+    reads.by_node[3].mishap = Some(Mishap::Queued);
+    let mut attacked = measure_with(reads);
+    attacked.report.compare(&attacked.leads, &honest.leads, None);
+    let twins = [attacked.report.twin, attacked.report.unqueued_twin];
+    assert_eq!(twins.map(|twin| twin.unwrap().harm_us), [7000.0, 0.0]);
 }
 
 #[test]
