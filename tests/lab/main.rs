@@ -5,6 +5,7 @@ mod harness;
 mod posts;
 mod relays;
 mod tape;
+mod way_out;
 
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, TcpListener};

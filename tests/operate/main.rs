@@ -10,6 +10,7 @@ mod files;
 mod founding;
 mod hosts;
 mod keys;
+mod lenders;
 mod post_clocks;
 mod posts;
 mod proposals;

@@ -130,6 +130,11 @@ impl VenueEdit {
         self.save()
     }
 
+    pub fn set_lenders(mut self, ids: &[NodeId]) -> Result<(), FileError> {
+        set(&mut self.document["lenders"], ids.iter().map(|id| i64::from(id.0)).collect());
+        self.save()
+    }
+
     /// What the file says of exactly this prefix.
     pub fn note(&self, prefix: Ipv4Net) -> Option<&PrefixNote> {
         self.roster.prefixes().iter().find(|note| note.prefix == prefix)

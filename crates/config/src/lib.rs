@@ -27,7 +27,9 @@ pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
-pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};
+pub use posts::{
+    add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders, trust_venue_lenders,
+};
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};

@@ -29,6 +29,7 @@ struct Written {
     #[serde(default)]
     lend: bool,
     lenders: Option<Spanned<Vec<String>>>,
+    trust_venue_lenders: Option<Spanned<bool>>,
     #[serde(default)]
     post: Vec<Spanned<WrittenPost>>,
 }
@@ -91,6 +92,14 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
     if let Some(lenders) = written.lenders {
         plan.lenders = lenders.get_ref().iter().map(|name| name.nfc().collect()).collect();
         check_lenders(&plan.lenders, &plan).map_err(|cause| source.error(lenders.span(), cause))?;
+    }
+    if let Some(trust) = written.trust_venue_lenders.filter(|it| *it.get_ref()) {
+        plan.trusts_venue = true;
+        if !(plan.posts.is_empty() && plan.lenders.is_empty()) {
+            return Err(
+                source.error(trust.span(), "a node with posts or lenders of its own cannot take the venue's")
+            );
+        }
     }
     Ok(plan)
 }
@@ -178,7 +187,17 @@ pub fn lend_posts(path: &Path, lends: bool) -> Result<(), FileError> {
 /// With none, the node stops borrowing.
 pub fn set_lenders(path: &Path, names: &[String]) -> Result<(), FileError> {
     edit_document(path, |document| {
+        document.remove("trust_venue_lenders");
         document["lenders"] = value(names.iter().collect::<Array>());
+        Ok(())
+    })
+}
+
+/// The node then borrows from whichever lenders the roster names.
+pub fn trust_venue_lenders(path: &Path) -> Result<(), FileError> {
+    edit_document(path, |document| {
+        document.remove("lenders");
+        document["trust_venue_lenders"] = value(true);
         Ok(())
     })
 }

@@ -9,7 +9,9 @@ use evencast_roster::{
     Amendment, Fact, Founding, Key, ListedAnchor, Listing, Rotation, Signers, SiteFault, Terms, site_faults,
     typed_date,
 };
-use evencast_types::{Date, Departure, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
+use evencast_types::{
+    Date, Departure, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules,
+};
 use hex::FromHex;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
         retired_ids: roster.retired_ids().to_vec(),
+        lenders: roster.lenders().iter().copied().map(unplaced).collect(),
         departures: roster.departures().iter().map(WrittenDeparture::from).collect(),
         rules: WrittenRules {
             max_delay_ms: Some(unplaced(rules.max_delay.as_millis() as u32)),
@@ -71,6 +74,9 @@ pub(crate) struct WrittenVenue {
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,
+    /// One whose id is retired is a lender no more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lenders: Vec<Spanned<NodeId>>,
     /// Release 0.3.0 wrote these, and a founding's digest covers them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     departures: Vec<WrittenDeparture>,
@@ -232,7 +238,19 @@ impl WrittenVenue {
             .with_former_keys(former_keys)
             .with_retired_ids(self.retired_ids)
             .with_departures(self.departures.into_iter().map(Departure::from).collect());
-        self.tape.unwrap_or_default().added_to(roster, source)
+        let mut lenders = Vec::new();
+        for lender in self.lenders.iter().filter(|it| !roster.retired_ids().contains(it.get_ref())) {
+            let id = *lender.get_ref();
+            if roster.member(id).is_none() {
+                return Err(source.error(lender.span(), format!("the lender {id} is no member")));
+            }
+            if lenders.contains(&id) || lenders.len() == MOST_LENDERS {
+                let cause = format!("a venue has up to {MOST_LENDERS} lenders, each named once");
+                return Err(source.error(lender.span(), cause));
+            }
+            lenders.push(id);
+        }
+        self.tape.unwrap_or_default().added_to(roster.with_lenders(&lenders), source)
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {

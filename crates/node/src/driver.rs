@@ -332,7 +332,7 @@ impl Driver {
         let Pieces { core, probing, shared, .. } = &mut self.pieces;
         self.outbox.send_some(core, &shared.wire.socket, &mut self.counters);
         for probe in self.waiting_probes.drain(..) {
-            core.estimator_mut().handle_probe_sent(probe.id, probing.send(probe, &mut self.counters));
+            core.handle_probe_sent(probe.id, probing.send(probe, &mut self.counters));
         }
     }
 

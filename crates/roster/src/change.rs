@@ -129,6 +129,9 @@ pub enum Change {
         hold_ms: Option<u32>,
         auction_ms: u32,
     },
+    SetLenders {
+        ids: Vec<u16>,
+    },
 }
 
 impl Change {
@@ -151,6 +154,7 @@ impl Change {
             (Self::SetRules { .. }, Self::SetRules { .. })
             | (Self::SetClerks { .. }, Self::SetClerks { .. })
             | (Self::RestartTape { .. }, Self::RestartTape { .. })
+            | (Self::SetLenders { .. }, Self::SetLenders { .. })
             | (Self::SetTape { .. }, Self::SetTape { .. })
             | (Self::SetSigners { .. }, Self::SetSigners { .. }) => true,
             (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
@@ -240,6 +244,11 @@ impl fmt::Display for Change {
                 write!(f, "sets receipt_lead_ms = {receipt_lead_ms}")?;
                 hold_ms.iter().try_for_each(|ms| write!(f, ", hold_ms = {ms}"))?;
                 if *auction_ms == 0 { Ok(()) } else { write!(f, ", auction_ms = {auction_ms}") }
+            }
+            Self::SetLenders { ids } if ids.is_empty() => f.write_str("names no lenders"),
+            Self::SetLenders { ids } => {
+                f.write_str("names as the lenders the nodes")?;
+                ids.iter().try_for_each(|id| write!(f, " {id}"))
             }
             Self::SetSigners { signers } => {
                 write!(f, "makes the signers any {} of", signers.threshold)?;

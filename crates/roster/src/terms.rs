@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
-    Departure, Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
-    TapeEnd, TapeRules,
+    Departure, Ending, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Replacement,
+    Roster, Rules, TapeEnd, TapeRules,
 };
 use ipnet::Ipv4Net;
 
@@ -66,6 +66,7 @@ pub struct Terms {
     digests: Vec<[u8; 32]>,
     clerks: Clerks,
     tape: TapeRules,
+    lenders: BTreeSet<NodeId>,
 }
 
 impl Terms {
@@ -88,6 +89,7 @@ impl Terms {
             digests: vec![roster.digest()],
             clerks: Clerks::found(roster),
             tape: roster.tape(),
+            lenders: roster.lenders().iter().copied().collect(),
             key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
             departures: roster.departures().to_vec(),
@@ -102,6 +104,7 @@ impl Terms {
             rules,
             tape,
             clerks: self.clerks.clone(),
+            lenders: self.lenders.iter().copied().filter(|&id| roster.member(id).is_some()).collect(),
             ..Self::new(roster, self.signers.clone(), self.founding)
         }
     }
@@ -159,6 +162,7 @@ impl Terms {
                 .with_digests(self.digests.clone())
                 .with_committees(self.clerks.committees().to_vec())
                 .with_tape(self.tape)
+                .with_lenders(&Vec::from_iter(self.lenders.iter().copied()))
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
                 .with_retired_ids(self.retired.iter().copied().collect())
@@ -183,7 +187,7 @@ impl Terms {
         let entries: Vec<_> = self.entries.values().map(entry).collect();
         let facts = [self.rules.into(), Change::Reseed { seed: self.seed }];
         let sites = self.prefixes.values().map(Change::from);
-        let facts: Vec<_> = facts.into_iter().chain(sites).chain(self.stated_of_the_tape()).collect();
+        let facts: Vec<_> = facts.into_iter().chain(sites).chain(self.stated_beyond_defaults()).collect();
         let retired: Vec<_> = self.retired.iter().map(|id| id.0).collect();
         let purpose = match self.founding {
             Founding::Unsigned => "evencast founding roster 1",
@@ -201,10 +205,15 @@ impl Terms {
     }
 
     /// What is not as it would be by default. Earlier releases stated nothing, so their digests stay the same.
-    fn stated_of_the_tape(&self) -> impl Iterator<Item = Change> {
+    fn stated_beyond_defaults(&self) -> impl Iterator<Item = Change> {
         let clerks =
             self.clerks.named().map(|ids| Change::SetClerks { ids: ids.iter().map(|id| id.0).collect() });
-        clerks.into_iter().chain((self.tape != TapeRules::default()).then(|| self.tape.into()))
+        let lenders = (!self.lenders.is_empty()).then(|| self.naming_lenders());
+        clerks.into_iter().chain((self.tape != TapeRules::default()).then(|| self.tape.into())).chain(lenders)
+    }
+
+    fn naming_lenders(&self) -> Change {
+        Change::SetLenders { ids: self.lenders.iter().map(|id| id.0).collect() }
     }
 
     /// Founding terms as a signer reviews them. A second key is among the [suspicions](crate::Chain::suspicions).
@@ -214,7 +223,7 @@ impl Terms {
             let Member { id: NodeId(id), ref name, ref keys, address, gateway } = *member;
             changes.push(Change::Admit { id, name: name.clone(), key: keys[0].into(), address, gateway });
         }
-        changes.extend(self.prefixes.values().map(Change::from).chain(self.stated_of_the_tape()));
+        changes.extend(self.prefixes.values().map(Change::from).chain(self.stated_beyond_defaults()));
         let signers = Change::SetSigners { signers: self.signers.clone() };
         changes.extend([self.rules.into(), Change::Reseed { seed: self.seed }, signers]);
         changes
@@ -260,6 +269,8 @@ impl Terms {
         changes.extend((target.tape != self.tape).then(|| target.tape.into()));
         changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
         changes.extend(self.clerks.restart_to(&target.clerks));
+        let staying = self.lenders.iter().filter(|&&id| target.has_member(id));
+        changes.extend(staying.ne(&target.lenders).then(|| target.naming_lenders()));
         changes.extend((target.seed != self.seed).then_some(Change::Reseed { seed: target.seed }));
         let signers = (target.signers != self.signers).then(|| target.signers.clone());
         changes.extend(signers.map(|signers| Change::SetSigners { signers }));
@@ -296,6 +307,7 @@ impl Terms {
         amendment.change.iter().enumerate().try_for_each(|(place, change)| {
             self.apply(founding, number, change).map_err(|cause| Fault { change: Some(place), cause })
         })?;
+        self.lenders.retain(|id| self.entries.contains_key(id));
         let members = self.entries.values().map(|entry| &entry.member);
         Ok(self.clerks.settle(number, members, number == 1 && self.founding == Founding::Signed)?)
     }
@@ -363,6 +375,13 @@ impl Terms {
                 self.clerks.name(&ids)?;
             }
             Change::RestartTape { next, parent } => self.clerks.restart(TapeEnd { next, parent }),
+            Change::SetLenders { ids } => {
+                ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
+                self.lenders = ids.iter().map(|&id| NodeId(id)).collect();
+                if self.lenders.len() != ids.len() || ids.len() > MOST_LENDERS {
+                    return Err(format!("a venue has up to {MOST_LENDERS} lenders, each named once"));
+                }
+            }
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 let longest = TapeRules::LONGEST_MS;
                 if receipt_lead_ms == 0 || receipt_lead_ms.max(hold_ms.unwrap_or(0)) > longest {

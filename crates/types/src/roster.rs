@@ -145,6 +145,7 @@ pub struct Roster {
     names_clerks: bool,
     committees: Vec<Committee>,
     tape: TapeRules,
+    lenders: Vec<NodeId>,
 }
 
 impl Roster {
@@ -197,6 +198,7 @@ impl Roster {
             names_clerks: false,
             committees: Vec::new(),
             tape: TapeRules::default(),
+            lenders: Vec::new(),
             lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
             name,
             seed,
@@ -265,6 +267,17 @@ impl Roster {
     #[must_use]
     pub fn with_tape(self, tape: TapeRules) -> Self {
         Self { tape, ..self }
+    }
+
+    /// Names these as the venue's lenders, but for any that is no member.
+    #[must_use]
+    pub fn with_lenders(self, ids: &[NodeId]) -> Self {
+        Self { lenders: self.ids().iter().copied().filter(|id| ids.contains(id)).collect(), ..self }
+    }
+
+    /// In ascending order. Each lends to any member that chooses to trust them.
+    pub fn lenders(&self) -> &[NodeId] {
+        &self.lenders
     }
 
     pub fn tape(&self) -> TapeRules {

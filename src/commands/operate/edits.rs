@@ -95,6 +95,11 @@ pub enum Edit {
         #[arg(value_parser = block_hash)]
         parent: [u8; 32],
     },
+    /// Name the members that time the orders of any publisher that trusts them, while its uplink holds a queue
+    Lenders {
+        /// Names or ids: five of different firms, each on a link with no other tenant. With none, the venue has no lenders
+        members: Vec<String>,
+    },
     /// Name the signers. Each must then sign, and from then on every change needs enough of their signatures
     Signers {
         /// How many must sign: more than half
@@ -221,6 +226,14 @@ impl Edit {
                 format!("named {}", counted(ids.len(), "clerk"))
             }
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
+            Self::Lenders { members } => {
+                let ids =
+                    members.iter().map(|it| Ok(edit.find(it)?.id)).collect::<anyhow::Result<Vec<_>>>()?;
+                let least = evencast_types::LEAST_LENDERS;
+                anyhow::ensure!(!(1..least).contains(&ids.len()), "name at least {least} lenders, or none");
+                edit.set_lenders(&ids)?;
+                format!("named {}", counted(ids.len(), "lender"))
+            }
             Self::Signers { threshold, keys, pinned_only } => {
                 let keys = keys.into_iter().map(Into::into).collect();
                 edit.set_signers(&Signers { threshold, keys }, pinned_only)?;

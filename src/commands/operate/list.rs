@@ -15,6 +15,10 @@ pub fn everything(venue: &Venue) -> String {
     }
     settings.push(format!("tape: {}", stated(roster.tape())));
     settings.push(format!("clerks: {}", clerks(roster)));
+    if !roster.lenders().is_empty() {
+        let names = roster.lenders().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));
+        settings.push(format!("lenders: {}", names.collect::<Vec<_>>().join(", ")));
+    }
     if let Some(signers) = chain.as_ref().map(|chain| chain.terms().signers()) {
         settings.push(format!("signers: any {} of {}", signers.threshold, joined(&signers.keys)));
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use evencast_config::{
     NodeConfig, add_post, checked_name, day_of, lend_posts, renew_posts, revoke_post, set_lenders,
+    trust_venue_lenders,
 };
 use evencast_proto::post::{
     Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
@@ -28,6 +29,7 @@ Examples:
   evencast posts revoke tokyo
   evencast posts lend
   evencast posts borrow acme bolt crane delta echo
+  evencast posts borrow --from-venue
 
 A running node takes up a change within a second or two. With no subcommand, the exit status is 1 if a
 post cannot serve or has a queue in its link, if too few lenders lend, or if one withholds.";
@@ -70,7 +72,7 @@ enum Action {
         #[command(flatten)]
         node: ConfigArg,
     },
-    /// Let any member borrow this node's posts
+    /// Let any member borrow this node's posts, or its own host if it has none
     Lend {
         /// Lend them no longer
         #[arg(long)]
@@ -82,6 +84,9 @@ enum Action {
     Borrow {
         /// Their names in the venue file. With none, this node stops borrowing
         lenders: Vec<String>,
+        /// Trust whichever lenders the roster names, now or later
+        #[arg(long, conflicts_with = "lenders")]
+        from_venue: bool,
         #[command(flatten)]
         node: ConfigArg,
     },
@@ -122,7 +127,10 @@ impl Args {
                 lend_posts(&file(&node)?, !stop)?;
                 if stop { "no longer lending" } else { "lending" }.into()
             }
-            Some(Action::Borrow { lenders, node }) => borrow(&NodeConfig::read(&node.config)?, &lenders)?,
+            Some(Action::Borrow { from_venue: true, node, .. }) => {
+                borrow_from_venue(&NodeConfig::read(&node.config)?)?
+            }
+            Some(Action::Borrow { lenders, node, .. }) => borrow(&NodeConfig::read(&node.config)?, &lenders)?,
             Some(Action::Plan(plan)) => return plan.run().map(|()| ExitCode::SUCCESS),
             None => return self.show(),
         };
@@ -140,7 +148,7 @@ impl Args {
         let is_well = status.posts_error.is_none()
             && fleet.posts.iter().all(|it| it.standing == Fitness::Fit && it.queue_us == 0)
             && fleet.lenders.iter().all(|it| it.state != Lending::Withholds)
-            && (fleet.lenders.is_empty() || fleet.is_borrowing);
+            && (fleet.lenders.is_empty() || fleet.is_borrowing || fleet.lenders_stand_by);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
@@ -157,6 +165,16 @@ fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
         0 => "no longer borrowing".into(),
         count => format!("borrowing; any {} of these together could read early", needed_lenders(count)),
     })
+}
+
+fn borrow_from_venue(config: &NodeConfig) -> anyhow::Result<String> {
+    let count = VenueFiles::of(config.clone()).newest()?.roster.lenders().len();
+    anyhow::ensure!(count > 0, "the roster names no lenders; `evencast venue lenders` names them");
+    trust_venue_lenders(&config.posts_file())?;
+    Ok(format!(
+        "borrowing; any {} of the venue's {count} lenders together could read early",
+        needed_lenders(count)
+    ))
 }
 
 fn describe(fleet: &FleetStatus) -> Vec<String> {
@@ -176,6 +194,8 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         ));
         let state = if fleet.is_borrowing {
             "splits its keys among them"
+        } else if fleet.lenders_stand_by {
+            "sends by itself, and turns to them when its uplink holds a queue"
         } else {
             "cannot borrow, so it halves its round trips"
         };
@@ -192,6 +212,13 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
             counted(fleet.own_peers, "peer"),
             fleet.clock
         ));
+    }
+    if fleet.uplink_queue_us > 0 {
+        lines
+            .push(format!("Its uplink has lately held a queue of {}.", millis(fleet.uplink_queue_us.into())));
+    }
+    if fleet.lends && fleet.posts.is_empty() {
+        lines.push(format!("It lends its own host. Its clock: {}.", fleet.clock));
     }
     let late = [
         (

@@ -25,7 +25,8 @@ impl Seat {
         let taken: Vec<_> = rivals.map(|seat| router_of(seat.host())).collect();
         let others = busiest_publishers(venue).into_iter().map(|(_, publisher)| publisher);
         let honest = [venue.busiest()].into_iter().chain(others).filter(|it| !venue.colludes[it.index()]);
-        let routers = honest.map(|it| router_of(it.into()));
+        // A lender has rented its link for itself.
+        let routers = honest.filter(|it| !venue.lenders.contains_key(it)).map(|it| router_of(it.into()));
         // A city's core router has no tenants, so with no sites it sits as the first form does.
         let border_above = |router| {
             let edge = network.edge_above(router);

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use evencast_config::{PostConfig, add_post, lend_posts, revoke_post, set_lenders, write_key};
+use evencast_config::{
+    PostConfig, add_post, lend_posts, revoke_post, set_lenders, trust_venue_lenders, write_key,
+};
 use evencast_netns as sys;
 use evencast_types::NodeId;
 use evencast_world::{PostFault, Venue};
@@ -36,7 +38,12 @@ impl Files {
                 &file,
                 format!("version = 1\nunlisted_credit_us = {unlisted}\ndense_credit_us = {dense}\n"),
             )?;
-            lend_posts(&file, plan.lends)?;
+        }
+        if plan.lends {
+            lend_posts(&file, true)?;
+        }
+        if plan.trusts_venue {
+            trust_venue_lenders(&file)?;
         }
         if !plan.lenders.is_empty() {
             set_lenders(&file, &plan.lenders)?;

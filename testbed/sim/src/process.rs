@@ -194,7 +194,7 @@ impl<S: Suite> Process<S> {
                 self.sender.take(burst, signed, machine);
             }
             Output::Probe(probe) => {
-                self.core.estimator_mut().handle_probe_sent(probe.id, machine.clock.mono(now_ns));
+                self.core.handle_probe_sent(probe.id, machine.clock.mono(now_ns));
                 machine.send_probe(probe.packet, step);
             }
             Output::Sync(mark) => match self.syncs.len() {

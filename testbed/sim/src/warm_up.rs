@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use evencast_distance::Readiness;
+use evencast_proto::Core;
 use evencast_proto::crypto::Suite;
+use evencast_proto::fairness::Reason;
 use evencast_types::NodeId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -142,6 +144,11 @@ impl<S: Suite> Simulation<S> {
             }
             // So may a sender whose peers lie behind long links that nothing vouches for. It is not waited for, nor counted as fair.
             for &id in &honest {
+                // One that would be fair but for a neighbour's queue has nothing left to wait for.
+                let is_queued = |core: &&Core<S, _>| core.reasons().eq([Reason::Uplink]);
+                if self.core(id).filter(is_queued).is_some_and(|core| core.health().refusal.is_none()) {
+                    ready_ns[id.index()].get_or_insert(self.now_ns() - began_ns);
+                }
                 is_timed[id.index()] |= self
                     .core(id)
                     .is_some_and(|core| core.serves_peers_late() && core.health().refusal.is_none());

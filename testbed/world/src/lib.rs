@@ -4,6 +4,7 @@
 mod districts;
 mod facts;
 mod files;
+mod lenders;
 mod notary;
 mod options;
 mod order;

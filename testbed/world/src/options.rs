@@ -79,10 +79,14 @@ pub struct RunOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
     /// Every other honest node splits its keys among those five fleets
-    #[arg(long, requires = "posts")]
+    #[arg(long, requires = "posts", group = "lending")]
     pub borrow: bool,
+    /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names up to five. Of more, each node takes the five that delay it least
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "borrow", group = "lending")]
+    #[serde(default)]
+    pub lenders: usize,
     /// Under an attack, this many lenders withhold their shares. In the simulator they give them to the colluders at once
-    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "borrow")]
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "lending")]
     pub traitors: usize,
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]

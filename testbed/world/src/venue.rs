@@ -48,6 +48,8 @@ pub struct Venue {
     pub phases: Vec<Phase>,
     /// Each owner's together.
     pub posts: Vec<PostSeat>,
+    /// Those that lend their own hosts, each with the delay to its farthest peer.
+    pub lenders: BTreeMap<NodeId, u64>,
     pub duration_ns: u64,
     pub seed: u64,
     pub rules: Rules,
@@ -76,6 +78,7 @@ impl Venue {
             None => Self::drawn(map, options),
         };
         venue.thin_sites();
+        venue.seat_lenders();
         venue.plan_posts();
         let mut stretches = vec![Stretch { from_ns: 0, to_ns: venue.duration_ns, per_s: options.rate }];
         if let Some(scenario) = &scenario {
@@ -122,6 +125,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
+            lenders: BTreeMap::new(),
             duration_ns: nanos(options.seconds),
             seed,
             rules: Rules::default(),
@@ -152,6 +156,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
+            lenders: BTreeMap::new(),
             seed: options.seed,
             rules: Rules::default(),
             misstated: Vec::new(),
@@ -218,6 +223,7 @@ impl Venue {
         Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
             .with_tape(TapeRules { auction, ..TapeRules::default() })
+            .with_lenders(&self.named_lenders())
     }
 
     /// Fails with the scenario's line if `check` refuses an attack that it names.
@@ -257,6 +263,7 @@ impl Venue {
                 "posts of each busy publisher",
                 self.posts.len().checked_div(self.owners().len()).map(|it| it.to_string()),
             ),
+            ("lenders with no posts", (options.lenders > 0).then(|| self.lenders.len().to_string())),
             ("seed", Some(self.seed.to_string())),
             ("scenario", options.scenario.as_ref().map(|path| path.display().to_string())),
         ];

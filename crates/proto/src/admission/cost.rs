@@ -37,6 +37,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Sealed { .. } | Frame::Hold { .. } | Frame::Borrow {} => Requests.pays(2_000),
         Frame::Audit { .. } | Frame::Audited { .. } => Requests.pays(2_000),
         Frame::Shares { shares } => Requests.pays(shares.len() * 70),
+        Frame::Sound { .. } | Frame::Sounded { .. } => Requests.pays(2_000),
         Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
         Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(6_000),

@@ -47,6 +47,7 @@ use crate::post::lease::Leases;
 use crate::post::split::borrower::Borrower;
 use crate::post::split::desk::Desk;
 use crate::post::split::gather::Gathering;
+use crate::post::way_out::WayOut;
 use crate::publish::burst::{Burst, BurstId};
 use crate::publish::calendar::WireCosts;
 use crate::publish::planner::{Planner, RoutePolicy};
@@ -139,6 +140,7 @@ pub struct Core<S: Suite, L> {
     fleet: Fleet<S>,
     leases: Leases<S>,
     borrower: Borrower<S>,
+    way_out: WayOut,
     desk: Desk,
     gathering: Gathering,
     supplies: Supplies,
@@ -178,6 +180,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
             leases: Leases::new(),
             borrower: Borrower::new(blake3::derive_key("evencast loans", &seed)),
+            way_out: WayOut::new(),
             desk: Desk::default(),
             gathering: Gathering::new(),
             publisher: Publisher::new(
@@ -233,6 +236,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Passes the roster on to the estimator too.
     pub fn set_roster(&mut self, now: Now, roster: Arc<Roster>) {
         self.estimator.set_roster(now.mono, Arc::clone(&roster));
+        self.borrower.set_lenders(now.mono, &self.fleet.lenders(&roster, self.context.me));
         let old = std::mem::replace(&mut self.context.roster, roster);
         self.follow_roster(now.mono, Some(&old));
         self.reviews.follow_roster(now.mono, &self.context, Some(old));
@@ -473,6 +477,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         {
             return Some(Output::Datagram { to, bytes });
         }
+        if let Some(sounding) = self.poll_sounding() {
+            return Some(Output::Probe(sounding));
+        }
         loop {
             if let Some((to, frames)) = self.context.outbox.pop_front() {
                 return Some(Output::Frames { to, frames });
@@ -577,7 +584,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.estimator.as_ref()
     }
 
-    /// ICMP packets and the times of probes go straight to the estimator.
+    /// ICMP packets go straight to the estimator.
     pub fn estimator_mut(&mut self) -> &mut dyn Estimator {
         self.estimator.as_mut()
     }

@@ -15,8 +15,8 @@ use crate::wire::{Datagram, Frame};
 impl<S: Suite, L: Store> Core<S, L> {
     /// Replaces this node's posts.
     pub fn set_fleet(&mut self, now: Now, plan: FleetPlan) {
-        self.borrower.set_lenders(now.mono, if plan.posts.is_empty() { &plan.lenders } else { &[] });
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
+        self.borrower.set_lenders(now.mono, &self.fleet.lenders(&self.context.roster, self.context.me));
     }
 
     /// The time source's bound on the wall clock's error. Without one, no post serves.
@@ -26,8 +26,17 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub fn fleet(&self) -> FleetStatus {
-        let (lenders, is_borrowing) = (self.borrower.status(), self.publisher.planner.borrowing.is_some());
-        FleetStatus { lenders, is_borrowing, ..self.fleet.status(&self.context) }
+        let is_borrowing = self.publisher.planner.borrowing.is_some();
+        FleetStatus {
+            lenders: self.borrower.status(),
+            is_borrowing,
+            lenders_stand_by: !is_borrowing
+                && self.borrower.lead().is_some()
+                && self.fleet.clock.state().is_usable(),
+            lends: self.lends(),
+            uplink_queue_us: self.way_out.queue.as_micros() as u32,
+            ..self.fleet.status(&self.context)
+        }
     }
 
     pub fn sites(&self) -> SiteReport {

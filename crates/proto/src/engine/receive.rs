@@ -124,9 +124,11 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Borrow {} => self.lend(arrived, from),
             Frame::Lent { loan, posts } => self.handle_lent(arrived, from, loan, &posts),
+            Frame::Sound { volley } => self.answer_sounding(arrived, from, volley),
+            Frame::Sounded { volley, came_ns } => self.handle_sounded(arrived, from, volley, came_ns),
             Frame::Audit { print } => self.answer_audit(from, print),
             Frame::Audited { print, places } => self.borrower.handle_audited(from, print, places),
-            Frame::Hold { tick, share } if self.fleet.lends() => self.handle_hold(arrived, from, tick, share),
+            Frame::Hold { tick, share } if self.lends() => self.handle_hold(arrived, from, tick, share),
             Frame::Sealed { split, prints, shard }
                 if shard.publisher == from && self.allows(now, from, Account::Timed) =>
             {

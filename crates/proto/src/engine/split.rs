@@ -1,20 +1,23 @@
 //! The core's part in borrowed posts: as a borrower, as a lender, and as a peer of both.
 
-use evencast_types::{Instant, NodeId, Now};
+use std::time::Duration;
+
+use evencast_distance::{Probe, ProbeId};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use super::Core;
 use crate::crypto::Suite;
+use crate::fairness::Claim;
 use crate::post::handshake::owner_of;
 use crate::post::split::desk;
 use crate::publish::burst::Burst;
 use crate::store::Store;
-use crate::wire::{BodyKey, Frame, Loan, PostAddress, Shard, Share, Split};
+use crate::wire::{BodyKey, Frame, Loan, MAX_DATAGRAM_BYTES, PostAddress, Shard, Share, Split};
 
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
         self.borrower.handle_timeout(now, &mut self.context);
-        self.borrower
-            .set_swing(now.mono, self.estimator.uplink_swing().min(self.context.roster.rules().max_delay));
+        self.review_way_out(now.mono, Duration::ZERO);
         self.fleet.datagrams.extend(self.borrower.poll_hails(now, self.context.me));
         self.check_clock(now);
         self.note_way(now.mono);
@@ -22,14 +25,63 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// A node that sends through posts names each instant as early as its clock may be ahead, and so is never early itself.
     pub(super) fn check_clock(&mut self, now: Now) {
-        let planner = &mut self.publisher.planner;
         if !self.fleet.has_posts() {
             self.fleet.clock.moved_us = self.borrower.ahead_us;
         }
-        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
-        let lateness = self.fleet.clock.observe(now).lateness().filter(|_| uses_posts);
+        let wants_lenders = self.wants_lenders();
+        let lateness =
+            self.fleet.clock.observe(now).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
+        let planner = &mut self.publisher.planner;
         planner.borrowing = lateness.and_then(|lateness| self.borrower.terms(now, lateness));
         planner.clock_lateness = lateness.unwrap_or_default();
+    }
+
+    /// Lenders with no posts halve round trips as this node would, and the way through them is longer. So they only
+    /// stand by, for when its own way out holds a queue.
+    pub(super) fn wants_lenders(&self) -> bool {
+        self.borrower.has_lenders() && !(self.borrower.lacks_posts && self.way_out.queue.is_zero())
+    }
+
+    pub(super) fn lends(&self) -> bool {
+        self.fleet.lends() || self.context.roster.lenders().contains(&self.context.me)
+    }
+
+    pub(super) fn answer_sounding(&mut self, arrived: Now, borrower: NodeId, volley: u32) {
+        if self.lends() {
+            self.context.send(borrower, &Frame::Sounded { volley, came_ns: arrived.wall.as_nanos() });
+        }
+    }
+
+    pub(super) fn poll_sounding(&mut self) -> Option<Probe> {
+        loop {
+            let ((lender, id, frames), mut out) =
+                (self.borrower.unsent_soundings.pop()?, [0; MAX_DATAGRAM_BYTES]);
+            let from = self.context.roster.member(self.context.me).map(|me| me.address);
+            if let Some((from, (to, length))) = from.zip(self.seal(lender, &frames, &mut out)) {
+                return Some(Probe { id, ..Probe::datagram(from, to, &out[..length]) });
+            }
+        }
+    }
+
+    /// When an [`Output::Probe`](super::Output::Probe) left. The driver says so before it passes on any reply.
+    pub fn handle_probe_sent(&mut self, id: ProbeId, left: Instant) {
+        if !self.borrower.soundings.handle_sent(id, left) {
+            self.estimator.handle_probe_sent(id, left);
+        }
+    }
+
+    pub(super) fn handle_sounded(&mut self, arrived: Now, lender: NodeId, volley: u32, came_ns: u64) {
+        let (clock_us, came) = (self.fleet.clock.state().error_us, WallTime::from_nanos(came_ns));
+        if let Some(queue) = self.borrower.handle_sounded(arrived, clock_us, lender, volley, came) {
+            self.review_way_out(arrived.mono, queue);
+            self.check_clock(arrived);
+        }
+    }
+
+    fn review_way_out(&mut self, now: Instant, sounded: Duration) {
+        self.way_out.observe(now, &self.context.roster, self.estimator.as_ref(), sounded);
+        (self.fleet.own_queue, self.fleet.own_swing) = (self.way_out.queue, self.way_out.swing);
+        self.borrower.set_swing(now, self.way_out.swing);
     }
 
     pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {
@@ -37,13 +89,17 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn lend(&mut self, asked: Now, borrower: NodeId) {
-        let planner = &self.publisher.planner;
-        let desk = (desk::lead(planner).saturating_sub(planner.clock_lateness), &self.desk);
-        if let Some(loan) =
-            self.fleet.loan(asked, &self.context, borrower, desk).filter(|_| self.publisher.is_open())
-        {
-            self.context.send(borrower, &loan);
+        let (clock, has_posts) = (self.fleet.clock.state(), self.fleet.has_posts());
+        if !(self.lends() && self.publisher.is_open() && (has_posts || clock.is_usable())) {
+            return;
         }
+        self.publisher.planner.refresh(&self.context, self.estimator.as_ref());
+        let needs = desk::lead(&self.publisher.planner).saturating_sub(clock.lateness().unwrap_or_default());
+        let is_late = match has_posts {
+            true => self.fleet.is_degraded(&self.context),
+            false => !clock.is_tight() || self.way_out.is_unfair || self.claim() == Claim::Degraded,
+        };
+        self.context.send(borrower, &self.fleet.loan(asked, borrower, (needs, &self.desk), is_late));
     }
 
     pub(super) fn answer_audit(&mut self, borrower: NodeId, print: u64) {
@@ -59,7 +115,8 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// A lender's posts send it nothing, so it keeps its own share.
     pub(super) fn handle_hold(&mut self, arrived: Now, publisher: NodeId, tick: u64, share: u128) {
-        self.desk.handle_share(arrived, self.publisher.planner.clock_lateness, publisher, tick, share);
+        let lateness = self.fleet.clock.state().lateness().unwrap_or_default();
+        self.desk.handle_share(arrived, lateness, publisher, tick, share);
         self.handle_shares(arrived, publisher, &[Share { publisher, share }]);
     }
 

@@ -6,6 +6,7 @@ use evencast_types::{Instant, NodeId};
 use super::Core;
 use crate::crypto::Suite;
 use crate::fairness::{self, Claim, Grounds, Host, Reason, Spread, Standing, Summary, Way};
+use crate::post::MOST_QUEUE;
 use crate::store::Store;
 
 impl<S: Suite, L: Store> Core<S, L> {
@@ -48,10 +49,14 @@ impl<S: Suite, L: Store> Core<S, L> {
             estimates: self.times_peers().then(|| (self.estimator.readiness(), self.estimator.trouble())),
             shortfall: &self.fairness.shortfall,
             spread: self.spread(),
-            uses_posts: self.fleet.has_posts() || self.borrower.has_lenders(),
+            uses_posts: self.fleet.has_posts() || (self.borrower.has_lenders() && !self.borrower.lacks_posts),
             lenders_fall_short: match is_borrowing {
                 true => !self.borrower.is_served,
-                false => self.borrower.has_lenders() && !self.fleet.serves_most,
+                false => self.wants_lenders() && !self.fleet.serves_most,
+            },
+            times_through_a_queue: match self.fleet.has_posts() {
+                true => self.way_out.queue > MOST_QUEUE && self.fleet.leaves_peers(&self.context),
+                false => self.way_out.is_unfair && !is_borrowing,
             },
             posts_fall_short: !is_borrowing && self.fleet.is_degraded(&self.context),
         }
@@ -68,7 +73,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// It has timed its peers, and knows too many of them to be late. Waiting will not mend that.
     pub fn serves_peers_late(&self) -> bool {
-        self.reasons().any(|reason| matches!(reason, Reason::Withheld | Reason::ManyLate))
+        self.reasons().any(|reason| matches!(reason, Reason::Withheld | Reason::ManyLate | Reason::Uplink))
     }
 
     /// How this node serves `peer`, and why.

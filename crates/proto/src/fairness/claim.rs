@@ -59,6 +59,7 @@ pub(crate) struct Grounds<'a> {
     pub uses_posts: bool,
     pub lenders_fall_short: bool,
     pub posts_fall_short: bool,
+    pub times_through_a_queue: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ pub enum Reason {
     SeveralUplinks,
     Lenders,
     Posts,
+    Uplink,
     Withheld,
     ManyLate,
     Spread { us: u32, uses_posts: bool },
@@ -89,6 +91,7 @@ impl Grounds<'_> {
             doubt.map(|(_, why)| Reason::Estimates(why.unwrap_or("some distances are not known"))),
             self.lenders_fall_short.then_some(Reason::Lenders),
             self.posts_fall_short.then_some(Reason::Posts),
+            self.times_through_a_queue.then_some(Reason::Uplink),
             peers.filter(|_| has_timed),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
@@ -119,6 +122,10 @@ impl fmt::Display for Reason {
             Self::SeveralUplinks => SEVERAL_UPLINKS,
             Self::Lenders => "borrowed posts do not serve it in full; `evencast posts` says why",
             Self::Posts => "its posts serve some peers late; `evencast posts` says why",
+            Self::Uplink => {
+                "it times copies through a queue in its uplink; `evencast doctor` says who shares that link, and how \
+                 to get another way out"
+            }
             Self::Withheld => {
                 "it holds some peers' copies back by over 2 ms, for a queue in its uplink or for `max_delay_ms`; \
                  `evencast peers --late` names them"

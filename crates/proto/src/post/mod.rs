@@ -25,6 +25,7 @@ pub(crate) mod split;
 mod status;
 mod timings;
 pub(crate) mod unsealed;
+pub(crate) mod way_out;
 
 pub use clock::{ClockState, MOST_CLOCK_ERROR, TIGHT_CLOCK_ERROR};
 pub use fleet::{Delegation, Fallback, FleetPlan};

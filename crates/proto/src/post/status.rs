@@ -103,6 +103,14 @@ pub struct FleetStatus {
     pub lenders: Vec<LenderStatus>,
     /// Enough of them lend, and this node's clock is good.
     pub is_borrowing: bool,
+    /// It could borrow, but has no need to while its uplink is calm.
+    #[serde(default)]
+    pub lenders_stand_by: bool,
+    #[serde(default)]
+    pub lends: bool,
+    /// The deepest queue in this node's own uplink since its last long calm.
+    #[serde(default)]
+    pub uplink_queue_us: u32,
 }
 
 /// What a borrower gets from one lender.
@@ -126,7 +134,7 @@ impl fmt::Display for Lending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Lends => "lends",
-            Self::Late => "lends, but some of its posts are out or late",
+            Self::Late => "lends, but it or some of its posts are out or late",
             Self::Withholds => "withholds its shares",
             Self::PostsOut => "its posts cannot serve",
             Self::PostsUnheard => "its posts do not answer in time",

@@ -83,6 +83,8 @@ pub(crate) enum Route {
 #[derive(Clone, Copy)]
 pub(crate) struct Borrowing {
     pub lead: Duration,
+    /// The part of that which is for a queue in this host's uplink. Bodies cross it too.
+    pub swing: Duration,
     pub lenders: usize,
     /// Any instant that is a tick.
     pub tick: Instant,
@@ -217,8 +219,9 @@ impl Planner {
             let peers = &self.audience.peers;
             let knows_most =
                 peers.get(peers.len() * 3 / 4).is_none_or(|&id| !self.audience.delay(id).is_zero());
+            let queue = borrowing.swing.saturating_sub(self.audience.widest_margin);
             let body = match knows_most {
-                true => self.audience.nearly_farthest() + BODY_DETOUR,
+                true => self.audience.nearly_farthest() + BODY_DETOUR + queue,
                 false => borrowing.lead + UNKNOWN_BODY_DETOUR,
             };
             return borrowing.lead.max(body) + margin(&self.audience);

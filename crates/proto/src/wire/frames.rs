@@ -142,6 +142,9 @@ frames! {
     49 Audit { print: u64 }
     /// A bit for each, by its place in that list.
     50 Audited { print: u64, places: u16 }
+    /// Asks a lender when this came, by its wall clock.
+    57 Sound { volley: u32 }
+    58 Sounded { volley: u32, came_ns: u64 }
     /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
     59 Greeted { stamp_echo: u64, stamp: u64 }
     60 Echo { echo: Echo }

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::{Estimator, Output as Probing, ProbeId, Readiness, Verdict};
+use evencast_distance::{Estimator, Output as Probing, Probe, ProbeId, Readiness, Verdict};
 use evencast_proto::post::{Delegation, FleetPlan, Post, PostOutput, PostSetup};
 use evencast_proto::{
     Burst, Core, MAX_DATAGRAM_BYTES, Output, Production, Record, RoutePolicy, Setup, WireCosts,
@@ -107,6 +107,8 @@ pub struct Line {
     pub slow_way_out: Duration,
     /// The way into and out of every other node is this much longer, and no estimator sees that.
     pub last_link: Duration,
+    /// Nodes stall for this long before they hand a probe to the kernel.
+    pub probes_wait: Duration,
     /// By true time, over all reads so far.
     pub soonest_after_instant_ns: i64,
     pub passes: Filter,
@@ -155,6 +157,7 @@ impl Line {
             slow_haul: Duration::ZERO,
             slow_way_out: Duration::ZERO,
             last_link: Duration::ZERO,
+            probes_wait: Duration::ZERO,
             soonest_after_instant_ns: i64::MAX,
             owners: 2,
             is_rough: false,
@@ -306,6 +309,13 @@ impl Line {
                     self.nodes[node].handle_burst_sent(now, burst.id);
                 }
                 Output::Sync(mark) => self.nodes[node].handle_durable(now, mark),
+                // These estimators send none, so it is a sounding.
+                Output::Probe(Probe { id, packet }) => {
+                    let (headers, datagram) = packet.split_at(28);
+                    let to = usize::from(u16::from_be_bytes([headers[22], headers[23]]) - 1000);
+                    self.nodes[node].handle_probe_sent(id, now.mono + self.probes_wait);
+                    self.send(self.now + self.probes_wait, node, member(to).address, datagram);
+                }
                 _ => {}
             }
         }

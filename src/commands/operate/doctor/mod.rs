@@ -5,6 +5,7 @@ mod network;
 mod posts;
 mod site;
 mod sounding;
+mod uplink;
 
 pub use posts::of_post;
 
@@ -103,8 +104,10 @@ impl Args {
             if let Some(listed) = files.roster.site(files.member.id) {
                 findings.extend(site::listed(files, listed, network.sounding.as_ref().ok()));
             }
+            let fleet = running.map(|status| &status.fleet);
+            findings.push(("uplink", Ok(uplink::shared(&files.roster, files.member.id, fleet))));
             findings.push(("distance", site::distance(files, running)));
-            let fleet = posts::fleet(&files.config.posts_file(), running.map(|status| &status.fleet));
+            let fleet = posts::fleet(&files.config.posts_file(), fleet);
             findings.extend(fleet.map(|finding| ("posts", Ok(finding))));
         }
         conclude(findings)

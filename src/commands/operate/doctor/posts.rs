@@ -151,16 +151,23 @@ fn loans(fleet: &FleetStatus) -> Finding {
     if out.is_empty() && fleet.is_borrowing {
         return Grade::Good.seen(format!("borrowed from {}", counted(fleet.lenders.len(), "lender")));
     }
-    let grade = if fleet.is_borrowing { Grade::Warning } else { Grade::Failure };
+    if out.is_empty() && fleet.lenders_stand_by {
+        return Grade::Good.seen(format!("{} stand by", counted(fleet.lenders.len(), "lender")));
+    }
+    let grade = if fleet.is_borrowing || fleet.lenders_stand_by { Grade::Warning } else { Grade::Failure };
     grade
         .seen(out.join("; "))
         .fix("have each run `evencast posts lend` and `evencast doctor`, or name others")
 }
 
-/// None for a node that neither has posts nor borrows them.
+/// None for a node that has no posts, and neither borrows nor lends.
 pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
     let plan = match read_posts(file) {
-        Ok(plan) => Some(plan).filter(|plan| plan.posts.len() + plan.lenders.len() > 0)?,
+        Ok(plan) => Some(plan).filter(|plan| {
+            plan.posts.len() + plan.lenders.len() > 0
+                || plan.trusts_venue
+                || running.is_some_and(|it| it.lends)
+        })?,
         Err(error) => return Some(Grade::Failure.seen(error.to_string()).fix("mend the file")),
     };
     let Some(fleet) = running else {
@@ -173,6 +180,12 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         judge_clock(fleet.clock)
     } else if !fleet.lenders.is_empty() {
         loans(fleet)
+    } else if plan.trusts_venue {
+        Grade::Warning
+            .seen("it trusts the venue's lenders, and the roster names none")
+            .fix("ask the signers for `evencast venue lenders`")
+    } else if fleet.posts.is_empty() && fleet.clock.is_tight() {
+        Grade::Good.seen("it lends its own host")
     } else if let Some(post) = fleet.posts.iter().find(|post| post.standing != Fitness::Fit) {
         Grade::Failure
             .seen(format!("the post {:?}: {}", post.name, post.standing))

@@ -76,6 +76,9 @@ pub struct UpArgs {
     /// Every other honest node borrows those posts
     #[arg(long, requires = "posts")]
     borrow: bool,
+    /// This many quiet honest nodes each get a router of their own, and lend their hosts to the others
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "borrow")]
+    lenders: usize,
     /// Under an attack, this many lenders withhold their shares
     #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "borrow")]
     traitors: usize,
@@ -107,6 +110,7 @@ impl UpArgs {
             listed,
             posts,
             borrow,
+            lenders,
             traitors,
             clock_error,
             exact,
@@ -127,6 +131,7 @@ impl UpArgs {
             pin_subnets: listed,
             posts,
             borrow,
+            lenders,
             traitors,
             clock_error,
             ..RunOptions::default()

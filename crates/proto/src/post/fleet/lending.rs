@@ -1,12 +1,11 @@
-//! What an owner tells a member that would borrow its posts.
+//! Whom a node borrows from, and what it tells a member that would borrow from it.
 
 use std::time::Duration;
 
-use evencast_types::{NodeId, Now};
+use evencast_types::{NodeId, Now, Roster};
 
 use super::Fleet;
 use super::outpost::Outpost;
-use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::Fitness;
 use crate::post::clock::micros;
@@ -16,18 +15,27 @@ use crate::wire::{Frame, Loan, PostAddress};
 
 impl<S: Suite> Fleet<S> {
     pub fn lends(&self) -> bool {
-        self.plan.lends && !self.posts.is_empty()
+        self.plan.lends
     }
 
-    /// None unless the fleet is for lending. The owner's own `desk` `needs` so long before a tick.
+    /// The names of those among whom this node splits its keys.
+    pub fn lenders(&self, roster: &Roster, me: NodeId) -> Vec<String> {
+        if self.has_posts() {
+            return Vec::new();
+        }
+        let of_venue = roster.lenders().iter().filter(|&&id| self.plan.trusts_venue && id != me);
+        let of_venue = of_venue.filter_map(|&id| Some(&roster.member(id)?.name));
+        self.plan.lenders.iter().chain(of_venue).cloned().collect()
+    }
+
+    /// The owner's own `desk` `needs` so long before a tick.
     pub fn loan(
         &self,
         asked: Now,
-        context: &Context,
         borrower: NodeId,
         (needs, desk): (Duration, &Desk),
-    ) -> Option<Frame<'static>> {
-        self.lends().then_some(())?;
+        is_late: bool,
+    ) -> Frame<'static> {
         let fit = || self.posts.iter().filter(|post| post.standing == Fitness::Fit);
         let address = |post: &Outpost<S>| PostAddress {
             number: post.number.0,
@@ -40,10 +48,10 @@ impl<S: Suite> Fleet<S> {
             needs_us: micros(needs),
             clock_us: self.clock.state().error_us.unwrap_or(u32::MAX),
             posts_out: self.posts.iter().filter(|post| post.is_out(asked.mono)).count() as u8,
-            is_late: self.is_degraded(context) || desk.is_late(asked.mono),
+            is_late: is_late || desk.is_late(asked.mono),
             is_crowded: desk.is_crowded(asked.mono)
                 || fit().any(|post| post.pulse.is_some_and(|it| it.is_crowded)),
         };
-        Some(Frame::Lent { loan, posts: fit().map(address).collect() })
+        Frame::Lent { loan, posts: fit().map(address).collect() }
     }
 }

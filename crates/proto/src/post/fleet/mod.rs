@@ -78,10 +78,12 @@ pub struct FleetPlan {
     /// vouches for. No lie, false fact or seat wins more than the two together.
     pub dense_credit: Duration,
     pub fallback: Fallback,
-    /// Any member may borrow these posts.
+    /// Any member may borrow these posts, and this node's own host.
     pub lends: bool,
     /// The members among whose posts this node splits its keys. Most of them together could read early.
     pub lenders: Vec<String>,
+    /// In place of those, it takes whichever lenders the roster names.
+    pub trusts_venue: bool,
 }
 
 impl Default for FleetPlan {
@@ -93,6 +95,7 @@ impl Default for FleetPlan {
             fallback: Fallback::Late,
             lends: false,
             lenders: Vec::new(),
+            trusts_venue: false,
         }
     }
 }
@@ -123,6 +126,9 @@ pub(crate) struct Fleet<S: Suite> {
     probes_per_s: f64,
     /// The other members that have told this node of a fleet.
     pub other_fleets: usize,
+    /// The deepest queue in the owner's own uplink since its last long calm, and how much of it comes and goes.
+    pub own_queue: Duration,
+    pub own_swing: Duration,
     geometry: Geometry,
     /// For hails and loans. It changes only to shut out a post or the borrowers, since each must then learn it anew.
     fleet_key: [u8; 32],
@@ -154,6 +160,8 @@ impl<S: Suite> Fleet<S> {
             has_fault: false,
             probes_per_s: 0.0,
             other_fleets: 0,
+            own_queue: Duration::ZERO,
+            own_swing: Duration::ZERO,
             geometry: Geometry::default(),
             fleet_key: [0; 32],
             beats: 0,
@@ -355,7 +363,7 @@ impl<S: Suite> Fleet<S> {
             let detours = is_beat.then(|| self.detours_of(&self.posts[place]));
             let (introduction, post) =
                 (Introduction { fleet_key: self.fleet_key, sibling }, &mut self.posts[place]);
-            post.swing = estimator.uplink_swing().min(context.roster.rules().max_delay);
+            post.swing = self.own_swing;
             post.follow_surge(now.mono, are_most_surging);
             has_changed |= post.judge(now, clock, context.roster.rules().max_delay);
             let (standing, ahead_us) = (post.standing, micros(span_of(post.moved_ns)));

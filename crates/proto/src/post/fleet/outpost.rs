@@ -156,11 +156,11 @@ impl<S: Suite> Outpost<S> {
 
     /// How long before its instant a batch must leave for this post.
     pub fn lead(&self) -> Duration {
-        let queued = self.straight_haul().saturating_sub(self.haul(self.calm.0));
-        let surge = self.surge.map_or(Duration::ZERO, |(ns, _)| self.haul(ns));
-        self.detoured_haul().unwrap_or(self.straight_haul())
-            + self.swing.saturating_sub(queued).max(surge.saturating_sub(self.straight_haul()))
-            + self.own_lead()
+        let (calm, straight) = (self.haul(self.calm.0).min(self.straight_haul()), self.straight_haul());
+        let surge = self.surge.map_or(Duration::ZERO, |(ns, _)| self.haul(ns).saturating_sub(calm));
+        let queue = self.swing.max(surge);
+        // A detour leaves by the same link, and may have been timed while that was empty.
+        self.detoured_haul().map_or(straight.max(calm + queue), |haul| haul + queue) + self.own_lead()
     }
 
     /// Its haul is slower than it has lately been. So is the round trip, which no clock's move would make it.

@@ -5,13 +5,15 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_distance::ProbeId;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
 
 use super::audit::Audit;
-use super::lender::{Lender, MOST_UNANSWERED};
+use super::lender::{Lender, MOST_UNANSWERED, bounds};
+use super::soundings::Soundings;
 use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
 use crate::crypto::Suite;
@@ -34,6 +36,8 @@ pub(crate) struct Borrower<S: Suite> {
     asked: Now,
     ask_at: Instant,
     hail_at: Instant,
+    pub soundings: Soundings,
+    pub unsent_soundings: Vec<(NodeId, ProbeId, Bytes)>,
     /// How much longer a queue in this node's own link may make any way than it was when it was timed.
     swing: Duration,
     /// It starts at random, since a loan's key outlasts a run of this node.
@@ -48,6 +52,8 @@ pub(crate) struct Borrower<S: Suite> {
     pub ahead_us: u32,
     /// Most lenders lend in full, so that most peers can open a batch on time.
     pub is_served: bool,
+    /// Most of those that have answered lend only their own hosts.
+    pub lacks_posts: bool,
 }
 
 impl<S: Suite> Borrower<S> {
@@ -61,6 +67,8 @@ impl<S: Suite> Borrower<S> {
             asked,
             ask_at,
             hail_at: Instant::NEVER,
+            soundings: Soundings::new(Instant::NEVER),
+            unsent_soundings: Vec::new(),
             swing: Duration::ZERO,
             counter,
             later,
@@ -69,10 +77,14 @@ impl<S: Suite> Borrower<S> {
             most,
             ahead_us,
             is_served,
+            lacks_posts: false,
         }
     }
 
     pub fn set_lenders(&mut self, now: Instant, names: &[String]) {
+        if self.lenders.iter().map(|lender| &lender.name).eq(names) {
+            return;
+        }
         let mut old = std::mem::take(&mut self.lenders);
         for name in names.iter().take(MOST_LENDERS) {
             let known = old.extract_if(.., |lender| lender.name == *name).next();
@@ -80,6 +92,7 @@ impl<S: Suite> Borrower<S> {
         }
         self.audit = Audit::default();
         self.ask_at = if names.is_empty() { Instant::NEVER } else { now };
+        self.soundings = Soundings::new(self.ask_at);
         self.take_stock();
     }
 
@@ -93,12 +106,16 @@ impl<S: Suite> Borrower<S> {
             .map_or(Instant::NEVER, |(&(at, ..), _)| at)
             .min(self.ask_at)
             .min(self.hail_at)
+            .min(self.soundings.due)
     }
 
     pub fn handle_timeout(&mut self, now: Now, context: &mut Context) {
         while let Some(entry) = self.later.first_entry().filter(|entry| entry.key().0 <= now.mono) {
             let (to, frames) = entry.remove();
             context.send_frames([to], &frames);
+        }
+        if now.mono >= self.soundings.due {
+            self.sound(now);
         }
         if now.mono < self.ask_at {
             return;
@@ -115,6 +132,35 @@ impl<S: Suite> Borrower<S> {
             context.send_to_all(lender.id, &Frame::Borrow {});
         }
         self.take_stock();
+    }
+
+    fn sound(&mut self, now: Now) {
+        let volley = self.soundings.begin(now, self.lenders.len(), &mut self.rng);
+        let sounding = |(place, lender): (usize, &Lender<S>)| {
+            Some((
+                lender.loan().and(lender.id)?,
+                Soundings::probe_id(volley, place),
+                Frame::Sound { volley }.to_bytes(),
+            ))
+        };
+        self.unsent_soundings = self.lenders.iter().enumerate().filter_map(sounding).collect();
+    }
+
+    /// The queue on this node's way out, if this answer shows one.
+    pub fn handle_sounded(
+        &mut self,
+        arrived: Now,
+        own_clock_us: Option<u32>,
+        from: NodeId,
+        volley: u32,
+        came: WallTime,
+    ) -> Option<Duration> {
+        let (place, count) =
+            (self.lenders.iter().position(|lender| lender.id == Some(from))?, self.lenders.len());
+        let lender = &mut self.lenders[place];
+        let bounds = bounds(own_clock_us?, lender.loan()?);
+        self.soundings
+            .handle_answer(volley, (place, count), |left| lender.quickest.rise([left, came], arrived, bounds))
     }
 
     /// While there are orders, a lender's loss must be seen soon.
@@ -142,13 +188,7 @@ impl<S: Suite> Borrower<S> {
         self.take_stock();
     }
 
-    /// What slows the ways to most lenders counts too, whether or not this node's probes have seen it.
     pub fn set_swing(&mut self, now: Instant, swing: Duration) {
-        let mut rises: SmallVec<[_; MOST_LENDERS]> =
-            self.lenders.iter().map(|it| it.loan().map_or(Duration::ZERO, |_| it.rise)).collect();
-        rises.sort_unstable_by(|a, b| b.cmp(a));
-        let rise = rises.get(needed(rises.len()) - 1).copied().unwrap_or_default();
-        let swing = swing.max(rise.min(self.most / 2));
         if std::mem::replace(&mut self.swing, swing) > swing + feed::SLACK {
             self.lenders.iter_mut().for_each(Lender::doubt_needs);
             self.hail_at = now;
@@ -184,26 +224,36 @@ impl<S: Suite> Borrower<S> {
     fn take_stock(&mut self) {
         let mut whole = 0;
         for (place, lender) in self.lenders.iter().enumerate() {
-            if lender.needs(self.most).is_none() {
+            if lender.needs(self.most, self.swing).is_none() {
                 self.audit.excuse(place);
             }
-            whole += usize::from(lender.state(self.most, self.audit.withholds(place)) == Lending::Lends);
+            whole += usize::from(
+                lender.state(self.most, self.swing, self.audit.withholds(place)) == Lending::Lends,
+            );
         }
         self.is_served = whole >= needed(self.lenders.len());
+        let count = |has_posts| self.lenders.iter().filter(|it| it.has_posts() == Some(has_posts)).count();
+        self.lacks_posts = count(false) > count(true);
         let answering = self.lenders.iter().filter(|lender| lender.loan().is_some());
         self.ahead_us = micros(span_of(own_gain_ns(answering.map(|lender| lender.drift.moved_ns()))));
     }
 
-    /// What the loans ask of a batch, for a node whose clock makes it this late. None while no lender could be
-    /// spared. No one lender can delay every order: the slowest is not waited for, and it takes two crowded ones.
-    pub fn terms(&self, now: Now, lateness: Duration) -> Option<Borrowing> {
+    /// What the lenders need, but for the slowest, so that no one lender can delay every order. None while no lender
+    /// could be spared.
+    pub fn lead(&self) -> Option<Duration> {
         let mut needs: SmallVec<[_; MOST_LENDERS]> =
-            self.lenders.iter().filter_map(|lender| lender.needs(self.most)).collect();
-        (needs.len() > needed(self.lenders.len())).then_some(())?;
+            self.lenders.iter().filter_map(|lender| lender.needs(self.most, self.swing)).collect();
         needs.sort_unstable();
+        (needs.len() > needed(self.lenders.len())).then(|| needs[needs.len() - 2])
+    }
+
+    /// What the loans ask of a batch, for a node whose clock makes it this late. It takes two crowded lenders to slow it.
+    pub fn terms(&self, now: Now, lateness: Duration) -> Option<Borrowing> {
+        let lead = self.lead()?;
         let crowded = self.lenders.iter().filter(|it| it.loan().is_some_and(|loan| loan.is_crowded)).count();
         Some(Borrowing {
-            lead: needs[needs.len() - 2] + feed::SLACK + lateness + self.swing,
+            lead: lead + feed::SLACK + lateness + self.swing,
+            swing: self.swing,
             lenders: self.lenders.len(),
             tick: now.mono - Duration::from_nanos((now.wall - lateness).as_nanos() % TICK.as_nanos() as u64),
             spacing: if crowded > 1 { TICK * SURE_TICKS } else { Duration::ZERO },
@@ -214,7 +264,7 @@ impl<S: Suite> Borrower<S> {
         self.lenders
             .iter()
             .zip(0..)
-            .map(|(it, place)| it.status(self.most, self.audit.withholds(place)))
+            .map(|(it, place)| it.status(self.most, self.swing, self.audit.withholds(place)))
             .collect()
     }
 
@@ -237,7 +287,7 @@ impl<S: Suite> Borrower<S> {
         for (lender, share) in self.lenders.iter().zip(shares) {
             let Some(((_, cipher), id)) = lender.loan.as_ref().zip(lender.id) else { continue };
             let frames = Frame::Hold { tick, share }.to_bytes();
-            later.push((feed_time(lender.node_needs), id, frames.clone()));
+            later.push((feed_time(lender.node_needs(self.swing)), id, frames.clone()));
             for (address, needs) in lender.posts.iter().filter_map(|post| Some((post.address, post.needs?))) {
                 feedings.push(Feeding { at: feed_time(needs), post: links.len(), payload: payloads.len() });
                 links.push(Some(burst::Link { source_port: None, address, cipher: cipher.clone() }));

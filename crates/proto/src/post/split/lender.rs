@@ -6,8 +6,9 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use super::LoanKey;
+use super::soundings::Quickest;
 use crate::crypto::Suite;
-use crate::post::clock::{micros, span_of};
+use crate::post::clock::micros;
 use crate::post::drift::{Crossing, Drift};
 use crate::post::{LenderStatus, Lending, MOST_POSTS, PostNumber, siblings};
 use crate::wire::{Loan, PostAddress};
@@ -25,8 +26,6 @@ const HAILS_AT_ONCE: usize = 16;
 const LEAST_RISE: Duration = Duration::from_millis(1);
 /// A post's need is by this node's clock, so it is asked again once that has moved by this much.
 const REHAIL_NS: u64 = 500_000;
-/// The quickest way to the lender's node is remembered for this long. One that is slower by less has not risen.
-const CALM: (Duration, i64) = (Duration::from_secs(60), 3_000_000);
 
 pub(super) struct LentPost {
     number: u8,
@@ -47,24 +46,42 @@ pub(super) struct Lender<S: Suite> {
     pub unanswered: u8,
     pub loan: Option<(Loan, S::Cipher)>,
     pub posts: Vec<LentPost>,
-    /// How long before its tick a share must leave for the lender's node.
-    pub node_needs: Duration,
-    /// The same for the slowest of its posts, if enough have answered.
+    /// The way to the lender's node, when it was last asked.
+    there_ns: i64,
+    /// How long before its tick a share must leave for the slowest of its posts, if enough have answered.
     needs: Option<Duration>,
     pub drift: Drift,
     /// The drift by which the posts were last hailed.
     hailed_ns: i64,
-    /// The quickest way to the lender's node of late, and when that is forgotten.
-    calm: (i64, Instant),
-    /// How much longer that way is now.
-    pub rise: Duration,
+    pub quickest: Quickest,
 }
 
 impl<S: Suite> Lender<S> {
     pub fn new(name: String) -> Self {
-        let (id, unanswered, loan, posts, node_needs, needs, drift, hailed_ns, calm, rise) =
-            Default::default();
-        Self { name, id, unanswered, loan, posts, node_needs, needs, drift, hailed_ns, calm, rise }
+        let (id, unanswered, loan, posts, there_ns, needs, drift, hailed_ns) = Default::default();
+        Self {
+            name,
+            id,
+            unanswered,
+            loan,
+            posts,
+            there_ns,
+            needs,
+            drift,
+            hailed_ns,
+            quickest: Quickest::new(),
+        }
+    }
+
+    /// By its last answer, however old.
+    pub fn has_posts(&self) -> Option<bool> {
+        self.loan.as_ref().map(|(loan, _)| loan.posts_out > 0 || !self.posts.is_empty())
+    }
+
+    /// How long before its tick a share must leave for the lender's node, but for the `swing` of this node's queue.
+    pub fn node_needs(&self, swing: Duration) -> Duration {
+        let needs_us = self.loan.as_ref().map_or(0, |(loan, _)| loan.needs_us);
+        self.quickest.unqueued(self.there_ns, swing) + Duration::from_micros(needs_us.into())
     }
 
     /// None unless it answers.
@@ -72,9 +89,11 @@ impl<S: Suite> Lender<S> {
         self.loan.as_ref().filter(|_| self.unanswered <= MOST_UNANSWERED).map(|(loan, _)| loan)
     }
 
-    /// None while its posts cannot be used.
-    pub fn needs(&self, most: Duration) -> Option<Duration> {
-        self.loan().and(self.needs).filter(|&needs| needs <= most)
+    /// The same for its slowest post, or for its node if it has none. None while they cannot be used.
+    pub fn needs(&self, most: Duration, swing: Duration) -> Option<Duration> {
+        self.loan()?;
+        let needs = if self.has_posts()? { self.needs? } else { self.node_needs(swing) };
+        (needs <= most).then_some(needs)
     }
 
     pub fn handle_lent(
@@ -85,20 +104,15 @@ impl<S: Suite> Lender<S> {
         posts: &[PostAddress],
     ) {
         let (now, there) = (arrived.mono, WallTime::from_nanos(loan.asked_ns));
-        let (there_ns, back_ns) = (there.nanos_after(asked.wall), arrived.wall.nanos_after(there));
-        self.node_needs = span_of(there_ns) + Duration::from_micros(loan.needs_us.into());
+        self.there_ns = there.nanos_after(asked.wall);
         if let Some(own_us) = own_clock_us {
-            let bounds = Duration::from_micros(u64::from(own_us) + u64::from(loan.clock_us));
-            self.drift.observe(now, Crossing { there_ns, back_ns, bounds });
+            let (there_ns, back_ns) = (self.there_ns, arrived.wall.nanos_after(there));
+            self.drift.observe(now, Crossing { there_ns, back_ns, bounds: bounds(own_us, &loan) });
         }
         let has_moved = self.hailed_ns.abs_diff(self.drift.moved_ns()) > REHAIL_NS;
         if has_moved {
             self.hailed_ns = self.drift.moved_ns();
         }
-        if has_moved || now >= self.calm.1 || there_ns <= self.calm.0.saturating_add(CALM.1) {
-            self.calm = (there_ns, now + CALM.0);
-        }
-        self.rise = span_of(there_ns.saturating_sub(self.calm.0));
 
         let lent = |&PostAddress { number, ip, port }| {
             let address = SocketAddrV4::new(ip.into(), port);
@@ -151,24 +165,29 @@ impl<S: Suite> Lender<S> {
         self.needs = needs.max().filter(|_| silent * SILENT_PARTS <= self.posts.len());
     }
 
-    pub fn state(&self, most: Duration, withholds: bool) -> Lending {
+    pub fn state(&self, most: Duration, swing: Duration, withholds: bool) -> Lending {
         match self.loan() {
             None => Lending::Refuses,
-            Some(_) if self.posts.is_empty() => Lending::PostsOut,
-            Some(_) if self.needs(most).is_none() => Lending::PostsUnheard,
+            Some(loan) if self.posts.is_empty() && loan.posts_out > 0 => Lending::PostsOut,
+            Some(_) if self.needs(most, swing).is_none() => Lending::PostsUnheard,
             Some(_) if withholds => Lending::Withholds,
             Some(loan) if loan.is_late => Lending::Late,
             Some(_) => Lending::Lends,
         }
     }
 
-    pub fn status(&self, most: Duration, withholds: bool) -> LenderStatus {
+    pub fn status(&self, most: Duration, swing: Duration, withholds: bool) -> LenderStatus {
         LenderStatus {
             name: self.name.clone(),
-            state: self.state(most, withholds),
+            state: self.state(most, swing, withholds),
             posts_out: self.loan().map_or(0, |loan| loan.posts_out.into()),
             is_crowded: self.loan().is_some_and(|loan| loan.is_crowded),
-            lead_us: self.needs(most).map(micros),
+            lead_us: self.needs(most, swing).map(micros),
         }
     }
+}
+
+/// How far apart the borrower's clock and the lender's may be.
+pub(super) fn bounds(own_clock_us: u32, loan: &Loan) -> Duration {
+    Duration::from_micros(u64::from(own_clock_us) + u64::from(loan.clock_us))
 }

@@ -10,9 +10,11 @@ pub(crate) mod desk;
 pub(crate) mod gather;
 mod lender;
 pub(crate) mod shamir;
+mod soundings;
 
 use std::time::Duration;
 
+pub use evencast_types::{LEAST_LENDERS, MOST_LENDERS};
 use evencast_types::{NodeId, WallTime};
 
 use crate::crypto::Suite;
@@ -22,9 +24,6 @@ use crate::session::seal::first_word;
 pub(crate) const TICK: Duration = Duration::from_millis(3);
 /// A borrower's shares are sure of their place at a crowded desk if they come this many ticks apart.
 pub(crate) const SURE_TICKS: u32 = 3;
-/// With fewer, either one lender could read early or none could be spared.
-pub const LEAST_LENDERS: usize = 3;
-pub const MOST_LENDERS: usize = 16;
 
 /// How many shares give the key.
 pub fn needed(lenders: usize) -> usize {

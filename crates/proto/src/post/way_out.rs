@@ -1,0 +1,80 @@
+//! Whether a sender may time copies from its own host.
+//!
+//! A queue that changes while a burst leaves delays some copies and not others, and no margin can undo that. So one sight
+//! of a queue closes the way, and only a long calm opens it again.
+
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_types::{Instant, Roster};
+
+use super::MOST_QUEUE;
+
+/// A queue is remembered for this long at least. Each new one pays for under a second, so for under 1% of the time.
+const CALM: Duration = Duration::from_secs(120);
+/// A queue that was sounded is taken to be there still for this long.
+const SOUNDED_LASTS: Duration = Duration::from_secs(5);
+/// A queue that comes and goes counts from this depth. A steady one so short may be the host's access link.
+const LEAST_SWING: Duration = Duration::from_micros(500);
+
+/// The most that was seen in the last span, or in the one before it.
+pub(crate) struct Peak<T> {
+    span: Duration,
+    most: [Option<T>; 2],
+    until: Instant,
+}
+
+impl<T: Copy + Ord> Peak<T> {
+    pub fn new(span: Duration) -> Self {
+        Self { span, most: [None; 2], until: Instant::ZERO }
+    }
+
+    pub fn add(&mut self, now: Instant, value: T) -> T {
+        if now >= self.until {
+            let last = self.most[0].filter(|_| now < self.until + self.span);
+            (self.most, self.until) = ([None, last], now + self.span);
+        }
+        self.most[0] = self.most[0].max(Some(value));
+        self.most.into_iter().flatten().fold(value, T::max)
+    }
+}
+
+pub(crate) struct WayOut {
+    queues: Peak<Duration>,
+    swings: Peak<Duration>,
+    sounded: Peak<Duration>,
+    /// The deepest queue since the last long calm. While it is not zero, other hosts time this node's copies if any can.
+    pub queue: Duration,
+    /// The most by which that has delayed what leaves, beyond what it does at its shortest.
+    pub swing: Duration,
+    /// The copies that this host timed now would not land together, or would not if a neighbour so chose.
+    pub is_unfair: bool,
+    /// Whether a neighbour is set back, at this revision of the estimates.
+    has_margin: Option<(u64, bool)>,
+}
+
+impl WayOut {
+    pub fn new() -> Self {
+        let (queue, swing, is_unfair, has_margin) = Default::default();
+        let [queues, swings, sounded] = [CALM, CALM, SOUNDED_LASTS].map(Peak::new);
+        Self { queues, swings, sounded, queue, swing, is_unfair, has_margin }
+    }
+
+    /// `sounded` is a queue that the ways to its lenders have just shown.
+    pub fn observe(&mut self, now: Instant, roster: &Roster, estimator: &dyn Estimator, sounded: Duration) {
+        let over = |least, depth| if depth > least { depth } else { Duration::ZERO };
+        let swing = over(LEAST_SWING, estimator.uplink_swing()).max(self.sounded.add(now, sounded));
+        let (queue, swing) =
+            (over(MOST_QUEUE, estimator.uplink_queue()), swing.min(roster.rules().max_delay));
+        (self.queue, self.swing) = (self.queues.add(now, queue.max(swing)), self.swings.add(now, swing));
+        self.is_unfair =
+            swing > MOST_QUEUE || (!queue.is_zero() && self.sets_a_neighbour_back(roster, estimator));
+    }
+
+    fn sets_a_neighbour_back(&mut self, roster: &Roster, estimator: &dyn Estimator) -> bool {
+        let revision = estimator.revision();
+        self.has_margin.take_if(|it| it.0 != revision);
+        let find = || (revision, roster.ids().iter().any(|&id| estimator.margin(id) > MOST_QUEUE));
+        self.has_margin.get_or_insert_with(find).1
+    }
+}

@@ -1,0 +1,76 @@
+//! Queues in publishers' uplinks, with lenders to turn to and without.
+
+use evencast_colluders::cast;
+use evencast_measure::Variant;
+use evencast_proto::fairness::Reason;
+use evencast_world::{ProfileName, RunOptions, Vouch};
+
+use crate::duel::{options, run};
+use crate::each_form::each_form;
+
+const MOST_HEAD_START_US: f64 = 500.0;
+
+fn with_lenders(attack: &str) -> RunOptions {
+    RunOptions { vouch: Vouch::All, pin_subnets: true, lenders: 5, seconds: 7.0, ..options(attack) }
+}
+
+#[test]
+fn no_queue_at_a_sender_that_has_lenders_leaves_a_head_start_after_a_second() {
+    for attack in each_form("queue-at-sender") {
+        let report = run(&with_lenders(&attack.to_string()), Variant::Attacked, |_| ()).0.report;
+        let head_start_us = report.settled_head_start_us;
+        assert!(
+            head_start_us.count > 500 && head_start_us.p99.is_some_and(|us| us <= MOST_HEAD_START_US),
+            "{attack}: {head_start_us:?}"
+        );
+        assert_eq!(report.refused + report.deliveries.missing, 0, "{attack}");
+    }
+}
+
+#[test]
+fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
+    let options = RunOptions { traitors: 1, ..with_lenders("queue-at-sender:form=flicker-out") };
+    let head_start_us = run(&options, Variant::Attacked, |_| ()).0.report.settled_head_start_us;
+    assert!(head_start_us.p99.is_some_and(|us| us <= MOST_HEAD_START_US), "{head_start_us:?}");
+}
+
+#[test]
+fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_in_time() {
+    for posts in [4, 60] {
+        let options = RunOptions {
+            posts,
+            lenders: 0,
+            seconds: 4.0,
+            ..with_lenders("queue-at-sender:form=flicker-out:lie=30ms")
+        };
+        let report = run(&options, Variant::Attacked, |_| ()).0.report;
+        let fleets = report.extra["fleets"].as_object().unwrap();
+        assert!(fleets.values().all(|fleet| fleet["own_peers"] == 0), "{posts} posts");
+        let report = run(&RunOptions { borrow: true, ..options }, Variant::Attacked, |_| ()).0.report;
+        // The posts' clocks differ by up to 800 us.
+        assert!(
+            report.settled_head_start_us.p99.is_some_and(|us| us < 1000.0),
+            "{posts} posts: {:?}",
+            report.settled_head_start_us
+        );
+    }
+}
+
+#[test]
+fn jitter_sends_nobody_to_the_lenders() {
+    let options = RunOptions { profile: ProfileName::Internet, attack: None, ..with_lenders("") };
+    assert_eq!(run(&options, Variant::Honest, |_| ()).0.report.extra["counters"]["batches_split"], 0);
+}
+
+#[test]
+fn a_sender_with_no_other_way_out_says_that_its_uplink_is_why_it_is_degraded() {
+    for form in ["flicker-out", "queue-beside-publisher"] {
+        let options =
+            RunOptions { lenders: 0, seconds: 2.0, ..with_lenders(&format!("queue-at-sender:form={form}")) };
+        let (busiest, simulation) = (
+            cast(&options, Variant::Attacked).unwrap().0.busiest(),
+            run(&options, Variant::Attacked, |_| ()).1,
+        );
+        assert!(simulation.core(busiest).unwrap().reasons().any(|reason| reason == Reason::Uplink), "{form}");
+    }
+}
