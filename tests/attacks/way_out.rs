@@ -36,7 +36,7 @@ fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
 
 #[test]
 fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_in_time() {
-    for posts in [4, 60] {
+    for posts in [2, 60] {
         let options = RunOptions {
             posts,
             lenders: 0,
@@ -45,7 +45,8 @@ fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_
         };
         let report = run(&options, Variant::Attacked, |_| ()).0.report;
         let fleets = report.extra["fleets"].as_object().unwrap();
-        assert!(fleets.values().all(|fleet| fleet["own_peers"] == 0), "{posts} posts");
+        let queued: Vec<_> = fleets.values().filter(|fleet| fleet["uplink_queue_us"] != 0).collect();
+        assert!(!queued.is_empty() && queued.iter().all(|fleet| fleet["own_peers"] == 0), "{queued:?}");
         let report = run(&RunOptions { borrow: true, ..options }, Variant::Attacked, |_| ()).0.report;
         // The posts' clocks differ by up to 800 us.
         assert!(

@@ -47,8 +47,9 @@ fn a_publisher_whose_uplink_pulses_has_the_venues_lenders_time_its_orders() {
     let smeared = leads_ns.filter(|&ns| ns > 30_000_000).count();
     assert!(!crate::IS_QUIET || smeared < TRADED / 10, "{smeared}");
     eventually("its keys were split", || status().totals.protocol.batches_split > 0);
+    let doctor = format!("doctor --config {}/0/node.toml", up.directory.display());
     eventually("doctor names the neighbour", || {
-        let printed = String::from_utf8(up.at("publisher", "doctor").output().unwrap().stdout).unwrap();
+        let printed = String::from_utf8(up.at("publisher", &doctor).output().unwrap().stdout).unwrap();
         printed.contains(r#"it is shared with "neighbour"; other hosts time"#)
     });
 }

@@ -79,7 +79,13 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn review_way_out(&mut self, now: Instant, sounded: Duration) {
-        self.way_out.observe(now, &self.context.roster, self.estimator.as_ref(), sounded);
+        self.way_out.observe(
+            now,
+            &self.context.roster,
+            self.estimator.as_ref(),
+            sounded,
+            self.fleet.has_posts(),
+        );
         (self.fleet.own_queue, self.fleet.own_swing) = (self.way_out.queue, self.way_out.swing);
         self.borrower.set_swing(now, self.way_out.swing);
     }

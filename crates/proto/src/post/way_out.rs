@@ -14,8 +14,6 @@ use super::MOST_QUEUE;
 const CALM: Duration = Duration::from_secs(120);
 /// A queue that was sounded is taken to be there still for this long.
 const SOUNDED_LASTS: Duration = Duration::from_secs(5);
-/// A queue that comes and goes counts from this depth. A steady one so short may be the host's access link.
-const LEAST_SWING: Duration = Duration::from_micros(500);
 
 /// The most that was seen in the last span, or in the one before it.
 pub(crate) struct Peak<T> {
@@ -40,10 +38,10 @@ impl<T: Copy + Ord> Peak<T> {
 }
 
 pub(crate) struct WayOut {
-    queues: Peak<Duration>,
     swings: Peak<Duration>,
     sounded: Peak<Duration>,
-    /// The deepest queue since the last long calm. While it is not zero, other hosts time this node's copies if any can.
+    /// The queue that stands, or the deepest since the last long calm. While there is one, other hosts time this
+    /// node's copies if any can.
     pub queue: Duration,
     /// The most by which that has delayed what leaves, beyond what it does at its shortest.
     pub swing: Duration,
@@ -56,19 +54,29 @@ pub(crate) struct WayOut {
 impl WayOut {
     pub fn new() -> Self {
         let (queue, swing, is_unfair, has_margin) = Default::default();
-        let [queues, swings, sounded] = [CALM, CALM, SOUNDED_LASTS].map(Peak::new);
-        Self { queues, swings, sounded, queue, swing, is_unfair, has_margin }
+        let [swings, sounded] = [CALM, SOUNDED_LASTS].map(Peak::new);
+        Self { swings, sounded, queue, swing, is_unfair, has_margin }
     }
 
     /// `sounded` is a queue that the ways to its lenders have just shown.
-    pub fn observe(&mut self, now: Instant, roster: &Roster, estimator: &dyn Estimator, sounded: Duration) {
-        let over = |least, depth| if depth > least { depth } else { Duration::ZERO };
-        let swing = over(LEAST_SWING, estimator.uplink_swing()).max(self.sounded.add(now, sounded));
-        let (queue, swing) =
-            (over(MOST_QUEUE, estimator.uplink_queue()), swing.min(roster.rules().max_delay));
-        (self.queue, self.swing) = (self.queues.add(now, queue.max(swing)), self.swings.add(now, swing));
+    pub fn observe(
+        &mut self,
+        now: Instant,
+        roster: &Roster,
+        estimator: &dyn Estimator,
+        sounded: Duration,
+        has_posts: bool,
+    ) {
+        // A router's answer cannot tell a shorter one from this host's access link.
+        let over = |depth| if depth > MOST_QUEUE { depth } else { Duration::ZERO };
+        let swing = over(estimator.uplink_swing()).max(self.sounded.add(now, sounded));
+        let (queue, swing) = (over(estimator.uplink_queue()), swing.min(roster.rules().max_delay));
         self.is_unfair =
             swing > MOST_QUEUE || (!queue.is_zero() && self.sets_a_neighbour_back(roster, estimator));
+        // A steady queue delays all of a lone sender's copies alike, but not those of its posts.
+        let queue = if self.is_unfair || has_posts { queue } else { Duration::ZERO };
+        self.swing = self.swings.add(now, swing);
+        self.queue = queue.max(self.swing);
     }
 
     fn sets_a_neighbour_back(&mut self, roster: &Roster, estimator: &dyn Estimator) -> bool {
