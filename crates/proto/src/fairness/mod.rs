@@ -7,7 +7,7 @@
 mod claim;
 mod clock;
 mod floor;
-mod shortfall;
+pub(crate) mod shortfall;
 mod spread;
 mod standing;
 mod window;

@@ -15,7 +15,7 @@ use crate::context::Context;
 
 /// Besides those that may be lying, this share of the peers may be late. Each of them is told so.
 const FAIR_DESPITE_PERCENT: usize = 5;
-const WITHHELD_AFTER: Duration = Duration::from_millis(2);
+pub(crate) const WITHHELD_AFTER: Duration = Duration::from_millis(2);
 const SHORTEST_REST: Duration = Duration::from_millis(100);
 /// So a count costs the same each second in a venue of any size.
 const REST_FOR_EACH_PEER: Duration = Duration::from_millis(5);

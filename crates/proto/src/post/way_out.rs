@@ -9,6 +9,7 @@ use evencast_distance::Estimator;
 use evencast_types::{Instant, Roster};
 
 use super::MOST_QUEUE;
+use crate::fairness::shortfall::WITHHELD_AFTER;
 
 /// A queue is remembered for this long at least. Each new one pays for under a second, so for under 1% of the time.
 const CALM: Duration = Duration::from_secs(120);
@@ -82,7 +83,7 @@ impl WayOut {
     fn sets_a_neighbour_back(&mut self, roster: &Roster, estimator: &dyn Estimator) -> bool {
         let revision = estimator.revision();
         self.has_margin.take_if(|it| it.0 != revision);
-        let find = || (revision, roster.ids().iter().any(|&id| estimator.margin(id) > MOST_QUEUE));
+        let find = || (revision, roster.ids().iter().any(|&id| estimator.margin(id) > WITHHELD_AFTER));
         self.has_margin.get_or_insert_with(find).1
     }
 }
