@@ -14,6 +14,10 @@ fn with_lenders(attack: &str) -> RunOptions {
     RunOptions { vouch: Vouch::All, pin_subnets: true, lenders: 5, seconds: 7.0, ..options(attack) }
 }
 
+fn alone(form: &str) -> RunOptions {
+    RunOptions { lenders: 0, seconds: 4.0, ..with_lenders(&format!("queue-at-sender:form={form}:lie=30ms")) }
+}
+
 #[test]
 fn no_queue_at_a_sender_that_has_lenders_leaves_a_head_start_after_a_second() {
     for attack in each_form("queue-at-sender") {
@@ -35,29 +39,6 @@ fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
 }
 
 #[test]
-fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_in_time() {
-    for posts in [2, 60] {
-        let options = RunOptions {
-            posts,
-            lenders: 0,
-            seconds: 4.0,
-            ..with_lenders("queue-at-sender:form=flicker-out:lie=30ms")
-        };
-        let report = run(&options, Variant::Attacked, |_| ()).0.report;
-        let fleets = report.extra["fleets"].as_object().unwrap();
-        let queued: Vec<_> = fleets.values().filter(|fleet| fleet["uplink_queue_us"] != 0).collect();
-        assert!(!queued.is_empty() && queued.iter().all(|fleet| fleet["own_peers"] == 0), "{queued:?}");
-        let report = run(&RunOptions { borrow: true, ..options }, Variant::Attacked, |_| ()).0.report;
-        // The posts' clocks differ by up to 800 us.
-        assert!(
-            report.settled_head_start_us.p99.is_some_and(|us| us < 1000.0),
-            "{posts} posts: {:?}",
-            report.settled_head_start_us
-        );
-    }
-}
-
-#[test]
 fn jitter_sends_nobody_to_the_lenders() {
     let options = RunOptions { profile: ProfileName::Internet, attack: None, ..with_lenders("") };
     assert_eq!(run(&options, Variant::Honest, |_| ()).0.report.extra["counters"]["batches_split"], 0);
@@ -65,9 +46,9 @@ fn jitter_sends_nobody_to_the_lenders() {
 
 #[test]
 fn a_sender_with_no_other_way_out_says_that_its_uplink_is_why_it_is_degraded() {
-    for form in ["flicker-out", "queue-beside-publisher"] {
-        let options =
-            RunOptions { lenders: 0, seconds: 2.0, ..with_lenders(&format!("queue-at-sender:form={form}")) };
+    // Neither of two posts stands near their owner.
+    for (form, posts) in [("flicker-out", 0), ("queue-beside-publisher", 0), ("flicker-out", 2)] {
+        let options = RunOptions { posts, ..alone(form) };
         let (busiest, simulation) = (
             cast(&options, Variant::Attacked).unwrap().0.busiest(),
             run(&options, Variant::Attacked, |_| ()).1,

@@ -54,10 +54,11 @@ impl<S: Suite, L: Store> Core<S, L> {
                 true => !self.borrower.is_served,
                 false => self.wants_lenders() && !self.fleet.serves_most,
             },
-            times_through_a_queue: match self.fleet.has_posts() {
-                true => self.way_out.queue > MOST_QUEUE && self.fleet.leaves_peers(&self.context),
-                false => self.way_out.is_unfair && !is_borrowing,
-            },
+            times_through_a_queue: !is_borrowing
+                && match self.fleet.has_posts() {
+                    true => self.way_out.queue > MOST_QUEUE && self.fleet.leaves_peers,
+                    false => self.way_out.is_unfair,
+                },
             posts_fall_short: !is_borrowing && self.fleet.is_degraded(&self.context),
         }
     }

@@ -129,6 +129,8 @@ pub(crate) struct Fleet<S: Suite> {
     /// The deepest queue in the owner's own uplink since its last long calm, and how much of it comes and goes.
     pub own_queue: Duration,
     pub own_swing: Duration,
+    /// There is such a queue, and no post has taken over some of the owner's own peers.
+    pub leaves_peers: bool,
     geometry: Geometry,
     /// For hails and loans. It changes only to shut out a post or the borrowers, since each must then learn it anew.
     fleet_key: [u8; 32],
@@ -162,6 +164,7 @@ impl<S: Suite> Fleet<S> {
             other_fleets: 0,
             own_queue: Duration::ZERO,
             own_swing: Duration::ZERO,
+            leaves_peers: false,
             geometry: Geometry::default(),
             fleet_key: [0; 32],
             beats: 0,
@@ -384,6 +387,8 @@ impl<S: Suite> Fleet<S> {
             self.stir_all(now.mono, context);
         }
         self.has_fault = self.finds_fault(now.mono);
+        self.leaves_peers = !self.own_queue.is_zero()
+            && context.roster.ids().iter().any(|&peer| context.most_credit(peer).is_some());
         self.go_on_with_lap(now.mono, context);
     }
 

@@ -11,10 +11,10 @@ use super::ward::{Placing, Ward};
 use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::message::{Duty, Leg, Serve};
 use crate::post::status::is_many;
-use crate::post::{Fitness, MOST_QUEUE};
 
 const LAP: Duration = Duration::from_secs(1);
 /// A fleet becomes dense above the second share of peers with a host near them, and stays so above the
@@ -80,12 +80,7 @@ impl<S: Suite> Fleet<S> {
             plan: &plan,
             is_dense: self.is_dense,
             is_searching: self.is_searching,
-            // A sparse fleet credits any leg, so every post is then better than an owner whose uplink pulses.
-            own_queue_us: if self.own_swing > MOST_QUEUE && !self.is_dense {
-                u32::MAX
-            } else {
-                micros(self.own_queue)
-            },
+            own_queue_us: micros(self.own_queue),
             posts: &prospects,
             geometry: &geometry,
             patience: patience + PATIENCE.1,

@@ -35,11 +35,6 @@ impl<S: Suite> Fleet<S> {
         self.posts.iter().filter(|post| post.serves()).count()
     }
 
-    /// Whether the owner serves any peer itself.
-    pub fn leaves_peers(&self, context: &Context) -> bool {
-        context.roster.ids().iter().any(|&peer| context.most_credit(peer).is_some())
-    }
-
     pub fn is_degraded(&self, context: &Context) -> bool {
         self.has_fault
             || is_many(
