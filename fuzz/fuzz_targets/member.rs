@@ -8,6 +8,9 @@ mod memory_store;
 #[allow(dead_code)]
 #[path = "../../crates/proto/tests/venue/net.rs"]
 mod net;
+#[allow(dead_code)]
+#[path = "../../crates/proto/tests/venue/taping.rs"]
+mod taping;
 
 use std::time::Duration;
 

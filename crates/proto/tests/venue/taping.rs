@@ -1,7 +1,8 @@
 //! The tape of a [`Net`], and the history of rosters that it needs.
 
 use evencast_ideal::{Habits, Observed, Tape, Venue};
-use evencast_proto::{Core, Production, Record};
+use evencast_proto::notice::Notice;
+use evencast_proto::{Core, Production, Record, TapeNews};
 use evencast_types::{Committee, Ending, Instant, KeyEnd, KeySpan, NodeId, Now, Roster};
 
 use crate::memory_store::MemoryStore;
@@ -37,7 +38,7 @@ impl Venue for Net {
     fn observe(&mut self, clerk: NodeId) -> Observed {
         let (now, node) = (self.clock(clerk.index()), &mut self.nodes[clerk.index()]);
         let observed = observe(node.core.as_mut().unwrap(), now, &mut node.observed);
-        node.notices.extend(observed.news.iter().cloned().filter_map(crate::holds::as_notice));
+        node.notices.extend(observed.news.iter().cloned().filter_map(as_notice));
         observed
     }
 }
@@ -114,4 +115,8 @@ pub fn succeeding(old: &Roster, new: &Roster) -> Roster {
         .with_digests((0..=number).map(|it| old.digest_of(it).unwrap_or([it as u8; 32])).collect())
         .with_committees(committees)
         .with_retired_ids(gone.collect())
+}
+
+fn as_notice((at, news): (Now, TapeNews)) -> Option<(Now, Notice)> {
+    if let TapeNews::Notice(notice) = news { Some((at, *notice)) } else { None }
 }
