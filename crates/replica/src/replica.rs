@@ -415,13 +415,22 @@ impl<S: Suite> Replica<S> {
     }
 
     fn call_the_roll(&mut self, now: Instant, stream: &impl Stream) {
-        if !self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() && stream.has_started() {
+        // An entry may never fit on the disk, and the clerk's file cannot shrink until the tape has passed it.
+        let is_refused = matches!(self.trouble, Some(Trouble::Disk(_)));
+        if (is_refused || !self.is_caught_up)
+            && self.roll_call.is_none()
+            && self.jump.is_none()
+            && stream.has_started()
+        {
             self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
         }
         let Some(roll_call) = &mut self.roll_call else { return };
         let wanted = self.ledger.blocks();
         roll_call.handle_timeout(now, wanted, &mut self.out);
-        let is_stuck = self.lacking_since.is_some() || self.trouble.is_some();
+        let is_stuck = match is_refused {
+            true => roll_call.is_kept(wanted) || roll_call.offers(wanted).is_empty(),
+            false => self.lacking_since.is_some() || self.trouble.is_some(),
+        };
         if roll_call.has_no_more(wanted)
             || (roll_call.is_old(now) && self.is_level_with_feed && now < self.grown_at + IDLE_PATIENCE)
         {
@@ -432,6 +441,8 @@ impl<S: Suite> Replica<S> {
             self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
             self.roll_call = None;
             self.try_offer(now, offers);
+        } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
+            self.roll_call = None;
         }
     }
 

@@ -61,6 +61,11 @@ impl RollCall {
             .all(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next <= wanted))
     }
 
+    /// Whether anybody still has block `wanted`.
+    pub fn is_kept(&self, wanted: u64) -> bool {
+        self.called.values().any(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next > wanted))
+    }
+
     pub fn has_most_answers(&self) -> bool {
         self.called.values().filter(|(_, answer)| answer.is_some()).count() * 2 > self.called.len()
     }
