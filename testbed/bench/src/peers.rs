@@ -10,6 +10,7 @@ use evencast_proto::seal;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
 use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
+use evencast_replica::Note;
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
@@ -222,6 +223,14 @@ impl<'a> Responder<'a> {
             Frame::Echo { mut echo } => {
                 echo.is_answer = true;
                 self.answer(now, peer, &Frame::Echo { echo });
+            }
+            // The subject is the only clerk, and begins its tape once its peers say that they have none.
+            Frame::Tape { note } if matches!(Note::decode(note), Some(Note::Ask { .. })) => {
+                self.answer(
+                    now,
+                    peer,
+                    &Frame::Tape { note: &Note::End { next: 0, will_feed: false }.encode() },
+                );
             }
             Frame::Follow { .. } => {
                 let mut feeders = self.peers.feeders.lock().expect("no holder panics");
