@@ -50,6 +50,13 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.tasks.extend(engine.take_jobs().into_iter().map(|job| Task::new(job, now.mono)));
         for mut task in std::mem::take(&mut self.tasks) {
             if task.job.is_withdrawn() {
+                // The reports that it waited on may have been retracted since.
+                if matches!(task.job.question, Question::Propose(_))
+                    && self.tempo.stretch() > 1
+                    && task.missing.iter().any(|it| self.desk.lacks(it))
+                {
+                    self.reports.tray = Default::default();
+                }
                 continue;
             }
             let is_waiting = task.missing.iter().any(|row| self.desk.lacks(row));

@@ -29,17 +29,20 @@ impl Tempo {
         self.stretch
     }
 
-    /// The tape last moved at `moved`.
-    pub fn advance(&mut self, now: Instant, moved: Instant, has_quorum: impl FnOnce() -> bool) {
+    /// The tape last moved at `moved`. True if the stall has outlasted a stretch, so that slowness may not be its cause.
+    pub fn advance(&mut self, now: Instant, moved: Instant, has_quorum: impl FnOnce() -> bool) -> bool {
         self.read = (now, self.read.1 + (now - self.read.0) / self.stretch);
         let stalled = now - moved.max(self.excused).max(self.changed);
         if now - moved > STALL / 4 && !has_quorum() {
             self.excused = now;
         } else if stalled > STALL * self.stretch {
+            let is_again = self.changed > moved;
             (self.stretch, self.changed) = ((self.stretch * 2).min(MOST_STRETCH), now);
+            return is_again;
         } else if self.stretch > 1 && now - self.changed > CALM && now - moved < STALL {
             (self.stretch, self.changed) = (self.stretch / 2, now);
         }
+        false
     }
 
     pub fn engine_time(&self) -> Instant {

@@ -62,9 +62,14 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn keep_tempo(&mut self, now: Instant) {
         let voters =
             |it: &Engine<S>| it.bench().ids().filter(|&id| self.recall.is_voting(id, now)).count() + 1;
-        self.tempo.advance(now, self.moved, || {
+        let is_stuck = self.tempo.advance(now, self.moved, || {
             self.engine.as_ref().is_some_and(|it| voters(it) >= it.bench().quorum())
         });
+        // The reports may name a batch that nobody has any longer. New ones cost the waiting orders only their places.
+        if is_stuck {
+            self.reports = Default::default();
+            self.desk.retract();
+        }
     }
 
     pub(super) fn run_engine(&mut self, now: Now) {

@@ -221,6 +221,11 @@ impl Desk {
         self.bytes += pending.bytes();
     }
 
+    /// The next report stands in for all that are undecided, and their batches are named again as late.
+    pub fn retract(&mut self) {
+        self.quiet_since = 0;
+    }
+
     /// When [`Self::sighting`] may next have something to say.
     pub fn next_look(&self, now: WallTime) -> WallTime {
         let open = slot::open(now);

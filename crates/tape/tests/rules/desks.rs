@@ -183,3 +183,12 @@ fn a_report_that_names_an_opening_can_be_decided_after_that_has_lost() {
     play(&mut tape, &mut desk, &[], 50);
     assert!(desk.lacks(&row(&lost)));
 }
+
+#[test]
+fn one_report_replaces_those_that_a_desk_retracts() {
+    let (mut desk, batch) = (desk(&mut Tape::new(1)), first(50, 20));
+    see(&mut desk, &batch, 0);
+    assert!(!sightings(&mut desk, SLOT..=SLOT + 200).last().unwrap().covers(SLOT));
+    desk.retract();
+    assert!(sightings(&mut desk, SLOT + 201..=SLOT + 220)[0].covers(SLOT));
+}
