@@ -13,7 +13,7 @@ Node 1 is stopped for 12 s, and the cut heals meanwhile. It returns on its own d
 
 The same happens if node 5 is a founder that gets a new disk as the cut heals. Each form failed in 2 runs of 2, and passed in 2 of 2 on 8dbe794. If node 5 is a founder that keeps its disk, the subscriber is shown all 3,000.
 
-tests/open_bugs/core_finds/one-joiner-makes-a-founder-skip-accepted-orders.py shows it on real daemons.
+A script showed it on real daemons.
 
 ## The cause
 
@@ -30,3 +30,6 @@ A replay at node 2 now [asks the publisher again](../one-backfill.md), and gets 
 ## Since the tape decides
 
 Only final orders can be a gap, since [repair goes by the tape](../history-by-the-tape.md), and the rule for newcomers is gone.
+`a_joiner_makes_no_founder_skip_the_orders_that_a_publisher_accepted_during_a_cut` in `crates/proto/tests/venue/holders.rs` shows it.
+
+The tester's script still saw a gap, and rightly. Its three nodes are a quorum of the clerks, so all 3,000 orders were confirmed, and their publisher had retired them too. With nodes 1 and 2 as the clerks, none was confirmed during the cut, and the subscriber was shown all 3,000.

@@ -18,7 +18,7 @@ The only clerk of four members is down for 100 s, and the logs hold 1 MiB. Nobod
 
 With logs of 1,024 MiB, all came. At the default retention the tape would have to stop for as long as the venue takes to fill 16 GiB.
 
-tests/open_bugs/core_finds/orders-retire-before-they-are-taped.py shows it on real daemons.
+A script showed it on real daemons.
 
 ## The cause
 

@@ -209,7 +209,9 @@ fn a_venue_of_the_third_release_with_cut_logs_and_a_node_behind_keeps_every_conf
 
     let texts = |events: &str| {
         let texts = orders(events).into_iter().map(|order| order["text"].as_str().unwrap().to_owned());
-        let mut texts: Vec<_> = texts.filter(|text| !text.starts_with('0')).collect();
+        // Some nodes have retired more than others.
+        let mut texts: Vec<_> =
+            texts.filter(|it| !it.starts_with('0') && !it.starts_with("retired")).collect();
         texts.sort_unstable();
         texts.join(" ")
     };

@@ -8,7 +8,7 @@ use evencast_proto::post::is_call;
 use evencast_proto::store::Mark;
 use evencast_proto::wire::{Datagram, Envelope, Lane, MAX_DATAGRAM_BYTES};
 use evencast_proto::{Core, Final, Output};
-use evencast_types::NodeId;
+use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::costs::Costs;
@@ -29,10 +29,8 @@ pub(crate) struct Process<S: Suite> {
     heard_ns: u64,
     /// During a backlog, when the last timed datagram to be read from each publisher arrived.
     timed_ns: FxHashMap<NodeId, u64>,
-    /// How many datagrams have joined its backlog, and how many of those it has read.
-    backlog: (u64, u64),
-    /// Blocks come in datagrams too, so each waits until so many of those have been read.
-    blocks: VecDeque<(u64, Final)>,
+    /// Blocks come in datagrams too, so each waits until those that arrived before it have been read.
+    blocks: VecDeque<(Instant, Final)>,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -49,7 +47,6 @@ impl<S: Suite> Process<S> {
             syncs: VecDeque::new(),
             heard_ns: 0,
             timed_ns: FxHashMap::default(),
-            backlog: (0, 0),
             blocks: VecDeque::new(),
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
@@ -89,7 +86,6 @@ impl<S: Suite> Process<S> {
         if self.timeout_ns.min(self.sync_ns()) > self.wake_ns
             && let Some((arrived, mut datagram)) = self.core.poll_queued()
         {
-            self.backlog.1 += 1;
             let Costs { receive_ns, queue_ns, .. } = step.world.costs;
             return self.read(
                 machine,
@@ -122,7 +118,6 @@ impl<S: Suite> Process<S> {
         } else {
             machine.work(step.world.costs.queue_ns);
             let had_room = self.core.queue_datagram(machine.clock.read(arrived_ns), datagram);
-            self.backlog.0 += u64::from(had_room);
             machine.usage.overflowed += u64::from(!had_room);
             self.schedule(machine);
         }
@@ -152,7 +147,7 @@ impl<S: Suite> Process<S> {
 
     pub fn receive_final(&mut self, machine: &Machine, news: &Final) {
         match self.core.has_queued() || !self.blocks.is_empty() {
-            true => self.blocks.push_back((self.backlog.0, news.clone())),
+            true => self.blocks.push_back((machine.clock.read(machine.now_ns).mono, news.clone())),
             false => self.core.handle_final(machine.core_now(), news),
         }
     }
@@ -160,8 +155,9 @@ impl<S: Suite> Process<S> {
     /// Carries out all that the core has to say. What it hands over was readable at `input_ns`.
     pub fn drain(&mut self, machine: &mut Machine, input_ns: u64, step: &mut Step<S>) {
         self.drain_once(machine, input_ns, step);
-        let read = if self.core.has_queued() { self.backlog.1 } else { u64::MAX };
-        while let Some((_, news)) = self.blocks.pop_front_if(|it| it.0 <= read) {
+        while let Some((_, news)) =
+            self.blocks.pop_front_if(|it| self.core.unread_since().is_none_or(|at| at > it.0))
+        {
             self.core.handle_final(machine.core_now(), &news);
             self.drain_once(machine, machine.now_ns, step);
         }
