@@ -9,6 +9,7 @@ mod entry;
 mod feeder;
 mod follower;
 mod foresight;
+mod mender;
 mod note;
 mod proof;
 mod reach;
