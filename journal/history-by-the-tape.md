@@ -38,7 +38,7 @@ testbed/ideal gives the simulator, the checker and the core's tests one tape. It
 
 1. **That a closed chain needs no record.** A subscriber that had read its tail elsewhere was never told `abandoned`. Seed 8 of `check sim --rosters --gaps --damage` showed it. Closing now writes a rewind.
 2. **That one answer without a batch shows that a peer lacks it.** It may answer an earlier fetch. It now takes three.
-3. **That an ideal block can reach a node at once.** At an overloaded node it overtook the copies in the backlog, and three tests of overload failed. It now waits behind them, as its datagrams would.
+3. **That an ideal block can reach a node at once.** At an overloaded node it overtook the copies in the backlog, and three tests of overload failed. A node that is behind now takes a block only once its stream has the batches, as a real replica does.
 4. **That random revocations leave a quorum.** In a few seeds they take over two thirds of the clerks before a handover. The campaign's signers now restart the tape then, as docs/clerks.md tells them to.
 
 ## Tests, for a second reader

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_proto::{Final, Link, Store};
+use evencast_proto::{Core, Final, Link, Store, Suite};
 use evencast_types::{Instant, NodeId};
 
 use crate::reel::Reel;
@@ -12,7 +12,7 @@ use crate::{Venue, reaches};
 
 /// A replica waits so long for its stream, before it fetches batches too.
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
-/// A node that gets a stretch this soon is taken to have its batches. A look in 4,000 logs would cost too much.
+/// A node with no backlog that gets a stretch this soon is taken to have its batches. A look in 4,000 logs would cost too much.
 const FRESH_FOR: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Besides the clerks, a node asks so many members in one step.
@@ -79,18 +79,16 @@ impl Copies {
         self.by_node.iter_mut().for_each(|copy| copy.told = (None, 0..0));
         let longest = self.by_node.iter().map(|it| it.length).max().unwrap_or(0);
         for &node in voters.iter().chain(venue.roster().ids().iter().filter(|it| !voters.contains(it))) {
-            let Some(store) = venue.core(node).map(|it| it.store()).filter(|it| it.has_room()) else {
-                continue;
-            };
+            let Some(core) = venue.core(node).filter(|it| it.store().has_room()) else { continue };
             if !self.of(node).has_replayed {
-                self.of(node).replay(store, reel);
+                self.of(node).replay(core.store(), reel);
             } else if voters.contains(&node) || voters.is_empty() && self.length(node) == longest {
                 // What is final stays so, even if every disk that held it is lost.
-                self.of(node).follow(now, store, reel, (0, reel.len()), bytes_per_s);
+                self.of(node).follow(now, core, reel, (0, reel.len()), bytes_per_s);
             } else if let Some(&Copy { base, length, .. }) = self.source_for(node, venue) {
                 self.of(node).follow(
                     now,
-                    store,
+                    core,
                     reel,
                     (base.max(reel.oldest_kept(length)), length),
                     bytes_per_s,
@@ -137,11 +135,11 @@ impl Copy {
         (self.told.0, self.has_replayed) = (Some(Box::new(news)), true);
     }
 
-    /// Its source has the stretches from checkpoint `oldest` until `until`.
+    /// Its source has the stretches from checkpoint `oldest` until `until`. A node that is behind fetches no batches.
     fn follow(
         &mut self,
         now: Instant,
-        store: &impl Store,
+        core: &Core<impl Suite, impl Store>,
         reel: &Reel,
         (oldest, until): (usize, usize),
         bytes_per_s: f64,
@@ -152,7 +150,11 @@ impl Copy {
         }
         let first = self.length;
         for stretch in &reel.stretches[first..until] {
-            if now > stretch.at + FRESH_FOR && !holds(store, &stretch.news) {
+            if (core.has_queued() || now > stretch.at + FRESH_FOR) && !holds(core.store(), &stretch.news) {
+                if core.is_behind() {
+                    self.lacking_since = None;
+                    break;
+                }
                 let began = self.lacking_since.get_or_insert(now + STREAM_PATIENCE);
                 let fetched_at = *began + Duration::from_secs_f64(stretch.bytes as f64 / bytes_per_s);
                 if now < fetched_at {

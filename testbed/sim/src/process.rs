@@ -7,8 +7,8 @@ use evencast_proto::crypto::Suite;
 use evencast_proto::post::is_call;
 use evencast_proto::store::Mark;
 use evencast_proto::wire::{Datagram, Envelope, Lane, MAX_DATAGRAM_BYTES};
-use evencast_proto::{Core, Final, Output};
-use evencast_types::{Instant, NodeId};
+use evencast_proto::{Core, Output};
+use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::costs::Costs;
@@ -29,8 +29,6 @@ pub(crate) struct Process<S: Suite> {
     heard_ns: u64,
     /// During a backlog, when the last timed datagram to be read from each publisher arrived.
     timed_ns: FxHashMap<NodeId, u64>,
-    /// Blocks come in datagrams too, so each waits until those that arrived before it have been read.
-    blocks: VecDeque<(Instant, Final)>,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -47,7 +45,6 @@ impl<S: Suite> Process<S> {
             syncs: VecDeque::new(),
             heard_ns: 0,
             timed_ns: FxHashMap::default(),
-            blocks: VecDeque::new(),
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
         }
@@ -117,8 +114,8 @@ impl<S: Suite> Process<S> {
             self.read(machine, (arrived_ns, step.world.costs.receive_ns), datagram, step);
         } else {
             machine.work(step.world.costs.queue_ns);
-            let had_room = self.core.queue_datagram(machine.clock.read(arrived_ns), datagram);
-            machine.usage.overflowed += u64::from(!had_room);
+            machine.usage.overflowed +=
+                u64::from(!self.core.queue_datagram(machine.clock.read(arrived_ns), datagram));
             self.schedule(machine);
         }
     }
@@ -145,25 +142,8 @@ impl<S: Suite> Process<S> {
         }
     }
 
-    pub fn receive_final(&mut self, machine: &Machine, news: &Final) {
-        match self.core.has_queued() || !self.blocks.is_empty() {
-            true => self.blocks.push_back((machine.clock.read(machine.now_ns).mono, news.clone())),
-            false => self.core.handle_final(machine.core_now(), news),
-        }
-    }
-
     /// Carries out all that the core has to say. What it hands over was readable at `input_ns`.
     pub fn drain(&mut self, machine: &mut Machine, input_ns: u64, step: &mut Step<S>) {
-        self.drain_once(machine, input_ns, step);
-        while let Some((_, news)) =
-            self.blocks.pop_front_if(|it| self.core.unread_since().is_none_or(|at| at > it.0))
-        {
-            self.core.handle_final(machine.core_now(), &news);
-            self.drain_once(machine, machine.now_ns, step);
-        }
-    }
-
-    fn drain_once(&mut self, machine: &mut Machine, input_ns: u64, step: &mut Step<S>) {
         let now = machine.core_now();
         while let Some(output) = self.core.poll_output(now) {
             self.carry_out(output, machine, step);

@@ -65,7 +65,9 @@ impl<S: Suite> Simulation<S> {
         if tape.step(Instant::from_nanos(self.now_ns()), self) {
             self.change_hosts(|host, step| {
                 for news in tape.news_for(host.machine.id()) {
-                    host.with_process(step, |process, machine| process.receive_final(machine, news));
+                    host.with_process(step, |process, machine| {
+                        process.core.handle_final(machine.core_now(), news)
+                    });
                 }
             });
         }

@@ -142,12 +142,8 @@ impl Intake {
     }
 
     pub fn longest_wait(&self) -> Duration {
-        self.oldest().map_or(Duration::ZERO, |oldest| self.newest - oldest)
-    }
-
-    pub fn oldest(&self) -> Option<Instant> {
         let queues = [&self.passing, &self.others].into_iter().chain(self.rounds.front());
-        queues.filter_map(|queue| Some(queue.front()?.arrived.mono)).min()
+        queues.map(|queue| self.wait_in(queue)).max().unwrap_or_default()
     }
 
     fn wait_in(&self, queue: &VecDeque<Waiting>) -> Duration {

@@ -35,12 +35,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         !self.context.lag.is_zero()
     }
 
-    /// About when the oldest datagram in the backlog arrived.
-    #[cfg(feature = "testbed")]
-    pub fn unread_since(&self) -> Option<evencast_types::Instant> {
-        self.context.intake.oldest()
-    }
-
     #[cfg(feature = "testbed")]
     pub fn set_intake_room(&mut self, datagrams: usize) {
         self.context.intake.room = datagrams;
