@@ -58,8 +58,11 @@ os.chdir("/run/w")
 
 
 # ---- The venue ----
-def ec(*words):
+def ec(*words, unless=None):
+    """What the command printed, or `None` if it failed with the error `unless`."""
     done = subprocess.run([BINARY, *map(str, words)], capture_output=True, text=True)
+    if unless and unless in done.stderr:
+        return None
     need(done.returncode == 0, f"{words}: {done.stderr}")
     return done.stdout.strip()
 
@@ -304,7 +307,7 @@ def new_id():
 
 
 # ---- One daemon's clock and disk. They need cc. ----
-DISKS = ["sound", "full", "torn", "unsynced", "slow", "hung", "unreadable"]
+DISKS = ["sound", "full", "torn", "unsynced", "slow", "hung", "unreadable", "sync-hangs"]
 
 
 def host(n, clock=None, disk=None):
@@ -315,7 +318,7 @@ def host(n, clock=None, disk=None):
             ["cc", "-shared", "-fPIC", "-O2", HERE / "shim.c", "-o", "shim.so", "-ldl"], check=True
         )
     if not os.path.exists(f"host{n}"):
-        Path(f"host{n}").write_bytes(bytes(16))
+        Path(f"host{n}").write_bytes(bytes(16)), os.mkdir(f"host{n}.unsynced")
     with open(f"host{n}", "r+b", 0) as file:
         if clock is not None:
             file.write(struct.pack("q", int(clock * 1e9)))

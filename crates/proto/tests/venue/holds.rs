@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use evencast_proto::Production;
 use evencast_proto::notice::Notice;
 use evencast_proto::wire::Frame;
-use evencast_proto::{Production, TapeNews};
 use evencast_types::Now;
 
 use crate::net::{Net, id, ms};
@@ -16,10 +16,6 @@ fn holding() -> Net {
     let reach = (0..7).map(|node| net.core(node).own_reach()).max().unwrap();
     (0..7).for_each(|node| net.core(node).set_tape_terms(CLERKS.map(id).to_vec(), reach));
     net
-}
-
-pub fn as_notice((at, news): (Now, TapeNews)) -> Option<(Now, Notice)> {
-    if let TapeNews::Notice(notice) = news { Some((at, *notice)) } else { None }
 }
 
 fn notices(net: &mut Net, node: usize) -> Vec<(Now, Notice)> {
