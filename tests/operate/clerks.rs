@@ -123,7 +123,7 @@ fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
 }
 
 #[test]
-fn the_only_clerk_confirms_its_own_order_only_once_another_member_has_the_block() {
+fn the_only_clerk_shows_and_confirms_a_block_only_once_another_member_has_it() {
     let mut venue = Venue::new(&["a", "b"]);
     venue.ok("venue clerks a");
     ["a", "b"].iter().for_each(|name| venue.start(name));
@@ -132,7 +132,12 @@ fn the_only_clerk_confirms_its_own_order_only_once_another_member_has_the_block(
     venue.signal("b", "STOP");
     // It is refused if the node has noticed already.
     assert!(!venue.run("publish --api unix:a.sock --timeout 2 alone").status.success());
+    let next = || venue.status("a")["tape"]["next"].as_u64().unwrap();
+    let alone = next();
+    wait_until(|| next() > alone);
+    assert!(venue.fails(&format!("tape --api unix:a.sock --proof {alone}")).contains("has only come to"));
     venue.signal("b", "CONT");
     venue.wait_until_healthy("a");
     venue.ok("publish --api unix:a.sock --timeout 60 after");
+    venue.ok(&format!("tape --api unix:a.sock --proof {alone}"));
 }

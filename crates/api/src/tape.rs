@@ -48,7 +48,7 @@ impl Reading {
     }
 
     pub fn can_be_fed(&self) -> bool {
-        let has_more = |next| !self.parts.is_empty() || next < self.tape.numbers().end;
+        let has_more = |next| !self.parts.is_empty() || next < self.tape.shown_end();
         !self.has_ended && self.tape.is_open() && self.next.is_none_or(has_more)
     }
 
@@ -56,7 +56,7 @@ impl Reading {
     pub fn feed(&mut self, wire: &mut Wire) {
         let mut send = |message| wire.send(&Message::Tape(message));
         let Some(next) = self.next else {
-            let next = *self.next.insert(self.from.unwrap_or(self.tape.numbers().end));
+            let next = *self.next.insert(self.from.unwrap_or(self.tape.shown_end()));
             return send(TapeMessage::Taping { next });
         };
         if self.parts.is_empty() {
@@ -135,7 +135,7 @@ pub fn proof_page(tape: &Reader, number: u64) -> (&'static str, String) {
             format!("That block is past this node's retention, which begins at block {first}.\n"),
         ),
         Err(ReadError::NotYet) => {
-            (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.numbers().end))
+            (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.shown_end()))
         }
         Err(ReadError::Unreadable(_)) => {
             (http::UNAVAILABLE, "This node cannot read that block from its disk. Ask another node.\n".into())

@@ -167,6 +167,8 @@ struct Contents {
     closed: BTreeMap<u64, u64>,
     indexed: VecDeque<Segment>,
     last: Option<Segment>,
+    /// The first block that only peers may have as yet.
+    withheld: Option<u64>,
     /// A block that a reader could not read.
     damaged: Option<u64>,
     /// When the last block ended, and when it came.
@@ -219,11 +221,25 @@ impl Reader {
 
     /// The entry that has this block.
     pub fn entry(&self, number: u64) -> Result<Entry, ReadError> {
+        if self.lock().withheld.is_some_and(|it| number >= it) {
+            return Err(ReadError::NotYet);
+        }
         let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
         if let Err(ReadError::Unreadable(_)) = entry {
             self.lock().damaged = Some(number);
         }
         entry
+    }
+
+    /// Keeps [`Self::entry`] from giving that block and later ones. True if that is a change.
+    pub fn withhold(&self, first: Option<u64>) -> bool {
+        std::mem::replace(&mut self.lock().withheld, first) != first
+    }
+
+    /// The first block that [`Self::entry`] does not give yet.
+    pub fn shown_end(&self) -> u64 {
+        let end = self.numbers().end;
+        self.lock().withheld.map_or(end, |it| it.min(end))
     }
 
     /// The blocks that it holds.

@@ -19,8 +19,6 @@ pub(super) struct Herald {
     untold: VecDeque<Final>,
     /// The first block that has not been read.
     next: u64,
-    /// The first block that must not be told yet.
-    pub until: u64,
     /// The ledger at the start, and where each chain in the log ended then. None once that ledger has been told.
     start: Option<(Ledger, BTreeMap<NodeId, Sequence>)>,
 }
@@ -44,14 +42,7 @@ impl Herald {
         let earlier =
             |later: &Ledger| later.blocks().checked_sub(1).filter(|_| has_news(later)).and_then(base);
         let next = std::iter::successors(Some(ledger.clone()), earlier).last().map_or(0, |it| it.blocks());
-        Self {
-            archive,
-            core,
-            untold: VecDeque::new(),
-            until: u64::MAX,
-            next,
-            start: Some((ledger.clone(), ends)),
-        }
+        Self { archive, core, untold: VecDeque::new(), next, start: Some((ledger.clone(), ends)) }
     }
 
     /// True if it has told the core anything.
@@ -71,7 +62,8 @@ impl Herald {
     }
 
     pub fn has_unread(&self, ledger: &Ledger) -> bool {
-        self.untold.is_empty() && (self.start.is_some() || self.next < ledger.blocks().min(self.until))
+        self.untold.is_empty()
+            && (self.start.is_some() || self.next < ledger.blocks().min(self.archive.shown_end()))
     }
 
     pub fn awaits_core(&self) -> bool {
@@ -82,7 +74,7 @@ impl Herald {
         if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next) {
             return self.queue(at_start.as_final());
         }
-        if self.next >= ledger.blocks().min(self.until) {
+        if self.next >= ledger.blocks().min(self.archive.shown_end()) {
             return;
         }
         // Past a checkpoint, or damage, the heads are enough for the core to fetch the rest.

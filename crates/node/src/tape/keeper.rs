@@ -268,11 +268,11 @@ impl Keeper {
         let ledger = self.replica.ledger();
         let signs_alone = self.terms.clerks.contains(&self.setup.me)
             && ledger.certificate().is_some_and(|it| it.signatures.len() == 1);
-        self.herald.until = if signs_alone {
-            self.seconds.safe(now, ledger.blocks(), &self.outlook.roster, &self.desk)
-        } else {
-            u64::MAX
-        };
+        let withheld = signs_alone
+            .then(|| self.seconds.withheld(now, ledger.blocks(), &self.outlook.roster, &self.desk));
+        if self.setup.reader.withhold(withheld.flatten()) {
+            (self.setup.wake_readers)();
+        }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
         if self.herald.tell(self.replica.ledger()) {
