@@ -360,7 +360,7 @@ impl Store for Disk {
         if let Some(records) = &mut self.records {
             records.push(record);
         }
-        if self.unsynced() > MOST_UNSYNCED && !self.full {
+        if self.unsynced() >= MOST_UNSYNCED && !self.full {
             self.sync(Mark(self.appended.0 - MOST_UNSYNCED as u64 / 2));
         }
     }

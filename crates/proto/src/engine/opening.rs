@@ -73,7 +73,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.publisher.aged_at_peers.ask(now.mono, &mut self.context);
             self.try_to_open(now);
         }
-        if self.offers.is_due(now.mono, matches!(self.start, Start::Offered(_))) && self.may_publish() {
+        // An overloaded node gets blocks late, and an offer would only add to the load.
+        let has_opening = matches!(self.start, Start::Offered(_));
+        let is_held_back = self.publisher.is_open() && self.is_behind() && !self.offers.is_stuck(now.mono);
+        if self.offers.is_due(now.mono, has_opening) && !is_held_back && self.may_publish() {
             self.offer(now);
         }
         self.is_confirming = !self.offers.is_overdue(now.mono)

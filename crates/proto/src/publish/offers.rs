@@ -14,6 +14,8 @@ use crate::wire::{Frame, MAX_FRAMES_BYTES, Piece};
 /// A tape that has brought no block for so long has stopped. The death of a leader costs less.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// Longer than a venue takes to work off an overload.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// The wait for an offer doubles from the first of these to the second. A batch is usually final well within the first.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(6)];
 /// The same for an opening, since the node takes no order meanwhile.
@@ -78,6 +80,10 @@ impl Offers {
 
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.waiting_since.is_some_and(|since| now >= since + OVERDUE_AFTER)
+    }
+
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.is_cut_short() || self.waiting_since.is_some_and(|since| now >= since + STUCK_AFTER)
     }
 
     pub fn is_cut_short(&self) -> bool {

@@ -78,6 +78,8 @@ pub(crate) struct Streams<L> {
     pub present_since: Option<Instant>,
     streams: Vec<Stream>,
     settled: FxHashMap<NodeId, Settled>,
+    /// By id. The tape may know a member before the roster does.
+    final_heads: Vec<Place>,
     /// The chains that have yet to be held to what the tape has said.
     unreviewed: BTreeSet<NodeId>,
     /// Final batches that came with a bad signature, and when each is taken all the same.
@@ -114,6 +116,7 @@ impl<L: Store> Streams<L> {
             present_since: None,
             streams: Vec::new(),
             settled: FxHashMap::default(),
+            final_heads: Vec::new(),
             unreviewed: BTreeSet::new(),
             unsigned: VecDeque::new(),
             left: FxHashMap::default(),

@@ -125,7 +125,7 @@ impl<L: Store> Streams<L> {
         if std::mem::replace(head, checked.place()) != header.previous {
             self.cut_tail(publisher, header.previous);
         }
-        self.settled.get_mut(&publisher).into_iter().for_each(|it| it.extend_tail(checked.place()));
+        self.extend_tail(publisher, checked.place());
         self.rewound_from.remove(&publisher);
         self.embargo.add(now, &header);
         self.changes.push(Change::Advanced { publisher, timed: checked.timed });

@@ -19,10 +19,9 @@ const LONGEST_TAIL: usize = 4096;
 const SIGNATURE_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_UNSIGNED: usize = 1024;
 
-/// What the tape has said of one chain.
+/// What there is to know of one chain besides its final head. Most of the time that is nothing.
 #[derive(Default)]
 pub(super) struct Settled {
-    head: Place,
     closure: Option<Closure>,
     /// The latest batches of the tail, so that the log is not read as each becomes final.
     tail: VecDeque<Place>,
@@ -30,27 +29,33 @@ pub(super) struct Settled {
     seams: Vec<Seam>,
 }
 
-impl Settled {
-    pub fn extend_tail(&mut self, place: Place) {
-        if place.end > self.head.end {
-            self.tail.drain(..usize::from(self.tail.len() == LONGEST_TAIL));
-            self.tail.push_back(place);
+impl<L: Store> Streams<L> {
+    pub(super) fn extend_tail(&mut self, publisher: NodeId, place: Place) {
+        if place.end > self.final_head(publisher).end {
+            let tail = &mut self.settled.entry(publisher).or_default().tail;
+            tail.drain(..usize::from(tail.len() == LONGEST_TAIL));
+            tail.push_back(place);
         }
     }
 
     /// True if `place` was in the tail.
-    fn advance(&mut self, place: Place) -> bool {
-        if place.end > self.head.end {
-            self.head = place;
+    fn advance(&mut self, publisher: NodeId, place: Place) -> bool {
+        if place.end > self.final_head(publisher).end {
+            let len = self.final_heads.len().max(self.streams.len()).max(publisher.index() + 1);
+            self.final_heads.resize(len, Place::default());
+            self.final_heads[publisher.index()] = place;
         }
-        std::iter::from_fn(|| self.tail.pop_front_if(|it| it.end <= place.end)).last() == Some(place)
+        let Some(Settled { closure, tail, seams }) = self.settled.get_mut(&publisher) else { return false };
+        let last = std::iter::from_fn(|| tail.pop_front_if(|it| it.end <= place.end)).last();
+        if closure.is_none() && tail.is_empty() && seams.is_empty() {
+            self.settled.remove(&publisher);
+        }
+        last == Some(place)
     }
-}
 
-impl<L: Store> Streams<L> {
     /// The last place in the chain that the tape has told of. The head may be before it or after it.
     pub fn final_head(&self, publisher: NodeId) -> Place {
-        self.settled.get(&publisher).map_or(Place::default(), |it| it.head)
+        self.final_heads.get(publisher.index()).copied().unwrap_or_default()
     }
 
     pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
@@ -59,21 +64,20 @@ impl<L: Store> Streams<L> {
 
     /// Whether the tape has closed the chain, and all of it has come.
     pub fn has_ended(&self, publisher: NodeId) -> bool {
-        self.settled.get(&publisher).is_some_and(|it| it.closure.is_some() && it.head == self.head(publisher))
+        self.closure(publisher).is_some() && self.final_head(publisher) == self.head(publisher)
     }
 
     /// Whether a genuine batch follows the head, and the tape does not rule it out.
     pub fn takes_next(&self, header: &Header, hash: Hash) -> bool {
         let (head, place) = (self.head(header.publisher), Place { end: header.end(), hash });
-        let rules_out = |it: &Settled| {
-            (it.closure.is_some() || head.end < it.head.end) && place.end >= it.head.end && place != it.head
-        };
-        header.previous == head && !self.settled.get(&header.publisher).is_some_and(rules_out)
+        let last = self.final_head(header.publisher);
+        let is_bounded = head.end < last.end || self.closure(header.publisher).is_some();
+        header.previous == head && !(is_bounded && place.end >= last.end && place != last)
     }
 
     pub fn settle<S: Suite>(&mut self, now: Now, context: &mut Context, link: &Link) {
         let Link { publisher, place, .. } = *link;
-        if self.settled.entry(publisher).or_default().advance(place) {
+        if self.advance(publisher, place) {
             return;
         }
         if !context.has_chain(publisher) {
