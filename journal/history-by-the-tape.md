@@ -40,6 +40,8 @@ testbed/ideal gives the simulator, the checker and the core's tests one tape. It
 2. **That one answer without a batch shows that a peer lacks it.** It may answer an earlier fetch. It now takes three.
 3. **That an ideal block can reach a node at once.** At an overloaded node it overtook the copies in the backlog, and three tests of overload failed. A node that is behind now takes a block only once its stream has the batches, as a real replica does.
 4. **That random revocations leave a quorum.** In a few seeds they take over two thirds of the clerks before a handover. The campaign's signers now restart the tape then, as docs/clerks.md tells them to.
+5. **That a publisher whose orders are slow to become final should always offer them again.** After a partition of 30 slow nodes, the offers added to the overload, and `it_recovers_from_a_partition` got 94.8% timely orders where it needs 95%.
+   An overloaded node now waits up to 15 s, which gives 95.3%. That venue still refuses more in the 5 s after the partition: 41 orders in the mean of 12 seeds, against 14 with witnesses. We did not find why.
 
 ## Tests, for a second reader
 
@@ -62,4 +64,5 @@ Files with no path are in `crates/proto/tests/venue`.
 | The checker's planted faults | Two are replaced by stricter ones, and one is added |
 | The checker's judge | Taped has no exception. A final order must reach all and never be abandoned, one that stands must be in a block, and in `sim` no confirmation may precede its block. **It is weaker in one way:** a removed member's tail may be abandoned |
 | The checker's campaigns | **The signers restart a stranded tape**, when the round's faults end. In a venue of over 31, fewer disks are lost, since the bound is now a third of the clerks |
+| `disputes.rs` and `strays.rs`: two that count rewinds | They leave out the rewind that marks a closed chain's end, which withdraws nothing |
 | testbed/sim: a copy of a running log | One more batch is mended, which is the empty opening |

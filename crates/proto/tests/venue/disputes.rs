@@ -23,8 +23,10 @@ pub fn standing(net: &mut Net, node: usize) -> Orders {
     orders
 }
 
-fn rewinds(net: &Net, node: usize) -> usize {
-    net.records(node).iter().filter(|it| matches!(it, Record::Rewind { .. })).count()
+/// Without those that only mark where a closed chain ends. One that withdraws a batch names that batch's end.
+pub fn rewinds(net: &Net, node: usize) -> usize {
+    let is_mark = |it: &Record| matches!(it, Record::Rewind { refused, .. } if refused.end == Sequence::MAX);
+    net.records(node).iter().filter(|it| it.rewinds_to().is_some() && !is_mark(it)).count()
 }
 
 /// Gives `nodes` so many batches after `previous`, of which the first jumps by `jump`.

@@ -116,7 +116,7 @@ fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_pe
         net.run(ms(10_000));
         for node in [0, left - 1] {
             assert_eq!(net.handed_over(node, 0).last(), Some(&order), "node {node} of {nodes}");
-            assert!(!net.records(node).iter().any(|it| it.rewinds_to().is_some()));
+            assert_eq!(crate::disputes::rewinds(&net, node), 0);
         }
     }
 }
