@@ -53,7 +53,16 @@ So nearly all missing notices were never sent. A node is behind once its datagra
 I had guessed that the notice's 2 ms of slack was too little, and more did not help.
 
 I also guessed that notices could always be sent, now that acknowledgements are gone. Seven of the ten tests of overload failed with that, so the rule stays.
-The next things to try are one notice datagram for several batches, and giving notices up only at the wait at which rations begin.
+Milder changes gave this, on tests that sit at the venue's capacity:
+
+| Notices are given up | Tests of overload that fail, of 10 |
+|---|---|
+| At a wait of 5 ms, as now | 1 |
+| At 10, 15 or 25 ms | 0, 2 and 4 |
+| At 5 ms, once that has lasted 50 or 100 ms | 0 and 1 |
+| At 10 ms, likewise | 1 and 3 |
+
+One failure more or less is within those tests' noise. The next thing to try is one notice datagram for several batches.
 
 ## The clock
 
