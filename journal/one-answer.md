@@ -44,6 +44,19 @@ Witnesses decided what stands by six kinds of poll, none of which left a proof. 
 4. **That any progress shows that the clerks need no offer.** They then took one batch in each block, or 20 a second. Our reading is that each clerk had dropped another part of a large offer, as over the rate. Offers are now smaller, and one that is taken in part is repeated. We made both changes together.
 5. **That an opening could bring an older chain onto the tape.** A member that had left before the upgrade signs none, and would have been closed at zero. The clerks name those heads instead.
 
+## The old cases
+
+We ran the scripts that guard earlier fixes against real daemons, on a busy machine. The two that showed this issue's bugs, a first order that was never abandoned and joiners that stopped confirmation, now pass.
+
+| Scripts | Result |
+|---|---|
+| Seven that give a publisher a new disk or key while a peer is away, among four or five, and one that does so among seven | They waited for ever, since that is more faults than those clerks bear. Each passes with fewer clerks, of which the publisher is none |
+| A stale acknowledgement, and a client's gap that hides an abandoned order | They stop at such a start too. We did not port them |
+| Fourteen of sixteen keys revoked at once | The nodes did not start, as the signers must now restart the tape. We did not port it |
+| A full disk that frees itself | It found [46.1](bugs/46.1-full-disk-strands-the-tape.md) |
+| Forty subscribers that resume at once, while a trader may wait 500 ms | The longest wait was 676 ms in one run and 421 ms in another. The last release gave 138 ms beside the second |
+| Three that catch up on a heavy flow | The machine could not carry the flow, so they showed nothing |
+
 ## Tests, for a second reader
 
 These are in `crates/proto/tests/venue`. Tests whose names only lost the word "witness" are not listed.

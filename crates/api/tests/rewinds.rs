@@ -4,6 +4,7 @@ use evencast_api::Feed;
 use evencast_client::Event;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
+use evencast_proto::store::Refused;
 use evencast_proto::{Production, Record, SecretKey};
 use evencast_types::{Arrival, NodeId, OrderId, Sequence, WallTime};
 
@@ -98,4 +99,29 @@ fn a_replay_leaves_out_all_of_a_version_that_ran_into_the_confirmed_ones_numbers
         });
     }
     assert_eq!(seen, [10, 22, 23, 24, 25]);
+}
+
+#[test]
+fn a_subscriber_goes_back_as_far_as_the_tape_has_taken_the_chain_in_steps() {
+    let common = batch(Place::default(), 10);
+    let other = batch(common.receipt().place(), 11);
+    let last = batch(other.receipt().place(), 12);
+    let rewind = |left: &Batch| {
+        let Header { publisher, previous: to, first, .. } = *left.header();
+        Record::Rewind { publisher, to, refused: Refused { after: to.end, first, end: Sequence(13) } }
+    };
+    let record = |batch: &Batch| Record::Batch {
+        batch: batch.clone(),
+        arrived: WallTime::ZERO,
+        arrival: Arrival::OnTime,
+    };
+    let (mut feed, mut abandoned) = (Feed::new(Default::default()), Vec::new());
+    for record in [record(&common), record(&other), record(&last), rewind(&last), rewind(&other)] {
+        feed.step(&record, |event| {
+            if let Event::Abandoned { from, to, .. } = event {
+                abandoned.push(from..to);
+            }
+        });
+    }
+    assert_eq!((abandoned, feed.position(NodeId(1))), (vec![12..13, 11..12], 11));
 }
