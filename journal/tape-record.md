@@ -47,7 +47,11 @@ These runs did not have that: the load on 32 cores was 40 to 340. All but 388d33
 | | 49202 | 4 | 166 of 1,800 | | | | The rig failed on a change that changed nothing |
 | | 49202 | 4 | 473 of 1,800 | 147 | | | Stalled: 49.5. It was not judged further |
 | | 49203 | 5 | 474 of 1,800 | 125 | 98,251 | 308 | Stalled: 49.5 |
-| 0ed71a29 | 49112 | 3 | 150 | 46 | 13,556 | 0 | Held, with three restarts of the tape |
+| | 49203 | 5 | **1,800** | 296 | 416,639 | 239 | One tape. 165 confirmed orders were in no block: [49.9](bugs/49.9-joiners-first-orders-miss-the-tape.md). Four waits were over 60 s. 49.5 showed, and was not obeyed |
+| 0ed71a29 | 49111 | 4 | **1,800** | 328 | 324,638 | 127 | One tape, with every confirmed order. One wait was over 60 s. 49.5 showed |
+| | 49112 | 3 | 150 | 46 | 13,556 | 0 | Held, with three restarts of the tape |
+
+In each of those five long waits, a joiner or a node on another disk had not caught up with the stream itself, and each ended with no help. Starved cores are the likely cause, but that was not shown.
 
 ## Records in which the tape alone decides
 
@@ -55,6 +59,9 @@ These runs did not have that: the load on 32 cores was 40 to 340. All but 388d33
 |---|---|---|---|---|---|---|
 | 4e74c1fa | 49301 | 4 | 150 | 61 | 49,256 | 20 confirmed orders were lost: 49.6. All else held |
 | | 49302 | 5 | 202 of 300 | 49 | 44,583 | Stalled: 49.7 |
+| 62b3d230 | 49303 | 5 | 173 of 600 | 28 | 13,398 | Stalled: 49.7 |
+| | 49304 twice, 49305 | 4, 5 | 20 to 130 | 25 | 20,217 | Held. They aimed at 49.7 |
+| 6751c37e | 49303 | 5 | 150 | 48 | 20,712 | Held |
 
 ## `evencast check`
 
@@ -63,6 +70,7 @@ These runs did not have that: the load on 32 cores was 40 to 340. All but 388d33
 | Simulator, at 388d33c0 and c97c039a | 1,540 seeds, from 4900000 | 21.7 million | 14,758 | None of the tape's promises. One of CutOff, like [14.1](bugs/14.1-starting-node-says-cut-off-late.md), and [one each of Proof and Retention](bugs/49.8-two-simulated-seeds-break-old-promises.md) |
 | Lab, at the same | 10 of 3 minutes | 363,294 | 319 | One CutOff of 1,235 ms, at a load of about 200 |
 | Simulator, at 4e74c1fa | 30 seeds | 252,232 | 239 | Seed 4940019 never recovered. It passed on a build of ten minutes later |
+| Simulator, at 62b3d230 | 100 seeds | | | Seeds 4952013 and 4954012 never recovered. Both pass with the fix of 49.7 |
 
 The simulator ran with each of its options, and with `withhold` as its one attack. Under 41.1 it excused 1,464 confirmed orders that were in no block, and 2,559 that were in two.
 The lab ran with rosters and signers, rolling restarts, small logs, relays, posts and all three clients. `check absence` and `check reroute` were not run.

@@ -99,7 +99,9 @@ PLANTS = [
 ONCE_FINAL = [
     (
         "Taped",
-        lambda it: on_tape(drop)(it) | edit(FAULTS, "recovered", lambda row: [row, [row[0], "disk", 1]])(it),
+        lambda it: (
+            on_tape(drop)(it) | edit(FAULTS, "recovered", lambda row: [row, [row[0], "disk", 1, "empty"]])(it)
+        ),
     ),
     ("FinalFirst", edit(TRADER, "confirmed", field(0, lambda _: 0), has_the_id)),
     ("ToldConfirmed", edit(TRADER, "confirmed", drop, has_the_id)),
