@@ -5,6 +5,7 @@ import heapq
 import json
 import os
 import re
+import time
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -16,6 +17,7 @@ ORDER = re.compile(rb"(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})")
 # A publisher that has lost its disk can send a retried order twice. Its id shows that for this long.
 ID_MEMORY_NS = 600 * 10**9
 SNAPSHOT_EVERY_NS = 10**9
+NODE_START_S = 60
 
 
 @dataclass(frozen=True)
@@ -94,6 +96,18 @@ class Book:
         return cls(**saved | {side: [Resting(**it) for it in saved[side]] for side in ("bids", "asks")})
 
 
+def open_tape(api: str | None, book: Book) -> evencast.Tape:
+    """An engine may start while its node is restarting."""
+    deadline = time.monotonic() + NODE_START_S
+    while True:
+        try:
+            return evencast.Tape(api, start=book.next_block, parent=book.last_hash)
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("snapshot", type=Path, help="it goes on from this file, which may be another's")
@@ -101,7 +115,7 @@ def main() -> None:
     options = parser.parse_args()
     book, saved_ns = Book.load(options.snapshot), 0
     try:
-        with evencast.Tape(options.api, start=book.next_block, parent=book.last_hash) as tape:
+        with open_tape(options.api, book) as tape:
             for block in tape:
                 trades = [asdict(trade) for trade in book.apply(block)]
                 # After a crash the blocks since the snapshot are printed again, with the same trades.

@@ -113,7 +113,9 @@ fn a_founding_says_what_each_member_lacks_and_a_later_request_goes_the_same_way(
         proposed.contains("admits \"firm3\" as node 3") && proposed.contains("lists 198.19.3.0/29"),
         "{proposed}"
     );
-    assert!(proposed.contains("a last link of 70 us") && !proposed.contains("\"firm2\""), "{proposed}");
+    let mut about_firm2 = proposed.lines().filter(|line| line.contains("\"firm2\""));
+    assert!(about_firm2.all(|line| line.starts_with("the clerks will be")), "{proposed}");
+    assert!(proposed.contains("a last link of 70 us"), "{proposed}");
     assert!(fs::read_to_string(firms.0.path("f3/node.toml")).unwrap().contains("bind = \"0.0.0.0:7400\""));
 }
 

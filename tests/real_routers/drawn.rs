@@ -40,6 +40,9 @@ impl Venue {
         eventually("every honest node takes orders", || {
             let is_ready = |id| {
                 let health = &venue.status(id)["health"];
+                if began.elapsed() > 4 * SETTLING && !health["refusal"].is_null() {
+                    println!("still waiting for node {id}: {health}");
+                }
                 health.get("refusal").is_some_and(Value::is_null)
                     && (health["fairness"] == "fair"
                         || began.elapsed() > SETTLING
