@@ -116,6 +116,9 @@ fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
 impl<S: Suite> Conduct<S> for Cheat {
     fn filter(&mut self, now: Now, output: Output<S>, out: &mut Vec<Output<S>>) {
         self.note_signal(now);
+        if let Output::Frames { frames, .. } = &output {
+            self.forger.handle_frames(frames);
+        }
         match output {
             Output::Frames { frames, .. }
                 if self.plot.plays(Tactic::CryOverload)
