@@ -30,9 +30,16 @@ A node far behind the tape would learn an ended key's last hash only when it had
 
 `crates/proto/tests/venue/upgrades.rs` plays it. tests/fixtures/release-0.3.0/worn is a real venue of that release, with cut logs, a leaver, a revocation, and a node that stopped while it showed an abandoned order.
 
+By hand, five nodes of that release took 4,000 orders/s and were killed, one of them 6 s before the rest. Another lost its disk. On the new build they were healthy in 3 s, and each showed all 55,652 confirmed orders once, some of which came after the upgrade.
+
 ## The ideal tape
 
 testbed/ideal gives the simulator, the checker and the core's tests one tape. It runs the real desks and ledger, and replaces the consensus and the replicas by one function that runs between steps, so threads cannot change it.
+
+## The earlier testers' scripts
+
+Twelve of those about the core and the log stop in their set-up, or wait, on this build. Ten need a start or a confirmation while the tape has no quorum, which is [the cost of the switch](one-answer.md#what-it-costs). One revokes 14 of 16 clerks, and passes when the other two are the clerks.
+One could not reach 20,000 orders/s on a busy machine. A thirteenth, about 40 subscribers that resume at once, forged another log for each node, and passes when they are alike.
 
 ## Wrong guesses
 

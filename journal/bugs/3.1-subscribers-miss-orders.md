@@ -70,3 +70,7 @@ In the simulator, four seeds with a revival and bare positions now miss no order
 ## Since then
 
 The `gap` for positions of another venue rested on times, and moved true positions back. [It is gone](../positions.md). Hashes do not help bare positions, which send none. That part [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits), with its test and its known issue.
+
+## Since the tape decides
+
+An opening is shown only [once it is final](../one-answer.md), so no position lies in a lost epoch, and the four seeds get no gap. Unmarked repeats are left, and the test is still expected to fail for them.

@@ -34,3 +34,7 @@ the node errs towards telling. I tried keeping every position out of lost epochs
 ## Since then
 
 [Hashes](../positions.md) do not help, since these clients send none. It [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits), and `nor_does_a_node_that_never_saw_it` is expected to fail.
+
+## Since the tape decides
+
+No epoch is lost [once it has been shown](../one-answer.md). Only positions from before the upgrade can lie in one, and the test is still expected to fail for those.

@@ -55,7 +55,7 @@ fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() 
         assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
     }
     let broken: Vec<_> = judge_seeds(true).into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
-    assert!(broken.iter().all(|it| matches!(it, Promise::Once | Promise::Retention)), "{broken:?}");
+    assert!(broken.iter().all(|it| *it == Promise::Once), "{broken:?}");
 }
 
 #[test]
