@@ -62,6 +62,7 @@ Milder changes gave this, on tests that sit at the venue's capacity:
 | At 5 ms, once that has lasted 50 or 100 ms | 0 and 1 |
 | At 10 ms, likewise | 1 and 3 |
 
+With 31 real clerks, always sending notices gave 1.3% late against 19%, in one run of each. The run with notices had the quieter host.
 One failure more or less is within those tests' noise. The next thing to try is one notice datagram for several batches.
 
 ## The clock
