@@ -1,6 +1,6 @@
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::ForkKind;
-use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead};
+use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, PrintedHead};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
 use evencast_types::{Now, OrderId, Refusal, Sequence};
 use proptest::prelude::*;
