@@ -39,6 +39,18 @@ impl Forger {
         Some(batch)
     }
 
+    /// Its node's opening is in no burst.
+    pub fn handle_frames(&mut self, frames: &[u8]) {
+        for frame in frames_in(frames).filter(|_| self.pulse_began.is_none()) {
+            if let Frame::Offer { piece } = frame
+                && piece.end > self.tip.end
+                && let Some(batch) = Batch::decode(piece.bytes.to_vec().into())
+            {
+                self.tip = batch.receipt().place();
+            }
+        }
+    }
+
     pub fn has_stuffed(&self) -> bool {
         self.pulse_began.is_some()
     }
