@@ -36,9 +36,17 @@ By hand, five nodes of that release took 4,000 orders/s and were killed, one of 
 
 testbed/ideal gives the simulator, the checker and the core's tests one tape. It runs the real desks and ledger, and replaces the consensus and the replicas by one function that runs between steps, so threads cannot change it.
 
+| `sim run --nodes 1000 --no-twin` | Core-seconds | GB |
+|---|---|---|
+| With witnesses | 288 | 2.27 |
+| With the tape, and a map entry and a tail for every chain at every node | 278 | 3.26 |
+| With only 40 bytes for a chain that is all final | 276 | 2.73 |
+
+We have not run 4,000 nodes on it.
+
 ## The earlier testers' scripts
 
-Twelve of those about the core and the log stop in their set-up, or wait, on this build. Ten need a start or a confirmation while the tape has no quorum, which is [the cost of the switch](one-answer.md#what-it-costs). One revokes 14 of 16 clerks, and passes when the other two are the clerks.
+Twelve of those about the core and the log stop in their set-up, or wait, on this build. Ten need a start or a confirmation while the tape has no quorum, which is [the cost of the switch](one-answer.md#what-it-costs). Seven of those were seen to pass with other clerks. One revokes 14 of 16 clerks, and passes when the other two are the clerks.
 One could not reach 20,000 orders/s on a busy machine. A thirteenth, about 40 subscribers that resume at once, forged another log for each node, and passes when they are alike.
 
 ## Wrong guesses
