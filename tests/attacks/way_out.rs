@@ -39,6 +39,20 @@ fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
 }
 
 #[test]
+fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_in_time() {
+    let report =
+        run(&RunOptions { posts: 60, borrow: true, ..alone("flicker-out") }, Variant::Attacked, |_| ())
+            .0
+            .report;
+    let fleets = report.extra["fleets"].as_object().unwrap();
+    let queued: Vec<_> = fleets.values().filter(|fleet| fleet["uplink_queue_us"] != 0).collect();
+    assert!(!queued.is_empty() && queued.iter().all(|fleet| fleet["own_peers"] == 0), "{queued:?}");
+    // The posts' clocks differ by up to 800 us.
+    let head_start_us = report.settled_head_start_us;
+    assert!(head_start_us.p99.is_some_and(|us| us < 1000.0), "{head_start_us:?}");
+}
+
+#[test]
 fn jitter_sends_nobody_to_the_lenders() {
     let options = RunOptions { profile: ProfileName::Internet, attack: None, ..with_lenders("") };
     assert_eq!(run(&options, Variant::Honest, |_| ()).0.report.extra["counters"]["batches_split"], 0);

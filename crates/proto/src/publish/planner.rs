@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -125,6 +125,7 @@ pub(crate) struct Planner {
     timed_counter: u64,
     laid_out: Instant,
     last_instant: Instant,
+    last_end: Sequence,
     /// The latest instant that distance alone has asked for. It stays ahead when the farthest peer comes nearer.
     unmoved: Instant,
     full_until: Instant,
@@ -156,6 +157,7 @@ impl Planner {
             timed_counter: 0,
             laid_out: Instant::ZERO,
             last_instant: Instant::ZERO,
+            last_end: Sequence::ZERO,
             unmoved: Instant::ZERO,
             full_until: Instant::ZERO,
         }
@@ -300,8 +302,13 @@ impl Planner {
         route: Route,
         wanted: Instant,
     ) -> Burst<S> {
+        // One that a later batch has overtaken on its way to a post keeps its own instant.
+        let is_overtaken = batch.header().end() < self.last_end;
+        let later = is_overtaken.then(|| std::mem::take(&mut self.last_instant));
         let (burst, booked) = self.prepare(now, context, links, batch, route, wanted).run();
         self.finish(booked);
+        self.last_instant = self.last_instant.max(later.unwrap_or_default());
+        self.last_end = self.last_end.max(batch.header().end());
         burst
     }
 
