@@ -19,6 +19,8 @@ pub struct Exit {
     pub is_above: bool,
     /// The vouched round trip from this host's router to the far end of the link.
     pub length: Option<Micros>,
+    /// The roster leaves that link out, so its length is taken for zero.
+    pub is_unstated: bool,
     /// The most that the roster lets the router there take to answer, if the link is empty.
     pub to_hop: Option<Micros>,
     /// This host's nearest anchor, and the same for it.
@@ -39,6 +41,7 @@ impl Exit {
             router: site.last_router,
             is_above: false,
             length,
+            is_unstated: site.last_link.is_none(),
             to_hop: length.map(|length| length + slowness),
             anchor: anchor.map(|anchor| anchor.address),
             to_anchor: anchor.and_then(|anchor| Some(vouched(anchor.length)? + slowness)),
@@ -56,6 +59,7 @@ impl Exit {
         Self {
             router: Some(router.address),
             is_above: true,
+            is_unstated: false,
             length: exits.clone().filter_map(|it| it.length).min().map(|link| way_there + link),
             to_hop: exits.filter_map(|it| it.to_hop).min().map(|link| way_there + link),
             ..own

@@ -357,7 +357,7 @@ impl Uplink {
         self.lone_misses = self.lone_misses.saturating_add(std::mem::take(&mut self.has_heard_past).into());
         if let Some(least) = self.least.filter(|_| self.is_anchor && self.is_unchecked()) {
             // The roster may state no length for the hop, which is no farther than the anchor. A queue may stand already.
-            let to_hop = self.exit.to_hop.filter(|_| self.exit.length > Some(Micros::ZERO));
+            let to_hop = self.exit.to_hop.filter(|_| !self.exit.is_unstated);
             self.dead_anchor = Some((least, self.vouched));
             (self.given_up, self.vouched) = (self.router.take(), to_hop.or(self.vouched).or(Some(least)));
             (self.is_anchor, self.least, self.by_expiry, self.misses) = (false, None, false, 0);
@@ -511,11 +511,19 @@ mod tests {
     #[test]
     fn a_silent_anchor_neither_makes_a_queue_nor_hides_one() {
         let unvouched = Exit { anchor: Some(ANCHOR), ..Exit::default() };
-        let with_no_last_link =
-            Exit { to_anchor: Some(Micros(30_000)), to_hop: Some(Micros::ZERO), ..unvouched };
-        let short = Some(Micros(1000));
-        let with_a_short_one = Exit { length: short, to_hop: short, ..with_no_last_link };
-        for exit in [unvouched, with_no_last_link, with_a_short_one] {
+        let with_no_last_link = Exit {
+            to_anchor: Some(Micros(30_000)),
+            to_hop: Some(Micros::ZERO),
+            is_unstated: true,
+            ..unvouched
+        };
+        let stating = |us| Exit {
+            length: Some(Micros(us)),
+            to_hop: Some(Micros(us)),
+            is_unstated: false,
+            ..with_no_last_link
+        };
+        for exit in [unvouched, with_no_last_link, stating(1000), stating(0)] {
             assert_eq!(queues_through_a_silence(exit, 0), [0]);
             assert_eq!(queues_through_a_silence(exit, 28_000), [0, 28_000]);
         }
