@@ -140,6 +140,13 @@ fn a_peer_behind_a_standing_queue_is_still_timed_by_its_post() {
 }
 
 #[test]
+fn a_fleet_that_seemed_dense_only_while_it_searched_caps_no_long_leg() {
+    let options = RunOptions { profile: ProfileName::Clean, posts: 4, attack: None, ..listed("") };
+    let head_start_us = run(&options, Variant::Honest, |_| ()).0.report.posts.unwrap().head_start_us;
+    assert!(head_start_us.p90 < Some(1000.0), "{head_start_us:?}");
+}
+
+#[test]
 #[should_panic(expected = "open bug 5.9")]
 fn a_sparse_fleet_caps_what_a_false_fact_wins() {
     let gain_us = gain_us(&RunOptions { posts: 4, ..listed("false-fact:lie=30ms") });

@@ -119,6 +119,8 @@ pub(crate) struct Fleet<S: Suite> {
     /// More than a few have yet to be timed in full by their nearest.
     is_sounding: bool,
     is_dense: bool,
+    /// Timings or the roster have shown it to be, at some time.
+    was_dense: bool,
     /// It is dense, and its hosts have timed most of the venue.
     pub serves_most: bool,
     /// A host is out, or makes its peers late by its clock, a queue or its own slowness.
@@ -158,6 +160,7 @@ impl<S: Suite> Fleet<S> {
             is_searching: false,
             is_sounding: false,
             is_dense: false,
+            was_dense: false,
             serves_most: false,
             has_fault: false,
             probes_per_s: 0.0,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
+use super::outpost::Outpost;
 use super::search::{Nearest, Search, Terms};
 use super::ward::{Placing, Ward};
 use super::{Fleet, TICK};
@@ -14,6 +15,7 @@ use crate::crypto::Suite;
 use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::message::{Duty, Leg, Serve};
+use crate::post::siting::site_name;
 use crate::post::status::is_many;
 
 const LAP: Duration = Duration::from_secs(1);
@@ -42,8 +44,9 @@ impl<S: Suite> Fleet<S> {
         };
         (self.is_searching, self.is_sounding) =
             (holds_for_many(Search::is_under_way), holds_for_many(Search::is_sounding));
+        let least_percent =
+            if self.is_dense && self.may_stay_dense(context) { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
         let placed = || self.wards.iter().filter(|ward| ward.is_timed);
-        let least_percent = if self.is_dense { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
         self.is_dense = self.posts.iter().any(|post| !post.is_joining)
             && placed().filter(|ward| ward.placing.is_near).count() * 100 > placed().count() * least_percent;
         let is_served = |ward: &&Ward| {
@@ -67,6 +70,23 @@ impl<S: Suite> Fleet<S> {
         if has_joined {
             self.stir_all(now, context);
         }
+    }
+
+    /// Until the search ends, any peer may have a post near it, and so every fleet starts out dense. That has to be borne
+    /// out once, if the roster says which peers sit beside a post however far they make themselves seem.
+    fn may_stay_dense(&mut self, context: &Context) -> bool {
+        let site_of =
+            |post: &Outpost<S>| context.roster.site_at(*post.delegation.address.ip()).and_then(site_name);
+        let Some(sites) = self.posts.iter().map(site_of).collect::<Option<Vec<_>>>() else { return true };
+        let is_near = |&(ward, id): &(&Ward, u16)| {
+            let is_measured = ward.placing.server.is_some_and(|post| ward.search.is_timed_by(post))
+                && !ward.placing.is_stand_in;
+            (is_measured && ward.placing.is_near)
+                || context.roster.site(NodeId(id)).and_then(site_name).is_some_and(|it| sites.contains(&it))
+        };
+        let near = || self.wards.iter().zip(0..).filter(|it| it.0.is_timed).filter(is_near).count();
+        self.was_dense = self.was_dense || near() * 100 > context.peer_count() * DENSE_PERCENT.1;
+        self.was_dense || self.is_searching
     }
 
     pub(super) fn review_some(&mut self, now: Instant, context: &mut Context, estimator: &dyn Estimator) {
