@@ -24,6 +24,9 @@ A late batch after a pause is enough by itself, for 5 s. If the post is late aga
 One late batch does not stand for good, since a single stall would then leave an idle owner `degraded` with nothing to clear it. So a quiet owner is `fair` again between its first late batch and its second.
 The cost is that two stalls among a quiet owner's last 20 batches keep it `degraded` for its next five. The peers are still late, because one post's host must not be able to delay every order.
 
+That gap was later closed where the post can tell the two apart. A batch that came in time and still found no room on the link was no stall, so it stands until later batches are on time, however long the silence.
+Only a batch that came late, or met a stall, is still forgiven after 5 s.
+
 My first rule counted every silence between late batches, and so kept an owner `degraded` for over 5 s after one pause of its post. `a_fault_makes_peers_late_and_the_owner_degraded_until_it_is_over` caught that.
 
 The tests are those of `post::punctuality`, and `a_quiet_owner_is_degraded_between_the_batches_that_its_post_sends_late`. In one run of the tester's script the owner said `fair` at 6 of 50 looks, all before the second order.

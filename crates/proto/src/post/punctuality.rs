@@ -20,10 +20,19 @@ const FEWEST_LATE: usize = 3;
 /// A host that has sent nothing late for this long is on time.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Left {
+    OnTime,
+    /// It came late, or the host stalled. That may have been once.
+    Late,
+    /// The host had it in time, and its link or its threads had no room. Silence does not mend that.
+    Crowded,
+}
+
 struct Sent {
     /// Since the burst before.
     after: Duration,
-    is_late: bool,
+    left: Left,
 }
 
 #[derive(Default)]
@@ -35,24 +44,26 @@ pub(super) struct Punctuality {
 }
 
 impl Punctuality {
-    pub fn add(&mut self, now: Instant, is_late: bool) {
+    pub fn add(&mut self, now: Instant, left: Left) {
         let after = now - std::mem::replace(&mut self.last, now);
-        if is_late {
+        if left != Left::OnTime {
             self.last_late = now;
         }
         self.bursts.truncate(MOST_BURSTS - 1);
-        self.bursts.push_front(Sent { after, is_late });
+        self.bursts.push_front(Sent { after, left });
     }
 
     pub fn is_late(&self, now: Instant) -> bool {
         let (mut judged, mut weight, mut age, mut latest) = (0_usize, 0, Duration::ZERO, None);
         // The longest silence so far before the latest late burst, and the longest that followed another.
         let (mut silence, mut between) = (Duration::ZERO, Duration::ZERO);
+        let mut is_crowded = false;
         for burst in &self.bursts {
             if age >= SPAN {
                 break;
             }
-            if burst.is_late {
+            if burst.left != Left::OnTime {
+                is_crowded |= burst.left == Left::Crowded && age < FORGIVEN_AFTER;
                 weight += if burst.after < PAUSE { 1 } else { FEWEST_LATE };
                 (latest, between) = (latest.or(Some(age)), silence);
             }
@@ -66,7 +77,7 @@ impl Punctuality {
             true => now < self.last_late + FORGIVEN_AFTER,
             false => age < FORGIVEN_AFTER && now < self.last + 2 * between,
         };
-        weight >= FEWEST_LATE.max(judged.div_ceil(LATE_ONE_IN)) && latest.is_some_and(stands)
+        weight >= FEWEST_LATE.max(judged.div_ceil(LATE_ONE_IN)) && (is_crowded || latest.is_some_and(stands))
     }
 }
 
@@ -78,7 +89,7 @@ mod tests {
     fn verdicts(every: Duration, bursts: &str) -> String {
         let (mut punctuality, mut now) = (Punctuality::default(), Instant::ZERO + SPAN);
         let verdict = |burst| {
-            punctuality.add(now, burst == 'x');
+            punctuality.add(now, if burst == 'x' { Left::Late } else { Left::OnTime });
             now += every;
             if punctuality.is_late(now) { 'x' } else { '.' }
         };

@@ -82,11 +82,11 @@ fn an_owner_is_degraded_while_its_post_sends_late() {
 fn a_quiet_owner_is_degraded_between_the_batches_that_its_post_sends_late() {
     let mut line = fleet(&BOTH);
     line.posts.get_mut(&FAR_POST).unwrap().set_costs(WireCosts { link_mbit_s: 2, ..COSTS });
-    for silence in [ms(1000), ms(10_000), ms(11_000)] {
+    for silence in [ms(30_000), ms(1000), ms(10_000), ms(11_000)] {
         line.trade(OWNER, ms(20));
         line.run(silence);
+        assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded, "{silence:?}");
     }
-    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
 }
 
 /// It must have the batch in order to send it. docs/posts.md tells owners to choose their hosts for that.

@@ -21,7 +21,7 @@ use super::detour::Passage;
 use super::handshake::Pair;
 use super::haul::unload;
 use super::message::{Beat, Duty, Figure, Pulse, Serve};
-use super::punctuality::{MOVED_AFTER, Punctuality};
+use super::punctuality::{Left, MOVED_AFTER, Punctuality};
 use super::siblings::{self, Introduction};
 use super::split::desk::Desk;
 use super::timings::Timings;
@@ -418,7 +418,7 @@ impl<S: Suite> Service<S> {
         let refused = if lateness.is_none() {
             &mut counters.dropped_clock_in_doubt
         } else if instant + STALE_AFTER <= now.wall {
-            self.punctuality.add(now.mono, true);
+            self.punctuality.add(now.mono, Left::Late);
             &mut counters.dropped_past_instant
         } else if batch.header().publisher != self.context.me
             || instant - now.wall > 2 * roster.rules().max_delay + Duration::from_secs(1)
@@ -429,6 +429,7 @@ impl<S: Suite> Service<S> {
             let (wanted, links) = (now.mono + (instant - now.wall), self.links());
             self.planner.refresh(&self.context, self.estimator.as_ref());
             let route = self.planner.choose_route(now.mono, batch.bytes().len());
+            let is_in_time = now.mono + self.planner.lead(route) <= wanted;
             let burst = self.planner.book(now.mono, &self.context, links, &batch, route, wanted);
             assert!(burst.instant >= wanted, "a post is never early");
             self.held = Some(wanted - now.mono);
@@ -436,7 +437,8 @@ impl<S: Suite> Service<S> {
             // `wanted` is never in the past, so a batch that came after its instant is later than it shows.
             let is_moved = (burst.instant - wanted) + (now.wall - instant) > MOVED_AFTER;
             self.counters.batches_moved += u64::from(is_moved);
-            self.punctuality.add(now.mono, is_moved);
+            let cause = if is_in_time { Left::Crowded } else { Left::Late };
+            self.punctuality.add(now.mono, if is_moved { cause } else { Left::OnTime });
             return Some(Burst { post: Some(number), ..burst });
         };
         *refused += 1;

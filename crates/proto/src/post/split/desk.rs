@@ -13,7 +13,7 @@ use super::{SURE_TICKS, TICK, tick_of};
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::punctuality::{MOVED_AFTER, Punctuality};
+use crate::post::punctuality::{Left, MOVED_AFTER, Punctuality};
 use crate::publish::burst::{Burst, Links};
 use crate::publish::planner::Planner;
 use crate::wire::{Frame, Share};
@@ -143,7 +143,8 @@ impl Desk {
         if soonest <= instant + MOVED_AFTER && !burst.departures.is_empty() {
             // A tick is booked at the last moment, so any busy host is sometimes a millisecond or two late for it.
             let is_moved = burst.instant > instant.max(now + lead(planner)) + MOVED_AFTER;
-            self.punctuality.add(now, is_moved || burst.instant > instant + LATE_AFTER);
+            let is_late = is_moved || burst.instant > instant + LATE_AFTER;
+            self.punctuality.add(now, if is_late { Left::Late } else { Left::OnTime });
         }
         Some(burst)
     }
