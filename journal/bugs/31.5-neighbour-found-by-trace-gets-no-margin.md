@@ -26,3 +26,5 @@ In the tester's script the member then read 1.3 to 2.5 ms after the others, and 
 The tester also saw, by reading, that a neighbour's own copies counted as a sign of which way a queue points. They no longer do, and `a_neighbour_cannot_pass_its_queue_off_as_inward_by_delaying_its_own_copies` tests that.
 
 By the code, a neighbour whose gateway has never answered is still not found, and in a large venue one with an anchor is found only once it is traced. Naming one last router for both subnets covers that.
+
+A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.

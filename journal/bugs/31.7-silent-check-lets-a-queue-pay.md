@@ -28,3 +28,5 @@ The fallback as first built caused [35.1](35.1-silent-anchor-makes-a-link-a-queu
 
 **With both routers silent the queue still pays.** The next router could be asked, but nothing vouches for the link to it. A long haul there would pass for a queue, and honest neighbours would be late by all of it for good.
 tests/open_bugs/fairness_finds/silent-check-lets-a-neighbours-queue-pay.py shows that form.
+
+A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.

@@ -26,3 +26,5 @@ Such a member is credited almost nothing by the other senders, so it gains only 
 
 The sender's own trace does show that the tenant is two hops away. But the ways to other members would have to show the far end of the link, and [a far router that was taken for the border](10.6-far-router-is-taken-for-the-border.md) made honest peers late.
 A listed sender would also have to move its listed checks by what a survey has found. Listing both sites ends it.
+
+A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.

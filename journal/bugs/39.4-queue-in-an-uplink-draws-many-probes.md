@@ -19,6 +19,9 @@ Pulses of 100 ms in every second, each of another depth, gave 422 and 500 among 
 
 ## The cause
 
-It was not traced, and no fix was tried. A guess is that the senders which share the uplink all check it faster at once, with no budget between them.
+The queue is not the cause. The venue of 40 gives 426 a second with no queue, and 421 with it. Nearly every member of so small a venue has 1% of the flow, and each such sender with a neighbour checks its uplink 25 times a second, at the metro router that many of them share. That last step is by reading.
+
+The first guess was that the senders behind the queue all check faster at once. A budget of 100 prompted checks a second between them changed nothing, and was not kept.
+Sharing the checks by flow would mend it, but a sender with 1% of the flow would then check two or three times a second, and see a new queue ten times later. So it stays open.
 
 `a_short_queue_in_an_uplink_draws_no_storm_of_probes` in tests/attacks/open_bugs.rs is expected to fail.
