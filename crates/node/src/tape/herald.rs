@@ -85,7 +85,7 @@ impl Herald {
         let mut news = entry.as_final();
         self.next = entry.certified.tip().blocks;
         if let Some((_, ends)) = &self.start {
-            news.links.retain(|it| Some(&it.place.end) > ends.get(&it.publisher));
+            trim_for_replay(&mut news, ends);
             if news.links.is_empty() {
                 return;
             }
@@ -106,5 +106,36 @@ impl Herald {
         self.untold.extend((0..whole_turns).map(|_| turn()));
         let last = turn();
         self.untold.push_back(Final { closed: news.closed, ..last });
+    }
+}
+
+/// Keeps only the batches past `ends`. The core would close a chain at the last head that it was told, so closures wait for
+/// the cut that follows the replay.
+fn trim_for_replay(news: &mut Final, ends: &BTreeMap<NodeId, Sequence>) {
+    news.links.retain(|it| Some(&it.place.end) > ends.get(&it.publisher));
+    news.closed.clear();
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::batch::Place;
+    use evencast_proto::{Closure, Link};
+
+    use super::*;
+
+    #[test]
+    fn a_replay_closes_no_chain_whose_head_it_leaves_out() {
+        let link = |id, end| Link {
+            publisher: NodeId(id),
+            place: Place { end: Sequence(end), hash: [0; 32] },
+            batch: None,
+        };
+        let mut news = Final {
+            links: vec![link(1, 7), link(8, 5)],
+            closed: vec![(NodeId(8), Closure::Left)],
+            ..Final::default()
+        };
+        trim_for_replay(&mut news, &[(NodeId(1), Sequence(6)), (NodeId(8), Sequence(5))].into());
+        assert_eq!((news.links, news.closed), (vec![link(1, 7)], Vec::new()));
     }
 }
