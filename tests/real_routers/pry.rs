@@ -16,7 +16,7 @@ use evencast_types::{NodeId, Now, Sequence};
 const PAUSE: Duration = Duration::from_millis(2);
 
 /// Passes on how far each answer says that the log reaches.
-struct Overhear(Sender<(NodeId, u64)>);
+struct Overhear(Sender<(NodeId, NodeId, u64)>);
 
 impl Conduct<Production> for Overhear {
     fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
@@ -25,15 +25,14 @@ impl Conduct<Production> for Overhear {
 
     fn handle_frames(&mut self, _: Now, from: NodeId, mut frames: &[u8], _: &mut Vec<Output<Production>>) {
         while let Some(frame) = Frame::decode(&mut frames) {
-            let end = match frame {
-                Frame::Repair { piece } => Some(piece.end),
-                Frame::Fetched { fetched } => Some(fetched.head.max(fetched.sent)),
-                Frame::Digest { heads } => heads.iter().map(|head| head.end).max(),
-                Frame::Pong { heads, .. } => heads.iter().map(|head| head.end).max(),
-                Frame::Offer { piece } => Some(piece.end),
-                _ => None,
+            let ends = match frame {
+                Frame::Repair { piece } | Frame::Offer { piece } => vec![(piece.publisher, piece.end)],
+                Frame::Fetched { fetched } => vec![(fetched.publisher, fetched.head.max(fetched.sent))],
+                Frame::Digest { heads } => heads.iter().map(|head| (head.publisher, head.end)).collect(),
+                Frame::Pong { heads, .. } => heads.iter().map(|head| (head.publisher, head.end)).collect(),
+                _ => Vec::new(),
             };
-            end.into_iter().for_each(|end| self.0.send((from, end.0)).unwrap());
+            ends.into_iter().for_each(|(publisher, end)| self.0.send((from, publisher, end.0)).unwrap());
         }
     }
 }
@@ -41,7 +40,7 @@ impl Conduct<Production> for Overhear {
 pub struct Pryer {
     core: Core<Production, Log>,
     socket: UdpSocket,
-    heard: Receiver<(NodeId, u64)>,
+    heard: Receiver<(NodeId, NodeId, u64)>,
 }
 
 impl Pryer {
@@ -96,7 +95,7 @@ impl Pryer {
                 _ => {}
             }
         }
-        self.heard.try_iter().collect()
+        self.heard.try_iter().filter(|it| it.1 == publisher).map(|(from, _, end)| (from, end)).collect()
     }
 
     fn send(&mut self, to: NodeId, frames: &[u8]) {

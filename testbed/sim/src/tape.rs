@@ -37,8 +37,11 @@ impl<S: Suite> Venue for Simulation<S> {
         self.world.network.carry(from.into(), to.into(), key).is_some()
     }
 
+    /// No more clerks are false than the tape bears. Otherwise no node could start, and a run would measure nothing.
     fn colludes(&self, node: NodeId) -> bool {
-        self.colludes(node)
+        let clerks = self.roster.clerks();
+        let colluding = clerks.iter().filter(|&&it| self.colludes(it));
+        colluding.take(clerks.len().saturating_sub(1) / 3).any(|&it| it == node)
     }
 
     fn observe(&mut self, clerk: NodeId) -> Observed {

@@ -184,6 +184,7 @@ fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
     restart(&mut net, 0, usize::MAX);
     net.passes = Box::new(|_, _| true);
     net.wait_until_open();
+    assert!(!net.handed_over(0, 0).contains(&stray));
     assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
     net.run(ms(4000));
     assert!(net.core(0).confirmed() > sequence);
