@@ -43,6 +43,12 @@ Witnesses decided what stands by six kinds of poll, none of which left a proof. 
 3. **That a chain with no tail has nothing to wait for.** When the batches before an opening became final, the node stopped offering that opening, and never started.
 4. **That any progress shows that the clerks need no offer.** They then took one batch in each block, or 20 a second. Our reading is that each clerk had dropped another part of a large offer, as over the rate. Offers are now smaller, and one that is taken in part is repeated. We made both changes together.
 5. **That an opening could bring an older chain onto the tape.** A member that had left before the upgrade signs none, and would have been closed at zero. The clerks name those heads instead.
+6. **That a start's replay could leave out whatever the log has.** It left out a leaver's head and kept the closure, so the core closed that chain at zero and withdrew its confirmed orders (49.11). The ideal tape has its own replay, so no simulation ran that code. We found the cause by reading, and a unit test guards it.
+
+## The gate
+
+The switch may land only after a record of 30 minutes has passed. Three were made at 8dd40545, by a model that did not write it, with 1,073 faults. Every node had one tape, and each of 1,207,930 confirmed orders was in a block once.
+**They did not pass.** One subscriber met 49.11, and ten catch-ups took over 60 s (49.10).
 
 ## The old cases
 
@@ -83,3 +89,6 @@ These are in `crates/proto/tests/venue`. Tests whose names only lost the word "w
 | `delivery`: a leaver's last batch | It was owed to all. It is now abandoned at the one node that had it |
 | Tests of gaps | They retire the tape with the logs, since a joiner otherwise gets the orders from it |
 | `tests/operate/tape.rs`: founders that have all left | The nodes become healthy after the signers start the tape, and not before |
+| `restarts`: an accepted order that never left | The stray used to come back to its publisher, and now must not |
+| `tests/real_routers/pry.rs` | It heeds only the publisher's chain, since every member now has one |
+| The simulator's colluders | A stuffer builds on its opening. No more of them censor as clerks than the tape bears, since no node could start otherwise |
