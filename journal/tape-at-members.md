@@ -29,6 +29,9 @@ second copy can go.
 Each file begins with the ledger before its first block. Every certificate commits to the cut, so that is also the checkpoint for a joiner, and there is no second mechanism. A node takes a checkpoint
 only after it has asked all clerks and eight other members, and nobody has given it the next block for 1.5 s. Otherwise one peer could say "too old", and make it throw its tape away.
 
+A new disk first fetched every block in turn, and took no order until it had the last. That took over 145 s for a tape of 15 minutes on a busy host (49.10). A faster fetch would only move that limit.
+So a node that is far behind takes a peer's present ledger, and the blocks in between are fetched as if they were damaged. Its hashes are not checked against the ledger that it leapt to, beyond the certificates of both.
+
 A reader that meets damage has the node write that file afresh, from its sound records and a peer's. Patching the record in place cannot work, since a peer's certificates and stretches differ from ours.
 
 ## Orders from before the tape

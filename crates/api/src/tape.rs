@@ -48,7 +48,7 @@ impl Reading {
     }
 
     pub fn can_be_fed(&self) -> bool {
-        let has_more = |next| !self.parts.is_empty() || next < self.tape.shown_end();
+        let has_more = |next| !self.parts.is_empty() || self.tape.has_come(next);
         !self.has_ended && self.tape.is_open() && self.next.is_none_or(has_more)
     }
 
@@ -134,6 +134,9 @@ pub fn proof_page(tape: &Reader, number: u64) -> (&'static str, String) {
             http::NOT_FOUND,
             format!("That block is past this node's retention, which begins at block {first}.\n"),
         ),
+        Err(ReadError::NotYet) if tape.awaited().contains(&number) => {
+            (http::UNAVAILABLE, "This node is still fetching that block.\n".into())
+        }
         Err(ReadError::NotYet) => {
             (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.shown_end()))
         }

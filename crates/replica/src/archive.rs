@@ -20,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use evencast_tape::{decode, encode};
 use evencast_types::Instant;
 
 use crate::{Entry, STOPPED_AFTER};
@@ -28,6 +29,8 @@ use crate::{Entry, STOPPED_AFTER};
 const MAGIC: [u8; 8] = *b"EVCTAPE\x01";
 /// The folder in which a segment is written afresh.
 const DRAFT: &str = "draft";
+/// Has the blocks that are awaited. Without it they only count as damaged, so it is never synced.
+const AWAITED: &str = "awaited";
 const HEADER_BYTES: usize = 32;
 /// Old segments whose records' places are kept in memory.
 const INDEXED_SEGMENTS: usize = 4;
@@ -167,6 +170,8 @@ struct Contents {
     closed: BTreeMap<u64, u64>,
     indexed: VecDeque<Segment>,
     last: Option<Segment>,
+    /// Blocks that the node has leapt over, and is fetching now.
+    awaited: Range<u64>,
     /// The first block that only peers may have as yet.
     withheld: Option<u64>,
     /// A block that a reader could not read.
@@ -221,7 +226,7 @@ impl Reader {
 
     /// The entry that has this block.
     pub fn entry(&self, number: u64) -> Result<Entry, ReadError> {
-        if self.lock().withheld.is_some_and(|it| number >= it) {
+        if !self.has_come(number) {
             return Err(ReadError::NotYet);
         }
         let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
@@ -234,6 +239,17 @@ impl Reader {
     /// Keeps [`Self::entry`] from giving that block and later ones. True if that is a change.
     pub fn withhold(&self, first: Option<u64>) -> bool {
         std::mem::replace(&mut self.lock().withheld, first) != first
+    }
+
+    /// Whether [`Self::entry`] gives the block, or a lasting error.
+    pub fn has_come(&self, number: u64) -> bool {
+        number < self.shown_end() && !self.awaited().contains(&number)
+    }
+
+    /// Earlier blocks that are still being fetched.
+    pub fn awaited(&self) -> Range<u64> {
+        let contents = self.lock();
+        contents.awaited.start.max(contents.first())..contents.awaited.end
     }
 
     /// The first block that [`Self::entry`] does not give yet.
@@ -332,7 +348,7 @@ impl Archive {
                 closed.insert(first, file.metadata()?.len());
             }
         }
-        let mut last = None;
+        let mut last: Option<Segment> = None;
         while last.is_none()
             && let Some((first, _)) = closed.pop_last()
         {
@@ -354,7 +370,10 @@ impl Archive {
                 last = Some(segment);
             }
         }
+        let awaited = fs::read(reader.dir.join(AWAITED)).ok().and_then(|it| decode::<Range<u64>>(&it));
         let mut contents = reader.lock();
+        contents.awaited =
+            awaited.filter(|it| last.as_ref().is_some_and(|last| it.end <= last.first)).unwrap_or_default();
         (contents.closed, contents.last) = (closed, last);
         drop(contents);
         Ok(Self { reader, retention_bytes })
@@ -372,8 +391,30 @@ impl Archive {
     }
 
     pub fn wants_segment(&self) -> bool {
-        let enough = (self.allowed_bytes() / 8).min(LARGEST_SEGMENT_BYTES);
+        self.is_last_over(self.segment_bytes())
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        (self.allowed_bytes() / 8).min(LARGEST_SEGMENT_BYTES)
+    }
+
+    fn is_last_over(&self, enough: u64) -> bool {
         self.reader.lock().last.as_ref().is_none_or(|last| last.places.len() > 1 && last.bytes() >= enough)
+    }
+
+    pub fn set_awaited(&mut self, numbers: Range<u64>) {
+        let _ = fs::write(self.reader.dir.join(AWAITED), encode(&numbers));
+        self.reader.lock().awaited = numbers;
+    }
+
+    pub fn retire_before(&mut self, first: u64) -> io::Result<()> {
+        while self.reader.numbers().start < first && self.make_room()? {}
+        Ok(())
+    }
+
+    /// Whether the draft is as large as this archive's segments grow.
+    pub fn is_filled_by(&self, draft: &Self) -> bool {
+        draft.is_last_over(self.segment_bytes())
     }
 
     /// The first block of each segment.

@@ -129,6 +129,8 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
                 out.push((to, Note::TooOld { first: tape.safe_start() }.encode().into()));
                 return None;
             }
+            // The asker then learns where the tape ends, and can leap too.
+            Err(ReadError::Unreadable(_)) if tape.awaited().contains(&number) => break,
             Err(ReadError::Unreadable(_)) => return None,
         };
         // A brief means something only to one whose tape ends just before it.

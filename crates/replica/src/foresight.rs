@@ -16,6 +16,8 @@ use crate::transfer::{Piece, Transfer};
 
 /// A second of a busy tape.
 const FAR_BLOCKS: u64 = 20;
+/// A replica that is farther behind goes on from the end, and fetches the blocks in between afterwards.
+pub(crate) const LEAP_BLOCKS: u64 = 1000;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ impl Foresight {
 
     /// `blocks` is how far the replica has come.
     pub fn look(&mut self, now: Instant, blocks: u64, peer: impl FnOnce() -> Option<Peer>, out: &mut Outbox) {
+        self.is_needed |= self.claimed > blocks + LEAP_BLOCKS;
         if now >= self.next_look && self.claimed > blocks + FAR_BLOCKS && std::mem::take(&mut self.is_needed)
         {
             self.transfer = peer().map(|it| Transfer::new(it.id, it.round_trip));

@@ -1,4 +1,5 @@
-//! Writes a damaged segment afresh, from what is sound of it and from peers.
+//! Writes a damaged segment afresh, from what is sound of it and from peers. Blocks that were leapt over come the same
+//! way, a segment at a time.
 
 use std::io;
 use std::ops::Range;
@@ -26,6 +27,8 @@ pub(crate) struct Mender {
     ledger: Ledger,
     draft: Archive,
     untried: Vec<Peer>,
+    /// A peer has said that the next block is past its retention.
+    is_too_old: bool,
     /// With when it last brought something.
     source: Option<(Transfer, Instant)>,
 }
@@ -40,13 +43,32 @@ impl Mender {
             return Ok(None);
         };
         let draft = archive.draft(ledger.blocks(), &ledger.encode())?;
-        Ok(Some(Self { numbers: ledger.blocks()..end, ledger, draft, untried, source: None }))
+        Ok(Some(Self {
+            numbers: ledger.blocks()..end,
+            ledger,
+            draft,
+            untried,
+            is_too_old: false,
+            source: None,
+        }))
     }
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
         if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from) {
             transfer.handle_piece(self.ledger.blocks(), piece);
         }
+    }
+
+    /// The peer's answer is complete.
+    pub fn handle_end(&mut self, from: NodeId) {
+        if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from && it.0.has_progress)
+        {
+            transfer.asked_at = Instant::ZERO;
+        }
+    }
+
+    pub fn handle_too_old(&mut self, from: NodeId) {
+        self.is_too_old |= self.source.take_if(|it| it.0.peer == from).is_some();
     }
 
     /// None once it is done, or has no peer left to ask.
@@ -57,23 +79,43 @@ impl Mender {
         roster: &Roster,
         out: &mut Outbox,
     ) -> io::Result<Option<Self>> {
+        let awaited = archive.reader().awaited();
         for _ in 0..ENTRIES_PER_TURN {
             let (wanted, mut after) = (self.ledger.blocks(), self.ledger.clone());
-            if wanted >= self.numbers.end {
-                return archive.replace(self.numbers, &self.draft).map(|()| None);
+            if wanted >= self.numbers.end
+                || wanted > awaited.start && awaited.contains(&wanted) && archive.is_filled_by(&self.draft)
+            {
+                return self.finish(archive).map(|()| None);
             }
             let fetched = || Entry::decode(self.source.as_ref()?.0.ready(wanted)?.1);
             let follows =
                 |it: &Entry| after.append::<S>(&it.certified, roster).is_ok_and(|it| !it.is_empty());
             let Some(mut entry) = archive.reader().entry(wanted).ok().or_else(fetched).filter(follows) else {
-                return Ok(self.ask(now, out).map(|()| self));
+                let goes_on = self.ask(now, out).is_some();
+                if !goes_on && self.is_too_old && awaited.contains(&wanted) {
+                    archive.retire_before(awaited.end)?;
+                }
+                return Ok(goes_on.then_some(self));
             };
             entry.start_at(wanted);
             let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
             self.draft.append(wanted..after.blocks(), bare_bytes, &bytes)?;
-            self.ledger = after;
+            (self.ledger, self.is_too_old) = (after, false);
         }
         Ok(Some(self))
+    }
+
+    fn finish(self, archive: &mut Archive) -> io::Result<()> {
+        let (first, next) = (self.numbers.start, self.ledger.blocks().min(self.numbers.end));
+        archive.replace(first..next, &self.draft)?;
+        let awaited = archive.reader().awaited();
+        if (first..next).contains(&awaited.start) {
+            if next < self.numbers.end {
+                archive.replace(next..next + 1, &archive.draft(next, &self.ledger.encode())?)?;
+            }
+            archive.set_awaited(next..awaited.end);
+        }
+        Ok(())
     }
 
     fn ask(&mut self, now: Instant, out: &mut Outbox) -> Option<()> {

@@ -13,7 +13,7 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 use crate::archive::{Archive, Reader};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
-use crate::foresight::Foresight;
+use crate::foresight::{Foresight, LEAP_BLOCKS};
 use crate::mender::Mender;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
@@ -78,6 +78,7 @@ pub struct Replica<S> {
     follower: Follower,
     feeder: Feeder,
     foresight: Foresight,
+    foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
     mender: Option<Mender>,
@@ -129,6 +130,7 @@ impl<S: Suite> Replica<S> {
             base_committee,
             feeder: Feeder::default(),
             foresight: Foresight::default(),
+            foreseen: None,
             roll_call: None,
             jump: None,
             mender: None,
@@ -199,7 +201,7 @@ impl<S: Suite> Replica<S> {
 
     /// A certified ledger that the replica has yet to reach.
     pub fn take_foresight(&mut self) -> Option<Ledger> {
-        self.foresight.take::<S>(&self.roster).filter(|it| it.blocks() > self.ledger.blocks())
+        self.foreseen.take().filter(|it| it.blocks() > self.ledger.blocks())
     }
 
     /// They are not yet synced.
@@ -234,6 +236,7 @@ impl<S: Suite> Replica<S> {
                 {
                     jump.transfer.ask(now, jump.number, Form::Start, false, out);
                 }
+                self.mender.iter_mut().for_each(|it| it.handle_end(from));
                 self.foresight.handle_end(now, from, next, out);
                 self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
                 self.follower.handle_end(now, from, next, will_feed, out);
@@ -242,6 +245,9 @@ impl<S: Suite> Replica<S> {
                 if let Some(peer) = called.filter(|_| next > wanted && self.follower.feed().is_none()) {
                     self.follower.try_peer(now, peer, out);
                 }
+            }
+            Note::TooOld { first } if first <= wanted => {
+                self.mender.iter_mut().for_each(|it| it.handle_too_old(from))
             }
             Note::TooOld { first } => {
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
@@ -274,12 +280,27 @@ impl<S: Suite> Replica<S> {
         // The next reader to meet the damage has it tried again.
         let _ = self.mend(now);
         self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
+        match self.foresight.take::<S>(&self.roster) {
+            Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
+                self.leap(now, end)
+            }
+            end => self.foreseen = end.or(self.foreseen.take()),
+        }
         has_more
+    }
+
+    fn leap(&mut self, now: Instant, end: Ledger) {
+        let (awaited, next) = (self.archive.reader().awaited(), end.blocks());
+        let first = if awaited.is_empty() { self.ledger.blocks() } else { awaited.start };
+        self.archive.set_awaited(first..next);
+        self.skip_to(now, end);
+        if self.ledger.blocks() < next {
+            self.archive.set_awaited(awaited);
+        }
     }
 
     fn mend(&mut self, now: Instant) -> io::Result<()> {
         if let Some(mender) = self.mender.take() {
-            self.mended_at = now;
             self.mender = mender.advance::<S>(now, &mut self.archive, &self.roster, &mut self.out)?;
         } else if now >= self.mended_at + DISK_REST
             && let Some(damaged) = self.archive.take_damaged()
@@ -289,6 +310,11 @@ impl<S: Suite> Replica<S> {
                 self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
             }
             self.mender = Mender::begin(&self.archive, damaged, self.follower.sample(OTHERS_CALLED))?;
+        } else if now >= self.mended_at + DISK_REST
+            && let Some(first) = self.archive.reader().awaited().next()
+        {
+            self.mended_at = now;
+            self.mender = Mender::begin(&self.archive, first, self.follower.sample(OTHERS_CALLED))?;
         }
         Ok(())
     }

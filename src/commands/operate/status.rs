@@ -114,6 +114,9 @@ fn tape(tape: &TapeStatus) -> String {
         None if next == first => "waiting for its first block".into(),
         None => format!("blocks {first} to {}, the last of which ended {lag_ms} ms ago", next - 1),
     };
+    if tape.awaited > 0 {
+        text += &format!("; it is still fetching {} of the earlier ones", tape.awaited);
+    }
     if tape.ahead_ms >= 1000 {
         text += &format!(
             "; the clerks' clocks were ahead, so every order is late for {} s more",

@@ -11,6 +11,8 @@ pub struct TapeStatus {
     /// The node holds the blocks `first..next`.
     pub first: u64,
     pub next: u64,
+    /// How many of those it is still fetching.
+    pub awaited: u64,
     /// What block `next` will name as its parent.
     pub hash: String,
     /// Too few of the clerks in office are left to go on from there.
@@ -63,6 +65,7 @@ impl TapeStatus {
         };
         Self {
             first: numbers.start,
+            awaited: tape.awaited().count() as u64,
             needs_restart: self.needs_restart && is_stopped,
             lag_ms: lag.as_millis() as u64,
             stopped_because: is_stopped.then(|| self.stopped_because.clone().unwrap_or_else(no_quorum)),

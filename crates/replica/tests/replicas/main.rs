@@ -167,6 +167,46 @@ fn a_member_with_an_empty_disk_fetches_the_whole_tape_while_it_grows() {
     venue.assert_all_agree();
 }
 
+/// Node 2 starts on an empty disk beside a tape of 3,000 blocks, and has the latest within two seconds.
+fn leapt() -> Venue {
+    let mut venue = Venue::new(3, 2);
+    (venue.orders_per_block, venue.nodes[2].has_stream, venue.nodes[2].replica) = (20, false, None);
+    venue.nodes[2].retention_bytes = 64 << 20;
+    venue.run(150 * SECOND);
+    venue.start(2);
+    venue.run(2 * SECOND);
+    assert!(venue.behind(2) <= 4, "{}", venue.behind(2));
+    assert!(matches!(venue.nodes[2].reader.entry(2500), Err(ReadError::NotYet)));
+    venue
+}
+
+#[test]
+fn a_member_far_behind_goes_on_from_the_end_and_fetches_the_rest_across_a_restart() {
+    let mut venue = leapt();
+    venue.run(4 * SECOND);
+    let awaited = venue.nodes[2].reader.awaited();
+    venue.start(2);
+    assert!(
+        awaited.start > 500 && !awaited.is_empty() && venue.nodes[2].reader.awaited() == awaited,
+        "{awaited:?}"
+    );
+    venue.run(20 * SECOND);
+    assert_eq!(venue.nodes[2].reader.numbers().start, 0);
+    venue.assert_all_agree();
+}
+
+#[test]
+fn blocks_that_were_leapt_over_are_too_old_once_no_peer_has_them() {
+    let mut venue = leapt();
+    for node in 0..2 {
+        venue.nodes[node].retention_bytes = 1 << 20;
+        venue.start(node);
+    }
+    venue.run(10 * SECOND);
+    assert!(matches!(venue.nodes[2].reader.entry(2500), Err(ReadError::TooOld { .. })));
+    venue.assert_all_agree();
+}
+
 #[test]
 fn a_member_past_everyones_retention_starts_from_a_checkpoint() {
     let mut venue = Venue::new(5, 4);
