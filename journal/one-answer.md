@@ -1,6 +1,23 @@
 # One answer to what stands
 
-Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. Now the tape alone decides.
+Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. On the branch `final` the tape alone decides.
+
+## Why it is not on main
+
+The switch may land only after a record of 30 minutes has passed, and [none has](#the-gate). Main still confirms by witnesses. All of these stand in the way:
+
+| What | State |
+|---|---|
+| 49.10: a joiner or a new disk takes no order until it has fetched the retained tape | Open. Ten catch-ups took over 60 s. Starting from the latest checkpoint should mend it |
+| 49.11: a start withdrew a leaver's confirmed orders | Mended after the records. Only a unit test shows that, and the fault was never reproduced |
+| `anchor::no_small_lie_pays` and `no_large_lie_pays` in `tests/attacks` | They fail on this branch, with a harm of 11.4 ms for `FloodVictimsEchoes` and 5.8 ms for `NothingBefore`. The cause is unknown, and may be a real loss of fairness |
+| `colluders_who_are_nine_tenths_of_a_city_make_nobody_late` | It should fail for bug 5.10, and here it does not: the harm is 110 us, though the worst head start is still 54 ms. The cause is unknown. We suspected that the ideal tape hands batches over too soon, but holding them back changed no figure |
+| 50.1: a second tape | It is a bug of the tape itself, and its mend must be on this branch too |
+| 47.1: a clerk's file can keep a full disk full | Open. It is what [46.1](bugs/46.1-full-disk-strands-the-tape.md) left, and an old case fails for it in about one run of five |
+| [Old cases](#the-old-cases) | Three are not ported, and three showed nothing on a busy machine |
+| An opening's number when every disk is lost and its node's clock is wrong | Two tests became weaker, and none shows that the daemon has the venue's time by then |
+
+The records must then be made again, with the same seeds and limits. Someone must also accept [what it costs](#what-it-costs) a small venue.
 
 ## The design
 
