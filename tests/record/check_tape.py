@@ -98,6 +98,11 @@ class Verdict:
                 a[3] == "unreadable" and n in a[2] and a[0] < t < b[0] + 5 for a, b in ailing
             )
 
+        def may_be_down(n, t):
+            """A node gets 10 s to open its socket."""
+            turns = [it for it in self.rows("down") + self.rows("up") if n in it[2] and it[0] < t]
+            return max(turns)[1] == "down" or t < max(turns)[0] + 10
+
         self.tape = {}
         for name, lines in self.files("tape"):
             due, n, has_read = 0, None, False
@@ -118,7 +123,8 @@ class Verdict:
                     is_unreadable = kind == "unreadable" or "cannot read" in str(row)
                     is_too_old = kind == "exit" and row[0] == 3 and self.wraps
                     # The command does not retry its first connection.
-                    is_down = kind == "exit" and "cannot use the node" in row[1] and not has_read
+                    is_first = kind == "exit" and "cannot use the node" in row[1] and not has_read
+                    is_down = is_first and may_be_down(n, t)
                     holds = is_too_old or is_down or (is_unreadable and may_be_unreadable(n, t))
                     self.check("Readers", holds, name, t, n, kind, row)
             if n in self.members:

@@ -79,6 +79,7 @@ PLANTS = [
     ("Whole", edit("tape", "block", drop, is_the_block)),
     ("TooOld", add(TAPE, "too_old", 5, 9)),
     ("Readers", add(TAPE, "rejected", "the node's block 5 does not follow the one before it", 5)),
+    ("Readers", lambda _: {"tape-planted": [[1e9, "at", 1], [1e9, "exit", 1, "cannot use the node"]]}),
     ("Rosters", edit(FAULTS, "end", field(3, lambda it: it + 1))),
     ("Chain", edit("tape", "block", field(4, lambda _: "0" * 64), is_the_block)),
     ("TimesNeverFall", on_tape(field(5, lambda it: it - 10**10))),
