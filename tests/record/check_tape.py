@@ -112,7 +112,9 @@ class Verdict:
                     self.check("InTurn", row[0] == due, name, t, due, row[0])
                     self.check("OneTape", self.tape.setdefault(row[0], block) == block, name, t, n, row[0])
                     due, has_read = row[0] + 1, True
-                elif kind == "block":  # the record runs, and its orders were written after their file was read
+                elif (
+                    kind == "block"
+                ):  # the record runs, and its orders were written after their file was read
                     due = row[0] + 1
                 elif kind == "at":
                     n, has_read = row[0], False
