@@ -1,5 +1,7 @@
 # The last microseconds of the head start
 
+This describes commit 67e9b0d0, which is [not on main](held-back.md).
+
 Figures are simulated, from a listed venue on `clean` under `host-only:without=queue-at-sender`, 200 s after a cold start. Each is from one run.
 
 ## The problem

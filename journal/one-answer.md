@@ -1,6 +1,6 @@
 # One answer to what stands
 
-Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. On the branch `final` the tape alone decides.
+Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. In commit 9038bd72, the branch below, the tape alone decides.
 
 ## Why it is not on main
 

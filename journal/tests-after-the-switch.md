@@ -1,5 +1,7 @@
 # The tests after the switch to the tape and to watchers
 
+Most of what this reads is [not on main](held-back.md).
+
 A test that was wrong may be replaced only by one as strict, and a test of a deleted mechanism may go. I am a model that wrote none of the changes, and I checked them against that rule.
 **I only read. I built and ran nothing**, so each effect below is inferred from the code.
 

@@ -1,5 +1,7 @@
 # Unequal cables, and a rig that was short of cores
 
+This describes commit 67e9b0d0, which is [not on main](held-back.md).
+
 "Rehearsed" means Linux's rules in virtual time, on the networks that `evencast routers` draws.
 
 ## The rig

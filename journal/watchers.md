@@ -1,6 +1,7 @@
 # Watchers: a few members look, and senders only time
 
-[docs/watchers.md](../docs/watchers.md) describes what was built. Figures are simulated, and from one run each unless they say otherwise.
+**This design is built, and is not on main.** Commit 67e9b0d0 has it, with its manual page and [the mends for unequal cables](unequal-cables.md). [Held back](held-back.md) says why, and how to bring it in.
+Figures are simulated, and from one run each unless they say otherwise.
 
 ## The problem
 Among 4,000 listed nodes under `host-only`, a hidden shorter route still paid 15 ms on over a tenth of orders, 200 s after it began. One router got 16,800 probes a second, and 156,000 under `subnet-moves-home`.

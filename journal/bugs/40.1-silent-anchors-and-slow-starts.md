@@ -1,5 +1,7 @@
 # 40.1: A silent anchor costs an honest site credit, and a venue waits for its watchers
 
+This describes commit 67e9b0d0, which is [not on main](../held-back.md).
+
 The author of [watchers](../watchers.md), a model, found it. It is open. Figures are simulated.
 
 ## How it shows

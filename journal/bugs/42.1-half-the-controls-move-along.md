@@ -1,5 +1,7 @@
 # 42.1: An address that moves with half of its subnet's spare ones is not seen
 
+This describes commit 67e9b0d0, which is [not on main](../held-back.md).
+
 The author of [watchers](../watchers.md), a model, found it by reading. It is open, and 0.3.0's ballots should have caught it.
 
 ## How it shows

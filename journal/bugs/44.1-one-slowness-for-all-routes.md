@@ -1,5 +1,7 @@
 # 44.1: A site has one listed slowness, whichever router a sender times
 
+This describes commit 67e9b0d0, which is [not on main](../held-back.md).
+
 A model found it on real Linux routers, in seed 22006 with 8 members. Its grade is Wrong.
 
 ## How it shows

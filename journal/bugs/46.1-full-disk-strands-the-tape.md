@@ -1,5 +1,7 @@
 # 46.1: A full disk keeps a node's tape at one block, and its clerk's file keeps the disk full
 
+This describes commit 9038bd72, which is [not on main](../held-back.md).
+
 A model found it with an old case, after [the tape began to decide](../one-answer.md). Its grade is Stuck, and it is fixed.
 
 **How it showed.** A clerk keeps 4 MiB on a disk of 16 MiB, and a burst of 20 MB fills it. It should take orders again 105 s later. It refused them in 2 runs of 7, and in 3 more its tape had stood still for 90 s.

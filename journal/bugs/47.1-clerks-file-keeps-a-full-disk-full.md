@@ -1,5 +1,7 @@
 # 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long
 
+This describes commit 9038bd72, which is [not on main](../held-back.md).
+
 A model found it, with an earlier tester's script. Its grade is Stuck, and it is open. It has no test, since it shows in about one run of four.
 
 **How it shows.** A clerk keeps 4 MiB on a disk of 16 MiB, and a burst of 20 MB fills that. It usually takes orders again after 95 s. In one run of five that took 180 s.

@@ -1,5 +1,7 @@
 # 48.1: An opening that loses stops the tape until the clerks restart
 
+This describes commit 9038bd72, which is [not on main](../held-back.md).
+
 A model found it by reading, before it was released. Its grade is Stall, and it is fixed.
 
 **Cause.** A desk dropped an opening as soon as a rival was final. Reports on later slots had named it already, and no block can be made from a counted row without its batch.
