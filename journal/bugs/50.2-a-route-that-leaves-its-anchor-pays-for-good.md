@@ -4,7 +4,7 @@ This describes commit 67e9b0d0, which is [not on main](../held-back.md).
 
 A tester, a model, found it in simulated listed venues. It needs only a host, and pays more than it did in release 0.3.0.
 
-**The promise.** [Watchers](../../docs/watchers.md#limits) find a shorter route in about five seconds, or in about a minute behind a flood.
+**The promise.** Watchers find a shorter route in about five seconds, or in about a minute behind a flood.
 
 **How it shows.**
 
