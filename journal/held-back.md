@@ -6,7 +6,7 @@ All are in the history of main, by merges that took none of their code. So git w
 | Design | Commit | It stands on |
 |---|---|---|
 | [Watchers](watchers.md), with [the mends for unequal cables](unequal-cables.md) | 67e9b0d0 | Main |
-| [The tape alone decides](one-answer.md) | 9038bd72 | Main |
+| [The tape alone decides](one-answer.md) | d9b187d9 | Main |
 | [One tracker](one-tracker.md) | 9692f7d6 | Earlier states of both |
 
 The last two files say what stops them. This is what stops the watchers, which are nearest:
@@ -14,7 +14,7 @@ The last two files say what stops them. This is what stops the watchers, which a
 | Check | State |
 |---|---|
 | `neither_slow_routers_nor_a_queue_at_a_border_pay_on_a_routed_network` | It fails, with 7.4 ms for one pair where 5.5 are allowed. It tests an open venue, which has no watchers. Five builds gave 2.8 to 7.4 ms for a form, so main probably passes by luck |
-| `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` | One team gained 56 us, where 50 are allowed. A later build gave 21 us, after a shorter start. Some moves take 100 s to find. The whole test never finished on the last commit |
+| `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` | It fails. One team gained 56 and 67 us in two builds, where 50 are allowed. The cause is unknown, but some moves take 100 s to find |
 | The rehearsal's seed 1007 | It came and went with unrelated changes |
 | `all` may get no worse | [42.1](bugs/42.1-half-the-controls-move-along.md) and [50.2](bugs/50.2-a-route-that-leaves-its-anchor-pays-for-good.md) pay more than they did with ballots |
 | A cold start | At 1,000 nodes, two seeds of three were not fair by 150 s. The first build took 50 s |
@@ -26,5 +26,7 @@ The last two files say what stops them. This is what stops the watchers, which a
 - **That each author's green tests would add up.** The first run of everything together came late, and eleven tests failed.
 - **That taking back the mend of [35.6](bugs/35.6-rise-after-flaps-with-no-anchor.md) would make the first test above pass.** Another form then failed it. Commit 67e9b0d0 still lacks that mend, which should be put back.
 - **That the same test failed because gains now count queued copies.** The old measure and the new gave the same figure for the pair.
+
+What did land passed the 22 real-time trials, in one quiet run. Commit 6301d42d has a stricter judge for [the long record](tape-record.md), which the switch should use.
 
 The order that is left is this: find why an open venue's pair gains 7 ms, make the long tests quick, land the watchers alone, and then the switch.

@@ -1,6 +1,6 @@
 # History by the tape
 
-This describes commit 9038bd72, which is [not on main](held-back.md).
+This describes commit d9b187d9, which is [not on main](held-back.md).
 
 Repair had five polls that guessed what stands: the vote on a gap, the list of jumps in it, the refill, the walk for an ended key, and the elders' closing. Each had to tell a peer that had retired a batch from one that had just joined.
 [The tape now says what stands](one-answer.md), so repair only has to find who holds it.

@@ -1,6 +1,6 @@
 # One answer to what stands
 
-Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. In commit 9038bd72, the branch below, the tape alone decides.
+Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. In commit d9b187d9, the branch below, the tape alone decides.
 
 ## Why it is not on main
 
@@ -8,11 +8,11 @@ The switch may land only after a record of 30 minutes has passed, and [none has]
 
 | What | State |
 |---|---|
-| 49.10: a joiner or a new disk takes no order until it has fetched the retained tape | Open. Ten catch-ups took over 60 s. Starting from the latest checkpoint should mend it |
+| 49.10: a joiner or a new disk takes no order until it has fetched the retained tape | Ten catch-ups took over 60 s. Mended after the records: a node that is over 1,000 blocks behind goes on from the end, and fetches the rest afterwards. In one real run a wiped node was then ready in 0.3 s |
 | 49.11: a start withdrew a leaver's confirmed orders | Mended after the records. Only a unit test shows that, and the fault was never reproduced |
 | `anchor::no_small_lie_pays` and `no_large_lie_pays` in `tests/attacks` | They fail on this branch, with a harm of 11.4 ms for `FloodVictimsEchoes` and 5.8 ms for `NothingBefore`. The cause is unknown, and may be a real loss of fairness |
 | `colluders_who_are_nine_tenths_of_a_city_make_nobody_late` | It should fail for bug 5.10, and here it does not: the harm is 110 us, though the worst head start is still 54 ms. The cause is unknown. We suspected that the ideal tape hands batches over too soon, but holding them back changed no figure |
-| 50.1: a second tape | It is a bug of the tape itself, and its mend must be on this branch too |
+| 50.1: a second tape | Mended after the records, here and on main. An upgraded venue then takes no order until every founding clerk has run |
 | 47.1: a clerk's file can keep a full disk full | Open. It is what [46.1](bugs/46.1-full-disk-strands-the-tape.md) left, and an old case fails for it in about one run of five |
 | [Old cases](#the-old-cases) | Three are not ported, and three showed nothing on a busy machine |
 | An opening's number when every disk is lost and its node's clock is wrong | Two tests became weaker, and none shows that the daemon has the venue's time by then |

@@ -1,6 +1,6 @@
 # 46.1: A full disk keeps a node's tape at one block, and its clerk's file keeps the disk full
 
-This describes commit 9038bd72, which is [not on main](../held-back.md).
+This describes commit d9b187d9, which is [not on main](../held-back.md).
 
 A model found it with an old case, after [the tape began to decide](../one-answer.md). Its grade is Stuck, and it is fixed.
 

@@ -1,6 +1,6 @@
 # 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long
 
-This describes commit 9038bd72, which is [not on main](../held-back.md).
+This describes commit d9b187d9, which is [not on main](../held-back.md).
 
 A model found it, with an earlier tester's script. Its grade is Stuck, and it is open. It has no test, since it shows in about one run of four.
 

@@ -1,6 +1,6 @@
 # 48.1: An opening that loses stops the tape until the clerks restart
 
-This describes commit 9038bd72, which is [not on main](../held-back.md).
+This describes commit d9b187d9, which is [not on main](../held-back.md).
 
 A model found it by reading, before it was released. Its grade is Stall, and it is fixed.
 
