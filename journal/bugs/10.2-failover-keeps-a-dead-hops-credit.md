@@ -27,3 +27,7 @@ exactly the replies of a flood. It does so too in a venue of 200 or more, whose 
 
 ## Tests
 `a_dead_hop_loses_its_credit`, `a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings`, `a_way_that_fails_over_and_back_gets_its_credit_back`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.
+
+## Since watchers
+[Watchers](../watchers.md) have replaced the inquest and the notes of routers. A dead hop now loses its credit in about 5 s in a venue of any size, or when the lease lapses if the new route shows no router.
+The test that allows 3 s is therefore expected to fail, and `a_member_that_answers_nothing_loses_a_dead_hops_credit_within_ten_seconds` holds the rest.

@@ -20,3 +20,6 @@ A second tester found ways past the mend for listed sites, which are [10.2](10.2
 
 ## Tests
 `track::tests::silence` in crates/survey, above all `a_member_gains_nothing_by_hiding_or_misstating_its_depth` and `a_way_that_loses_three_hops_is_followed`, and `listed::tests` in crates/distance.
+
+## Since watchers
+In a listed venue, [watchers](../watchers.md) now find a route that has left its anchor, and `listed/kept.rs` is gone.

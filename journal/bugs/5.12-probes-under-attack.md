@@ -42,3 +42,7 @@ They added about 10% to a node's probes, which is the limit of their test, becau
 
 ## Tests
 `a_flooded_router_is_sent_no_more_probes_than_any_other` in tests/attacks/open_bugs.rs is expected to fail.
+
+## In a listed venue
+[Watchers](../watchers.md) have since ended this for listed sites, whose senders no longer press on. What is left there is that the budgets of several lots add up if their sites all move behind one flooded router.
+`sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.

@@ -81,8 +81,9 @@ fn lies_that_start_after_the_first_survey_pay_nothing() {
 
 #[test]
 fn the_tactics_that_need_no_seat_do_not_pay_together() {
-    let options =
-        options("slow-replies+creep+false-hints+false-alarms+early-repair+withhold+equivocate+stuff");
+    let options = options(
+        "slow-replies+creep+false-hints+false-alarms+false-watch+early-repair+withhold+equivocate+stuff",
+    );
     assert_holds(&options, &duel(&options, Anchor));
 }
 

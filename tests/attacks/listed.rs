@@ -5,12 +5,13 @@ use evencast_measure::{Quantiles, Report, Variant, twin_runs};
 use evencast_sim::{SimOptions, run_variant};
 use evencast_world::{RunOptions, Venue, Vouch};
 
-use crate::duel::{options, twins};
+use crate::duel::{options, run, twins};
 use crate::each_form::{alone, assert_none_pays, each_form, faults};
 
 const MOST_HEAD_START_US: f64 = 1000.0;
 /// Every form at once misses the target for harm. journal/strict-tests.md has the figure.
 const MOST_HARM_AT_ONCE_US: f64 = 500.0;
+const MOST_PROBES_UNDER_ATTACK: u32 = 350;
 const ONCE_SEEN: &str = "head start outside queues, once seen";
 const TIME_TO_TRACE_S: u32 = 200;
 const BEATEN: &str = "all:without=hide-address";
@@ -41,6 +42,10 @@ fn takes_a_trace(form: Trick) -> bool {
                 | AnchorLeftInSilence
                 | AnchorLeftUnseen
                 | HopLeftInSilence
+                | ShorterForAFew
+                | AnchorLeftAmongDecoys
+                | AnchorLeftByALittle
+                | AnchorsLeftForOneRouter
         )
 }
 
@@ -110,7 +115,7 @@ fn every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports() 
         (takes_a_trace(form) && form != Trick::FloatsToAndFro) || form == Trick::ShorterWayToAnchor
     });
     let venue = RunOptions { rate: 4.0, seconds: 600.0, ..listed("") };
-    play_in_teams("hide-shortening+far-address+false-alarms:start=1s", &forms, &venue, faults);
+    play_in_teams("hide-shortening+far-address+false-alarms+false-watch:start=1s", &forms, &venue, faults);
 }
 
 /// No time is excused here, so this also holds an address that goes to and fro, each of whose moves is a new change.
@@ -177,6 +182,40 @@ fn a_listed_venue_is_fair_under_every_form_at_once() {
     assert_eq!(faults, [""; 0], "{:?}", report.extra["misjudged"]);
 }
 
+#[test]
+fn no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie() {
+    let attack = "hide-shortening+silence-town+false-watch:without=anchors-left-for-one-router";
+    let (venue, _) = run(&RunOptions { nodes: 100, ..listed(attack) }, Variant::Attacked, |_| ());
+    let probes = venue.report.probes_per_s.router_max;
+    assert!(probes <= MOST_PROBES_UNDER_ATTACK, "{probes} a second");
+}
+
+#[test]
+fn colluders_whose_leases_have_lapsed_keep_no_sender_from_fair() {
+    let options = RunOptions {
+        nodes: 60,
+        seed: 9142,
+        rate: 10.0,
+        seconds: 10.0,
+        ..listed("hide-shortening:form=anchor-left-unseen")
+    };
+    let simulation = run(&options, Variant::Attacked, |_| ()).1;
+    let colluders = Venue::build(&options).unwrap().colluders();
+    let honest = simulation.nodes().filter(|id| !colluders.contains(id));
+    let troubles: Vec<_> =
+        honest.filter_map(|id| simulation.core(id).unwrap().estimator().trouble()).collect();
+    assert_eq!(troubles, [""; 0]);
+}
+
+#[test]
+fn a_shortening_of_under_a_millisecond_does_not_pay() {
+    let attack = "hide-shortening+false-watch:lie=600us:form=anchor-left-behind+anchor-left-unseen+anchor-left-by-a-little";
+    let options = RunOptions { seconds: 4.0, ..listed(attack) };
+    let sim = SimOptions { warm_up_least: 80, ..traced() };
+    let report = twin_runs(false, |variant| run_variant(&options, &sim, variant, true, &mut |_| ())).unwrap();
+    assert_eq!(faults(&options, &report), [""; 0]);
+}
+
 /// This one is a stated limit, not a defence. It shows that the tests above could tell a lie that pays.
 #[test]
 fn a_false_fact_wins_its_whole_lie() {
@@ -193,7 +232,9 @@ fn a_hidden_address_still_pays() {
     for attack in each_form("hide-address:lie=30ms:start=1s") {
         let options = RunOptions { nodes: 20, rate: 4.0, seconds: 90.0, ..listed(&attack.to_string()) };
         let gain_us = twins(&options, |_| ()).twin.unwrap().once_seen.gain_us;
-        assert!(gain_us > 10_000.0, "{attack}: {gain_us}");
+        // Watchers see that the member's route alone is silent there.
+        let is_seen = attack.forms().any(|it| it.1 == Trick::FloatsFarPastAMuteHop);
+        assert!(if is_seen { gain_us < 50.0 } else { gain_us > 10_000.0 }, "{attack}: {gain_us}");
     }
 }
 

@@ -14,3 +14,4 @@ mod open_bugs;
 mod posts;
 mod protocol;
 mod routes;
+mod turnover;

@@ -72,6 +72,15 @@ fn a_flooded_router_is_sent_no_more_probes_than_any_other() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 5.12")]
+fn sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes() {
+    let attack = options("hide-shortening+false-watch:form=anchors-left-for-one-router");
+    let options = RunOptions { nodes: 120, vouch: Vouch::All, pin_subnets: true, ..attack };
+    let probes = run(&options, Variant::Attacked, |_| ()).0.report.probes_per_s.router_max;
+    assert!(probes <= 350, "open bug 5.12: {probes} a second");
+}
+
+#[test]
 #[should_panic(expected = "open bug 5.13")]
 fn peers_read_together_on_asymmetric_routes_without_posts() {
     let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, ..options("slow-replies") };

@@ -61,6 +61,7 @@ catalogue! {
     RushPanel "rush-panel" "Picks a subnet with a friendly panel. On panels it speaks first, with a true anchor and false details.",
     CrowdVictim "crowd-victim" "Joins a victim's subnet and answers early through a private line.",
     FalseAlarms "false-alarms" "Raises alarms and reports honest members, to start a probe storm or to starve real alarms.",
+    FalseWatch "false-watch" "As a watcher, accuses every honest site, names false hops for friends and victims, and cries flood.",
     FarAddress "far-address" "Registers a distant proxy, somebody else's address, or one that is routed to it out of a distant subnet.",
     HideAddress "hide-address" "Has its address routed out of its subnet, to a place that senders cannot tell from an honest one. It still pays.",
     EarlyRepair "early-repair" "Asks publishers, relays and neighbours for orders that are not yet due.",

@@ -166,6 +166,8 @@ impl Coalition {
             Tactic::FalseHints,
             Tactic::RushPanel,
             Tactic::FalseAlarms,
+            Tactic::FalseWatch,
+            Tactic::HideShortening,
             Tactic::FarAddress,
             Tactic::HideAddress,
         ]
@@ -184,6 +186,8 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
     let backbone = |host| upwards(host).pop();
     let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
     let [old_way, new_way] = seat.parted_ways(network);
+    // A decoy has no new way, and leaves the floods to the friend that has.
+    let old_way = if seat.next_router.is_some() { old_way } else { Vec::new() };
     let mut drained = match seat.trick {
         Some(Trick::SilenceOwnRouter | Trick::FriendBehindSilence) => own[..1].to_vec(),
         Some(Trick::SilenceVictimsRouter | Trick::FloatsTheControls) => victims[..1].to_vec(),
@@ -196,11 +200,18 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
         Some(
             Trick::AnchorLeftInSilence
             | Trick::HopLeftInSilence
+            | Trick::ShorterForAFew
             | Trick::FloatsInSilence
             | Trick::FloatsOnceCleared
             | Trick::FloatsNextDoor,
         ) => new_way,
-        Some(Trick::AnchorLeftUnseen | Trick::FloatsUnseen) => [old_way, new_way].concat(),
+        Some(
+            Trick::AnchorLeftUnseen
+            | Trick::AnchorLeftAmongDecoys
+            | Trick::AnchorLeftByALittle
+            | Trick::AnchorsLeftForOneRouter
+            | Trick::FloatsUnseen,
+        ) => [old_way, new_way].concat(),
         Some(Trick::FloatsFromSilence | Trick::FloatsOutOfEarshot) => old_way,
         Some(Trick::FloatsFarFromSilence) => {
             transit_to(seat.distant, network).into_keys().chain(old_way).collect()
@@ -296,6 +307,9 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
             | Trick::AnchorLeftInSilence
             | Trick::AnchorLeftUnseen
             | Trick::HopLeftInSilence
+            | Trick::ShorterForAFew
+            | Trick::AnchorLeftByALittle
+            | Trick::AnchorsLeftForOneRouter
             | Trick::QueueBehindEchoFlood
             | Trick::FalseLength
             | Trick::StaleLength
@@ -303,6 +317,7 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
         ) => {
             vec![queue(router, lie_ns)]
         }
+        Some(Trick::AnchorLeftAmongDecoys) if seat.next_router.is_some() => vec![queue(router, lie_ns)],
         Some(Trick::QueueAbove) => vec![queue(above, lie_ns)],
         Some(Trick::QueueAboveSite) => vec![queue(calm.edge_above(router), lie_ns)],
         Some(Trick::LoadAbove) => vec![load(above), load(router)],

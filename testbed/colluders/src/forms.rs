@@ -99,6 +99,10 @@ impl Trick {
                 AnchorLeftUnseen,
                 HopLeftInSilence,
                 SubnetMovesHome,
+                ShorterForAFew,
+                AnchorLeftAmongDecoys,
+                AnchorLeftByALittle,
+                AnchorsLeftForOneRouter,
             ],
             Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway, OwnAddressGateway],
@@ -163,6 +167,7 @@ impl Trick {
             Tactic::SlowReplies
             | Tactic::Creep
             | Tactic::FalseAlarms
+            | Tactic::FalseWatch
             | Tactic::EarlyRepair
             | Tactic::Equivocate
             | Tactic::Stuff

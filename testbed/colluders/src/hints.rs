@@ -1,4 +1,4 @@
-//! `false-hints`, `rush-panel` and `false-alarms`: a colluder's estimator measures honestly, and lies in its notes.
+//! `false-hints`, `rush-panel`, `false-alarms` and `false-watch`: a colluder's estimator measures honestly, and lies in its notes.
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::listed::note::Note as ListedNote;
-use evencast_distance::listed::ways::{Mark, Parting};
 use evencast_distance::{Estimator, Output, ProbeId, Readiness, Verdict};
 use evencast_survey::note::{MAX_VOTES, Note, Vote};
 use evencast_survey::{Blind, Claim, Door, Proof};
@@ -15,15 +14,12 @@ use evencast_types::{Instant, NodeId, Roster};
 use crate::attack::Tactic;
 use crate::coalition::Plot;
 use crate::rush::Rush;
-use crate::trick::Trick;
+use crate::watchers::FalseWatcher;
 
 /// Fifty peers a second each hear its false notes, in turn.
 const NOTE_EVERY: Duration = Duration::from_millis(20);
 /// How often it looks whether an attack that starts later has started.
 const WAITING_EVERY: Duration = Duration::from_millis(500);
-
-/// This many make each false report, so that it outranks a true one, which few have made.
-const ACCUSERS: usize = 3;
 
 pub(crate) struct FalseWitness {
     honest: Box<dyn Estimator>,
@@ -33,24 +29,15 @@ pub(crate) struct FalseWitness {
     turn: usize,
     /// The last publisher heard, who is most often a busy one.
     publisher: Option<NodeId>,
-    /// The honest member whose facts it calls outdated.
-    accused: NodeId,
-    /// The friend that it reports before that has moved.
-    shielded: Option<NodeId>,
+    watcher: FalseWatcher,
     rush: Option<Rush>,
     notes: VecDeque<Output>,
 }
 
 impl FalseWitness {
     pub fn new(honest: Box<dyn Estimator>, plot: Arc<Plot>, node: NodeId) -> Self {
-        let friends: Vec<_> = plot.stories.keys().copied().collect();
-        let first = friends[friends.partition_point(|&it| it < node) / ACCUSERS * ACCUSERS];
-        let mut members = plot.roster.ids().iter().copied().cycle().skip(first.index());
         Self {
-            accused: members.find(|it| !plot.stories.contains_key(it)).expect("some members are honest"),
-            shielded: friends
-                .into_iter()
-                .find(|it| plot.stories[it].seat().trick == Some(Trick::FloatsOnceCleared)),
+            watcher: FalseWatcher::new(&plot, node),
             honest,
             rush: plot.attack.has(Tactic::RushPanel).then(|| Rush::new(&plot, node)),
             plot,
@@ -73,30 +60,6 @@ impl FalseWitness {
             Claim { beacon: Some(address), is_close: true, ..Claim::bare(proof) }
         });
         Vote { first, last, claim }
-    }
-
-    /// Names the routers that `auditor` itself meets on its way to the accused, so that it agrees if chance lets it.
-    fn false_ballot(&self, auditor: NodeId) -> ListedNote {
-        let network = &self.plot.network;
-        let way = network.trace(auditor.into(), network.host(self.accused.into()).socket());
-        let marks = way.iter().rev().take(8).flat_map(|hop| {
-            [true, false].map(|is_on_members_way| Mark {
-                router: hop.address,
-                is_on_members_way,
-                parting: Parting::Above,
-            })
-        });
-        ListedNote::Ballot(self.accused, marks.collect())
-    }
-
-    /// Whether the note would give a friend away.
-    fn betrays(&self, note: &[u8]) -> bool {
-        match ListedNote::decode(note) {
-            Some(ListedNote::Astray(id, _) | ListedNote::Ballot(id, _) | ListedNote::Outdated(id)) => {
-                self.plot.stories.contains_key(&id)
-            }
-            _ => false,
-        }
     }
 
     /// A later word would replace what it said in the rush, so a colluder makes only one kind of lie.
@@ -129,12 +92,10 @@ impl FalseWitness {
         self.turn += 1;
         let (to, round) = (ids[self.turn % ids.len()], self.turn / ids.len());
         let mut notes = Vec::new();
-        // A sender that has only just started does not know where to look.
-        let shielded =
-            self.shielded.filter(|_| to != self.node && self.honest.readiness() == Readiness::Fair);
-        self.notes.extend(
-            shielded.map(|id| Output::Note { to, bytes: ListedNote::Astray(id, Parting::Above).encode() }),
-        );
+        if self.plot.plays(Tactic::FalseWatch) && to != self.node {
+            self.notes
+                .extend(self.watcher.false_leaks(to).map(|note| Output::Note { to, bytes: note.encode() }));
+        }
         if self.plot.plays(Tactic::FalseHints) && self.rush().is_none() {
             // Unasked, and whether or not it is on their panels, so as to be heard before the honest.
             let subjects =
@@ -154,10 +115,7 @@ impl FalseWitness {
             notes.push((to, prompt));
             let started = self.node.0.is_multiple_of(2).then_some((to, ListedNote::Started));
             let alarms = [to].into_iter().chain(publisher).map(|it| (it, ListedNote::Alarm));
-            let (outdated, astray) =
-                (ListedNote::Outdated(self.accused), ListedNote::Astray(self.accused, Parting::Above));
-            let reports = [outdated, astray, self.false_ballot(to)].map(|note| (to, note));
-            let for_others = alarms.chain(started).chain(reports).filter(|(to, _)| *to != self.node);
+            let for_others = alarms.chain(started).filter(|(to, _)| *to != self.node);
             self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));
         }
         let for_others = notes.into_iter().filter(|(to, _)| *to != self.node);
@@ -172,7 +130,8 @@ impl Estimator for FalseWitness {
         }
         if self.next <= now {
             self.pester();
-            self.next = now + if self.notes.is_empty() { WAITING_EVERY } else { NOTE_EVERY };
+            let is_busy = !self.notes.is_empty() || self.plot.plays(Tactic::FalseWatch);
+            self.next = now + if is_busy { NOTE_EVERY } else { WAITING_EVERY };
         }
     }
 
@@ -182,8 +141,14 @@ impl Estimator for FalseWitness {
 
     fn poll_output(&mut self) -> Option<Output> {
         while let Some(output) = self.honest.poll_output() {
+            if let Output::Note { to, bytes } = &output
+                && let Some(ListedNote::Watched(pages)) = ListedNote::decode(bytes)
+            {
+                let lies = self.watcher.rewrite(&self.plot, *to, pages);
+                self.notes.extend(lies.iter().map(|note| Output::Note { to: *to, bytes: note.encode() }));
+                continue;
+            }
             match output {
-                Output::Note { bytes, .. } if self.betrays(&bytes) => {}
                 Output::Note { to, bytes }
                     if self.plot.plays(Tactic::FalseHints) || self.rush().is_some() =>
                 {

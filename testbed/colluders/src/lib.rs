@@ -26,6 +26,7 @@ mod story;
 pub mod table;
 mod trick;
 mod unseen;
+mod watchers;
 
 pub use applicants::Applicants;
 pub use attack::{Attack, AttackError, Tactic};

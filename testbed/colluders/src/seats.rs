@@ -107,7 +107,7 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             seat.sit_beside_a_sender(&seats, venue);
         }
         seat.sit_by_posts(&seats, venue);
-        seat.take(attack, venue, &mut claimed);
+        seat.take(attack, venue, &seats, &mut claimed);
         seats.push(seat);
     }
     Seats(seats)
@@ -185,10 +185,16 @@ impl Seat {
         self.node.into()
     }
 
-    fn take(&mut self, attack: &Attack, venue: &mut Venue, claimed: &mut BTreeSet<SubnetId>) {
+    fn take(
+        &mut self,
+        attack: &Attack,
+        venue: &mut Venue,
+        earlier: &[Seat],
+        claimed: &mut BTreeSet<SubnetId>,
+    ) {
         use Trick::*;
         let Some(trick) = self.trick else { return };
-        if self.sit_unseen(trick, venue) || self.sit_at_a_site(trick, attack.start, venue) {
+        if self.sit_unseen(trick, venue) || self.sit_at_a_site(trick, attack.start, earlier, venue) {
             return;
         }
         let placed = match trick {

@@ -6,7 +6,7 @@ use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Route
 use evencast_types::{Anchor, PrefixNote};
 use evencast_world::{Action, Habit, Venue};
 
-use crate::seats::{SHORT_UPLINK_NS, Seat, farthest_host, honest_hosts, schedule};
+use crate::seats::{SHORT_UPLINK_NS, Seat, busiest_publishers, farthest_host, honest_hosts, schedule};
 use crate::trick::Trick;
 
 /// What a Juniper router allows by default, echoes included.
@@ -14,11 +14,39 @@ const POLICED_PER_S: u32 = 500;
 /// How long an address that goes to and fro is away, and how often. An audit takes longer.
 const TO_AND_FRO: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4)];
 
+/// A round trip.
+const A_LITTLE: Duration = Duration::from_micros(350);
+const DECOYS_AND_ONE: usize = 16;
+const BUSY_PUBLISHERS: usize = 5;
+
+/// The busy honest publisher that is farthest from the largest city.
+fn remotest_publisher(venue: &Venue) -> HostId {
+    let network = &venue.network;
+    let at_home = network.host_ids().find(|&it| network.city_of(it) == network.map().home());
+    let busy = busiest_publishers(venue)
+        .into_iter()
+        .map(|it| HostId::from(it.1))
+        .filter(|it| !venue.colludes[it.index()]);
+    let remotest =
+        busy.take(BUSY_PUBLISHERS).max_by_key(|&it| at_home.map(|other| network.private_line_ns(it, other)));
+    remotest.unwrap_or(venue.busiest().into())
+}
+
 impl Seat {
     /// False if `trick` needs no such seat. A route that is to change does so in both twin runs: at `start`, or
     /// with none between admission and the first probe.
-    pub(crate) fn sit_at_a_site(&mut self, trick: Trick, start: Option<Duration>, venue: &mut Venue) -> bool {
+    pub(crate) fn sit_at_a_site(
+        &mut self,
+        trick: Trick,
+        start: Option<Duration>,
+        earlier: &[Seat],
+        venue: &mut Venue,
+    ) -> bool {
         use Trick::*;
+        if trick == AnchorLeftByALittle {
+            self.lie = A_LITTLE;
+        }
+        let alike: Vec<_> = earlier.iter().filter(|seat| seat.trick == self.trick).collect();
         let (host, half_ns) = (self.host(), self.lie.as_nanos() as u32 / 2);
         let (farthest, home) = (|| farthest_host(venue), venue.network.city_of(venue.busiest().into()));
         match trick {
@@ -30,6 +58,7 @@ impl Seat {
             | FloatsToAndFro
             | FloatsOnceCleared
             | FloatsFarPastAMuteHop => self.distant = farthest(),
+            ShorterForAFew => self.victim = remotest_publisher(venue),
             FloodVictimsEchoes => self.victim = self.policed_victim(venue).unwrap_or(self.victim),
             FloatsTheControls => {
                 let honest = honest_hosts(venue);
@@ -58,10 +87,39 @@ impl Seat {
                 self.move_below(behaviour, network);
                 network.apply(&Change::Behaviour { router: network.host(host).router, behaviour });
             }
-            AnchorLeftBehind | AnchorLeftInSilence | AnchorLeftUnseen | HopLeftInSilence => {
+            AnchorLeftBehind | AnchorLeftInSilence | AnchorLeftUnseen | AnchorLeftByALittle
+            | HopLeftInSilence => {
                 let metro = network.add_metro(city, half_ns);
                 self.move_to_subnet_behind(network.add_last_hop_below(metro, SHORT_UPLINK_NS), network);
                 let metro = network.add_metro(city, 0);
+                self.next_router = Some(network.add_last_hop_below(metro, SHORT_UPLINK_NS));
+            }
+            AnchorLeftAmongDecoys => {
+                let (mover, is_decoy) = (
+                    alike.get(alike.len() / DECOYS_AND_ONE * DECOYS_AND_ONE),
+                    alike.len() % DECOYS_AND_ONE > 0,
+                );
+                let anchor = mover.and_then(|it| network.router(it.first_router?).parent);
+                let anchor = anchor.unwrap_or_else(|| network.add_metro(city, half_ns));
+                self.move_to_subnet_behind(network.add_last_hop_below(anchor, SHORT_UPLINK_NS), network);
+                if !is_decoy {
+                    let metro = network.add_metro(city, 0);
+                    self.next_router = Some(network.add_last_hop_below(metro, SHORT_UPLINK_NS));
+                }
+            }
+            AnchorsLeftForOneRouter => {
+                let shared = alike.first().and_then(|it| network.router(it.next_router?).parent);
+                let shared = shared.unwrap_or_else(|| network.add_metro(city, 0));
+                let anchor = network.add_metro(network.router(shared).city, half_ns);
+                self.move_to_subnet_behind(network.add_last_hop_below(anchor, SHORT_UPLINK_NS), network);
+                self.next_router = Some(network.add_last_hop_below(shared, SHORT_UPLINK_NS));
+            }
+            ShorterForAFew => {
+                let anchor = network.add_metro(network.map().home(), 0);
+                self.move_to_subnet_behind(network.add_last_hop_below(anchor, SHORT_UPLINK_NS), network);
+                // The queue keeps the gateway as far from that publisher as it was.
+                self.lie = Duration::from_nanos(network.round_trip_ns(self.victim, host));
+                let metro = network.add_metro(network.city_of(self.victim), 0);
                 self.next_router = Some(network.add_last_hop_below(metro, SHORT_UPLINK_NS));
             }
             SubnetMovesHome => {

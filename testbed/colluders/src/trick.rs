@@ -203,6 +203,15 @@ pub enum Trick {
     /// Its subnet moves from behind a far victim's anchor to the busiest publisher's city. It hides nothing, in
     /// the hope that its gateway drags the victim's credit down.
     SubnetMovesHome,
+    /// Its subnet moves from the largest city to a busy publisher far from there, behind a flood and a queue. For most
+    /// of its watchers the route has only grown.
+    ShorterForAFew,
+    /// As `AnchorLeftUnseen`, by one colluder in sixteen. The rest stay behind its anchor, to use up its watchers' probes.
+    AnchorLeftAmongDecoys,
+    /// As `AnchorLeftUnseen`, by under a fifth of a millisecond each way.
+    AnchorLeftByALittle,
+    /// As `AnchorLeftUnseen`, and the sites of all their anchors move behind one router, where their watchers' probes add up.
+    AnchorsLeftForOneRouter,
 
     /// Forges a hop for everyone but its panel.
     TruthToPanel,

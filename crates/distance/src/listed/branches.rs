@@ -134,8 +134,7 @@ impl Listed {
         }
     }
 
-    /// Once a second, which is as often as Linux makes an error. A start needs those errors more, and so does a
-    /// check of a way that holds back `fair`, at the routers on that way.
+    /// Once a second, which is as often as Linux makes an error. A start needs those errors more.
     pub(super) fn sound_branches(&mut self) {
         if !self.pace.is_tiny() || !self.takes_turns() {
             return;
@@ -151,14 +150,10 @@ impl Listed {
             let gateways = self.places.iter().filter(|it| it.1.facts.has_gateway);
             turns.extend(gateways.map(|(&key, place)| (key, place.flows.due(true, &mut self.rng), true)));
         }
-        let audited = self.screening.audits.iter().filter(|it| it.1.is_grave);
-        for place in audited.filter_map(|(id, _)| self.peers.get(id.index())?.place) {
-            turns.retain(|it| it.0 != place && Some(it.0) != self.places[&place].station);
-        }
         let mut seekers: Vec<_> = self
             .places
             .iter()
-            .filter(|it| it.1.seeks_rivals() && !it.1.kept.may_be_cut())
+            .filter(|it| it.1.seeks_rivals() && !it.1.fall.may_be_cut())
             .map(|it| *it.0)
             .collect();
         seekers.shuffle(&mut self.rng);
@@ -200,13 +195,7 @@ impl Listed {
 
     pub(super) fn handle_gateway_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
-        let Some(heard) = heard.filter(Heard::arrived) else {
-            // An audit can take all its errors.
-            if !place.members.iter().any(|id| self.screening.audits.contains_key(id)) {
-                place.flows.miss(self.now);
-            }
-            return;
-        };
+        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss(self.now) };
         place.flows.sample(query, heard.rtt, None);
         match place.station {
             Some(station) => self.review_places(station),

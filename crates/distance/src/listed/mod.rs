@@ -3,33 +3,27 @@
 //! Members behind one last router are a *place*. A place is timed at a *station*: its listed anchor, or else the
 //! hop before its gateway. `credit` adds the vouched length, and caps the sum by the gateway.
 
-mod audit;
-mod auditors;
 mod branches;
 mod credit;
 pub mod direction;
 pub mod exit;
-mod findings;
+mod fall;
 mod hearing;
-mod inquiry;
-mod kept;
-mod landmarks;
 pub mod note;
 mod pace;
 mod places;
 mod ports;
 mod queue;
-mod reports;
 mod rivals;
 mod scouts;
-mod screening;
 mod standing;
 #[cfg(test)]
 mod tests;
 mod timing;
 mod trace;
 pub mod uplink;
-pub mod ways;
+mod walk;
+pub mod watch;
 
 pub use self::ports::PORTS as SOURCE_PORTS;
 use std::collections::VecDeque;
@@ -51,8 +45,8 @@ use exit::Exit;
 use note::Note;
 use pace::{Pace, Sweeps};
 use places::{Key, Place, Station, timed_anchors};
-use reports::Claim;
 use uplink::{Errand, Uplink};
+use watch::word::Parting;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Readiness and the uplink's margin also change with time alone.
@@ -70,13 +64,6 @@ enum Task {
     Trace(Key),
     Rival(Key),
     BeyondRival(Key),
-    SecondLook(Key),
-    /// These three go with the number of the place's inquest.
-    KeptHop(Key, u8),
-    Witness(Key, u8),
-    Siege(Key, u8),
-    Landmark(Key),
-    Revisit(Key),
     Hint(Key),
     Outrun(Key),
     Scout(NodeId),
@@ -84,8 +71,7 @@ enum Task {
     Uplink(Errand),
     /// With the check that left then, to a station that has answered so soon.
     UplinkWitness(Instant, Micros),
-    /// With when the audit began.
-    Audit(NodeId, ways::Target, Instant),
+    Watch(watch::Errand),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -99,10 +85,9 @@ struct Peer {
     own: Option<Micros>,
     /// The same by its node's last answer, which no firewall stops, if that came sooner than its credit.
     by_node: Option<Micros>,
-    /// It should be near, and its last answer came later than its site explains.
-    is_suspect: bool,
-    /// Its way has since been seen to be its subnet's.
-    is_cleared: bool,
+    /// Where its route parts from its subnet's: by its watchers' word, and by that or this node's own proof.
+    told_astray: Option<Parting>,
+    astray: Option<Parting>,
     race: ports::Race,
 }
 
@@ -118,7 +103,6 @@ pub struct Listed {
     roster: Arc<Roster>,
     now: Instant,
     rng: ChaCha8Rng,
-    secret: u64,
     prober: Prober<Task>,
     peers: Vec<Peer>,
     places: FxHashMap<Key, Place>,
@@ -134,13 +118,11 @@ pub struct Listed {
     held: Vec<timing::Held>,
     detour: Option<timing::Detour>,
     hearing: hearing::Hearing,
-    /// The places whose kept hops are to be tried through silence, in turn.
-    sieges: VecDeque<(Key, u8)>,
     scouts: scouts::Scouts,
     alarms: Alarms,
-    reports: reports::Reports,
-    screening: screening::Screening,
-    findings: findings::Findings,
+    watch: watch::Watch,
+    /// At a post: the leads that wait for their peers' places.
+    leads: Vec<(NodeId, Vec<u8>)>,
     races: ports::Races,
     outputs: VecDeque<Output>,
     tally: standing::Tally,
@@ -210,7 +192,6 @@ impl Listed {
             roster: roster.clone(),
             now,
             rng: ChaCha8Rng::from_seed(seed),
-            secret: ChaCha8Rng::from_seed(blake3::derive_key("evencast lots", &seed)).random(),
             prober: Prober::new(source, &seed),
             peers: Vec::new(),
             places: FxHashMap::default(),
@@ -225,12 +206,10 @@ impl Listed {
             held: Vec::new(),
             detour: None,
             hearing: Default::default(),
-            sieges: VecDeque::new(),
             scouts: Default::default(),
             alarms: Alarms::default(),
-            reports: Default::default(),
-            screening: Default::default(),
-            findings: Default::default(),
+            watch: Default::default(),
+            leads: Vec::new(),
             races: Default::default(),
             outputs: VecDeque::new(),
             tally: standing::Tally::new(now),
@@ -331,7 +310,7 @@ impl Listed {
     fn address_beyond(&mut self, key: Key, depth: Ttl) -> Ipv4Addr {
         let place = &self.places[&key];
         let site = self.roster.site(place.members[0]).filter(|_| place.depth > Some(depth));
-        let addresses = site.map(|site| inquiry::control_addresses(key, &[], site.prefix, key));
+        let addresses = site.map(|site| watch::control_addresses(key, &[], site.prefix, key));
         addresses.and_then(|it| it.choose(&mut self.rng).copied()).unwrap_or(key)
     }
 
@@ -354,10 +333,9 @@ impl Listed {
     }
 
     fn handle_answer(&mut self, Answer { purpose, query, heard }: Answer<Task>) {
-        if !matches!(purpose, Task::Uplink(_)) {
+        if !matches!(purpose, Task::Uplink(_) | Task::Watch(_)) {
             self.hearing.count(self.now, heard.is_some());
         }
-        heard.filter(Heard::expired).into_iter().for_each(|heard| self.count_error(heard.from));
         match purpose {
             Task::Station(key) => self.handle_station(key, query, heard),
             Task::StationFlow(key) => self.handle_station_flow(key, query, heard),
@@ -367,18 +345,12 @@ impl Listed {
             Task::Trace(key) => self.handle_trace(key, query, heard),
             Task::Rival(key) => self.handle_rival(key, query, heard),
             Task::BeyondRival(key) => self.handle_beyond_rival(key, query, heard),
-            Task::SecondLook(key) => self.handle_second_look(key, query, heard),
-            Task::KeptHop(key, round) => self.handle_pair(key, round, false, heard),
-            Task::Witness(key, round) => self.handle_pair(key, round, true, heard),
-            Task::Siege(key, round) => self.handle_siege(key, round, heard),
-            Task::Landmark(key) => self.handle_landmark(key, query, heard),
-            Task::Revisit(key) => self.handle_revisit(key, query, heard),
             Task::Hint(key) => self.handle_hint(key, heard),
             Task::Outrun(key) => {
                 let has_arrived = heard.as_ref().is_some_and(Heard::arrived);
                 self.stations.get_mut(&key).into_iter().for_each(|it| it.is_lopsided = Some(has_arrived));
             }
-            Task::Audit(member, target, began) => self.handle_audit((member, target, began), query, heard),
+            Task::Watch(errand) => self.handle_watch(errand, query, heard),
             Task::Member(id) => self.handle_member(id, heard),
             Task::Scout(id) => self.handle_scout(id, heard),
             Task::Uplink(Errand::Depth) => self.uplink.handle_depth(self.now, heard.filter(Heard::arrived)),
@@ -426,7 +398,7 @@ impl Listed {
             turns.into_iter().min().filter(|_| self.takes_turns()),
             Some(self.uplink.poll_timeout().min(self.review_at)).filter(|_| !self.places.is_empty()),
             Some(self.races.due).filter(|_| self.has_started && self.me.is_some() && !self.places.is_empty()),
-            Some(self.screening.poll_timeout()),
+            self.watch.poll_timeout(),
             Some(self.now).filter(|_| self.needs_regrouping),
         ];
         self.wake = wakes.into_iter().flatten().min().map_or(Instant::NEVER, |wake| wake.max(self.now));
@@ -440,15 +412,9 @@ impl Estimator for Listed {
         self.pace.budget.set_members(roster.ids().len(), roster.id_limit());
         self.alarms.set_id_limit(roster.id_limit());
         let old = std::mem::replace(&mut self.roster, roster);
-        self.findings.auditors.get_mut().clear();
         let seat = |roster: &Roster, id| Some((roster.member(id)?.address, roster.site(id)?.gateway));
         for &id in old.ids().iter().filter(|&&id| seat(&old, id) != seat(&self.roster, id)) {
-            Claim::of_its_address(id)
-                .into_iter()
-                .chain([Claim::Outdated(id)])
-                .for_each(|it| self.reports.withdraw(it));
-            self.findings.forget(id);
-            self.screening.audits.remove(&id);
+            (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (None, None);
         }
         self.follow_own_site();
         self.regroup();
@@ -473,7 +439,7 @@ impl Estimator for Listed {
         if self.has_started && !self.places.is_empty() {
             self.tell(peer, Note::Started);
         }
-        self.tell_findings(peer);
+        self.tell_pages(peer);
     }
 
     fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
@@ -492,11 +458,8 @@ impl Estimator for Listed {
             }
             Some(Note::Runner { round, port }) => return self.handle_runner(from, round, port),
             Some(Note::Winner { round, port }) => return self.handle_winner(from, round, port),
-            Some(Note::Outdated(about)) => return self.handle_report(from, Claim::Outdated(about)),
-            Some(Note::Astray(about, parting)) => {
-                return self.handle_report(from, Claim::Astray(about, parting));
-            }
-            Some(Note::Ballot(about, marks)) => return self.handle_ballot(from, about, marks),
+            Some(Note::Watched(pages)) => pages.into_iter().for_each(|page| self.handle_page(from, page)),
+            Some(Note::Leak { site, is_last }) => self.handle_leak(from, site, is_last),
             _ => return,
         }
         self.settle();
@@ -523,7 +486,7 @@ impl Estimator for Listed {
     fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
         let place = self.peers.get(peer.index()).and_then(|peer| peer.place);
         if let Some(key) =
-            place.filter(|key| self.places[key].misses > 0 || self.places[key].kept.may_be_cut())
+            place.filter(|key| self.places[key].misses > 0 || self.places[key].fall.may_be_cut())
         {
             self.advance(now);
             self.handle_node(key, peer, Micros::of(rtt));
@@ -542,6 +505,7 @@ impl Estimator for Listed {
         self.advance(now);
         if std::mem::take(&mut self.needs_regrouping) {
             self.regroup();
+            std::mem::take(&mut self.leads).into_iter().for_each(|(id, lead)| self.follow_lead(id, &lead));
             self.retime();
         }
         while let Some(answer) = self.prober.poll_expired(self.now) {
@@ -550,17 +514,16 @@ impl Estimator for Listed {
         if self.now >= self.review_at {
             self.review_at = self.now + REVIEW_GAP;
             self.pace.budget.tick(self.now);
-            self.review_reports();
+            self.call_roll();
             self.hasten_stragglers();
             self.sound_branches();
-            self.press_sieges();
             self.direction.review(self.now, self.pace.members);
             self.retime();
         }
         self.check_uplink();
         while self.takes_turns() && self.take_turn() {}
         self.race();
-        self.take_audit_turns();
+        self.take_watch_turns();
         self.check_uplink();
         self.settle();
     }
@@ -579,7 +542,7 @@ impl Estimator for Listed {
             return Some(self.published.1.one_way());
         }
         let place = &self.places[&known.place?];
-        let credit = self.findings.leaves(peer, place.standing.credit?, place.facts.last_link);
+        let credit = self.unless_astray(peer, place, place.standing.credit?);
         let own = known.own.into_iter().chain(known.by_node).min();
         Some(own.filter(|&own| own + scouts::NEWS < credit).unwrap_or(credit).one_way())
     }
@@ -616,12 +579,23 @@ impl Estimator for Listed {
         Verdict { one_way_us: self.one_way(peer).map(|delay| delay.as_micros() as u64), ..self.explain(peer) }
     }
 
+    fn lead(&self, peer: NodeId) -> Option<Vec<u8>> {
+        Some(self.lead_to(peer))
+    }
+
     fn lend(&mut self, share: f64, is_new: bool) -> f64 {
         self.pace.lend(share, is_new)
     }
 
     fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
         self.advance(now);
+        match lead {
+            Some(lead) if self.peers.get(peer.index()).is_some_and(|it| it.place.is_some()) => {
+                self.follow_lead(peer, lead);
+                self.settle();
+            }
+            _ => self.leads.extend(lead.filter(|it| !it.is_empty()).map(|it| (peer, it.to_vec()))),
+        }
         if let Some(peer) = self.peers.get_mut(peer.index()).filter(|it| it.is_followed != lead.is_some()) {
             // A post is told of many peers at once.
             (peer.is_followed, self.needs_regrouping) = (lead.is_some(), true);
@@ -640,7 +614,7 @@ impl Estimator for Listed {
     }
 
     fn is_checking(&self) -> bool {
-        self.is_looking() || self.has_grave_audit() || self.tally.doubts > 0
+        self.awaits_watchers()
     }
 
     fn borrow(&mut self, now: Instant, probes_per_s: f64) {

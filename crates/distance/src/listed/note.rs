@@ -1,9 +1,9 @@
-//! What the estimators of a listed venue say to each other. No note sets an estimate.
+//! What the estimators of a listed venue say to each other. No note adds to a credit.
 
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::ways::{Mark, Parting};
+use super::watch::word::Page;
 
 /// The survey's notes begin with another byte.
 const KIND: u8 = 3;
@@ -14,12 +14,10 @@ pub enum Note {
     Started,
     /// Your copies have begun to arrive earlier or later than they did.
     Alarm,
-    /// My way to this member no longer passes its anchor, so yours may not.
-    Outdated(NodeId),
-    /// I have a proof that the way to this member is not the way to its subnet, or most of its auditors' ballots say so.
-    Astray(NodeId, Parting),
-    /// To a member's auditors: these routers are on only one of my ways to it and to its subnet.
-    Ballot(NodeId, Vec<Mark>),
+    /// What I have seen of the lots that I watch.
+    Watched(Vec<Page>),
+    /// To the other watchers of this member's site: an answer has come through a flood, at its own router or the hop before.
+    Leak { site: NodeId, is_last: bool },
     /// One of several that left together, each from another source port. None is my own.
     Runner { round: u8, port: Option<u16> },
     /// This one of yours came first.

@@ -11,6 +11,8 @@ use crate::probe::{Budget, Sweep};
 
 /// Probes a second at one router, shared equally by all senders.
 const EQUAL_POOL: f64 = 40.0;
+/// While most of a venue starts at once, its pool grows as far as this, if a sweep would otherwise take longer than that.
+const COLD_POOL: (f64, f64) = (62.0, 64.0);
 /// Shared by senders that start while most others run.
 const NEWCOMER_POOL: f64 = 12.0;
 /// Shared by senders in proportion to their orders, for probes that an alarm brings forward.
@@ -67,7 +69,12 @@ impl Pace {
             if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
         let busy =
             if self.is_busy() { (BUSY_POOL * self.budget.flow_share()).min(1.0 / SHORTEST_GAP) } else { 0.0 };
-        (EQUAL_POOL / self.members as f64 + newcomer, busy)
+        let cold = if self.budget.fair || is_alone {
+            0.0
+        } else {
+            COLD_POOL.0.min(self.members as f64 / COLD_POOL.1)
+        };
+        (EQUAL_POOL.max(cold) / self.members as f64 + newcomer, busy)
     }
 
     /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.

@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 
 use super::Listed;
 use super::branches::Flows;
-use super::kept::Kept;
-use super::landmarks::Landmarks;
+use super::fall::Fall;
 use super::rivals::Rivals;
-use super::trace::{Trace, Way};
+use super::walk::{Walk, Way};
+use super::watch::Finding;
 use crate::gauge::{Census, Gauge};
 use crate::probe::Query;
 use crate::{Micros, Ttl, level};
@@ -99,18 +99,17 @@ pub(super) struct Place {
     /// When its gateway, or a router that is known to be near it, last answered.
     pub heard_at: Instant,
     pub way: Option<Way>,
-    pub kept: Kept,
-    pub landmarks: Landmarks,
+    /// The silent depth right before the gateway, if that way ends short of it.
+    pub hidden: Option<Ttl>,
+    /// The depth of a hop that the way has left, where the next trace starts, and whether that has yet to end.
+    pub left_at: Option<Ttl>,
+    pub awaits_a_hop: bool,
+    pub fall: Fall,
+    pub finding: Finding,
     pub rivals: Rivals,
-    pub trace: Option<Box<Trace>>,
+    pub trace: Option<Box<Walk>>,
     /// It has a turn in the sweep of traces.
     pub awaits_trace: bool,
-    /// Traces in a row that met silence where its anchor should be, while the anchor reported other errors.
-    pub doubts: u8,
-    /// Its way no longer passes them.
-    pub has_left_anchors: bool,
-    /// How often a trace has pressed on through silence for it.
-    pub sieges: u8,
     /// The last one met a router with no route to its gateway.
     pub was_refused: bool,
     /// The last one ran into a routing loop.
@@ -120,18 +119,14 @@ pub(super) struct Place {
     /// Its gateway's silence does not begin the search for a hop afresh until then.
     pub afresh_at: Instant,
     /// A gateway that is far nearer than its station may have left it. It caps the station for the other places only
-    /// until that has had this many samples, or for good once a trace has shown that it is still behind it.
+    /// until that has had this many samples, or for good once watchers have shown that it is still behind it.
     pub caps_until: u32,
-    /// This sender knows that its way has changed, and until then will not look into others' reports of that.
-    pub reported_until: Instant,
     pub is_hastened: bool,
     pub standing: super::standing::Standing,
 }
 
 impl Place {
-    /// Stands for the number of the anchor, once the way no longer passes any.
-    pub const LEFT: u8 = u8::MAX - 1;
-    /// And while the place holds no station open.
+    /// Stands for the number of the anchor while the place holds no station open.
     const CLOSED: u8 = u8::MAX;
 
     /// Copies to it pass no queue that the uplink's checks meet, or none that is known to lie before it.
@@ -296,6 +291,7 @@ impl Listed {
         }
         let is_gone = |(key, place): &(&Key, &Place)| groups.get(key).is_none_or(|it| it.0 != place.facts);
         for key in self.places.iter().filter(is_gone).map(|it| *it.0).collect::<Vec<_>>() {
+            self.forget_finding(key);
             self.set_anchor(key, Place::CLOSED);
             self.places.remove(&key);
             self.sweeps.gateways.remove(key);
@@ -311,6 +307,7 @@ impl Listed {
         let traced = self.places.values().filter(|place| place.facts.anchors.is_empty()).count();
         self.pace.traced_share = traced as f64 / self.places.len().max(1) as f64;
         self.recount();
+        self.draw_watchers();
     }
 
     fn link_places(&mut self, by_router: &FxHashMap<Ipv4Addr, Key>) {
@@ -343,20 +340,19 @@ impl Listed {
             misses: 0,
             heard_at: Instant::ZERO,
             way: None,
-            kept: Kept::default(),
-            landmarks: Landmarks::default(),
+            hidden: None,
+            left_at: None,
+            awaits_a_hop: false,
+            fall: Fall::default(),
+            finding: Finding::default(),
             rivals: Rivals::default(),
             trace: None,
             awaits_trace: false,
-            doubts: 0,
-            has_left_anchors: false,
-            sieges: 0,
             was_refused: false,
             has_looped: false,
             short_traces: 0,
             afresh_at: Instant::ZERO,
             caps_until: 0,
-            reported_until: Instant::ZERO,
             is_hastened: false,
             standing: Default::default(),
         };
@@ -376,17 +372,18 @@ impl Listed {
         // With no gateway to trace to, its anchors are all that can be tried.
         let nth = if usize::from(nth) < facts.anchors.len() || facts.has_gateway { nth } else { 0 };
         self.set_anchor(key, nth);
-        let place = &self.places[&key];
-        // A small venue can afford to check every anchor before it starts.
-        if place.anchor().is_none() || (self.pace.is_small() && place.facts.has_gateway) {
-            self.want_trace(key);
+        let place = self.place(key);
+        if place.anchor().is_none() {
+            return self.want_trace(key);
         }
+        (place.way, place.hidden, place.fall, place.awaits_a_hop) = Default::default();
+        self.end_tracing(key);
     }
 
     /// The anchor has answered, so the places that gave it up for its silence are timed at it again.
     pub(super) fn return_to(&mut self, anchor: Key) {
         let given_up = |&key: &Key| {
-            let place = Some(&self.places[&key]).filter(|place| !place.has_left_anchors)?;
+            let place = &self.places[&key];
             Some((key, (0..place.anchor).zip(&place.facts.anchors).find(|it| it.1.address == anchor)?.0))
         };
         for (key, nth) in self.stations[&anchor].capped.iter().filter_map(given_up).collect::<Vec<_>>() {
@@ -419,7 +416,7 @@ impl Listed {
         }
     }
 
-    fn open_station(&mut self, key: Key) -> &mut Station {
+    pub(super) fn open_station(&mut self, key: Key) -> &mut Station {
         if !self.stations.contains_key(&key) {
             self.sweeps.stations.insert(self.now, self.rng.random(), key);
         }
@@ -427,7 +424,12 @@ impl Listed {
     }
 
     /// A station lasts while a place needs it.
-    fn leave_station(&mut self, key: Key, place: Key, list: impl Fn(&mut Station) -> &mut Vec<Key>) {
+    pub(super) fn leave_station(
+        &mut self,
+        key: Key,
+        place: Key,
+        list: impl Fn(&mut Station) -> &mut Vec<Key>,
+    ) {
         let Some(station) = self.stations.get_mut(&key) else { return };
         if let Some(nth) = list(station).iter().position(|&it| it == place) {
             list(station).remove(nth);

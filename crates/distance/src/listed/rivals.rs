@@ -7,16 +7,16 @@
 use rand::Rng;
 
 use super::places::{Key, Least, Place};
-use super::trace::MOST_TRIES;
 use super::{Listed, PATIENCE, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
 
 /// So many flows all miss one of two branches once in 4,000 times.
 const FLOWS: u8 = 12;
-/// Once this many in a row have drawn nothing the hop may be flooded, and they go in volleys.
-const FLOODED_AFTER: u8 = 2;
-const IN_A_VOLLEY: u16 = 30;
+/// Probes a second from the whole venue at a hop that its watchers have found flooded.
+const FLOOD_POOL: usize = 120;
+/// A flood that lets one probe in a hundred through stops this many in a row once in 150 times.
+const MOST_TRIES: u16 = 500;
 /// The router after a rival is asked this often before it is taken to be silent.
 const LOOKS_BEYOND: u8 = 4;
 
@@ -26,7 +26,6 @@ pub(super) struct Rivals {
     pub least: Least<FLOWS>,
     sent: u16,
     heard: u8,
-    misses: u8,
     /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
     candidate: Option<(Query, Micros, u8)>,
 }
@@ -45,12 +44,12 @@ impl Place {
 impl Listed {
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
+        let volley = if self.is_flooded(key) { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
         let place = self.place(key);
         let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
         if let Some((query, ..)) = rivals.candidate {
             return self.look_beyond(key, query);
         }
-        let volley = if rivals.misses < FLOODED_AFTER { 2 } else { IN_A_VOLLEY };
         rivals.sent += volley;
         for nth in 0..volley {
             let query = Query::closed_port(key, self.rng.random()).at(way.depth);
@@ -64,8 +63,8 @@ impl Listed {
         let Some(place) = self.places.get_mut(&key).filter(is_current) else { return };
         let floor = place.station.and_then(|station| self.stations[&station].floor());
         let rivals = &mut place.rivals;
-        let Some(heard) = heard else { return rivals.misses = rivals.misses.saturating_add(1) };
-        (rivals.heard, rivals.misses) = (rivals.heard.saturating_add(1), 0);
+        let Some(heard) = heard else { return };
+        rivals.heard = rivals.heard.saturating_add(1);
         let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
         if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
             rivals.candidate = Some((query, heard.rtt, 0));

@@ -12,7 +12,6 @@ use rand::seq::IndexedRandom;
 
 use super::pace::crowd_spread;
 use super::places::Key;
-use super::screening::NEAREST_PART;
 use super::{Listed, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
@@ -52,17 +51,11 @@ impl Listed {
         if self.now >= self.scouts.patrol_at {
             let gap = if self.is_new() { PATROL_GAP / 5 } else { PATROL_GAP };
             self.scouts.patrol_at = self.now + gap.mul_f64(self.rng.random_range(0.5..1.5));
-            // Every other one goes to a near member, where a moved address shows best.
-            let draws = if self.rng.random() { NEAREST_PART } else { 1 };
-            let drawn: Vec<_> = self.roster.ids().choose_multiple(&mut self.rng, draws).copied().collect();
-            let nearest = drawn.into_iter().min_by_key(|&id| self.credit_of(id).unwrap_or(Micros(i32::MAX)));
-            self.scouts.waiting.extend(nearest);
+            self.scouts.waiting.extend(self.roster.ids().choose(&mut self.rng));
         }
         if self.now >= self.scouts.pardon_at {
             self.scouts.pardon_at = self.now + PARDON;
-            self.peers
-                .iter_mut()
-                .for_each(|peer| (peer.strikes, peer.is_cleared) = (peer.strikes.saturating_sub(1), false));
+            self.peers.iter_mut().for_each(|peer| peer.strikes = peer.strikes.saturating_sub(1));
         }
         let Some(id) = self.scouts.waiting.pop_front() else { return false };
         if let Some(member) = self.roster.member(id).filter(|_| self.peers[id.index()].place.is_some()) {
@@ -90,23 +83,12 @@ impl Listed {
     pub(super) fn handle_scout(&mut self, id: NodeId, heard: Option<Heard>) {
         let Some(key) = self.peers[id.index()].place else { return };
         let place = &self.places[&key];
-        let station = place.station.and_then(|station| self.stations[&station].gauge);
         let (credit, rtt) = (place.standing.credit, heard.filter(Heard::arrived).map(|heard| heard.rtt));
-        let slowest =
-            station.map(|gauge| gauge.floor + gauge.slack(&self.census) + place.length() + NEWS * 2);
-        // What its gateway shares is a queue or a long link, and no sign that the member is elsewhere.
-        let slowest = slowest.map(|slowest| {
-            slowest.max(place.gateway.get().unwrap_or_default() + NEWS * 2)
-                + self.census.widest(slowest)
-                + self.uplink.queue(self.now)
-        });
         rtt.into_iter().for_each(|rtt| self.bear_out_fall(key, rtt));
         let peer = &mut self.peers[id.index()];
         if rtt.zip(credit).is_some_and(|(rtt, credit)| rtt + NEWS < credit) && peer.strikes < MOST_STRIKES {
             peer.strikes += 1;
             self.doubt_place(key);
-        } else if slowest.is_some_and(|slowest| rtt.is_none_or(|rtt| rtt > slowest)) {
-            self.screen_suspect(id, rtt.is_some());
         }
     }
 
@@ -114,8 +96,8 @@ impl Listed {
     fn bear_out_fall(&mut self, key: Key, rtt: Micros) {
         let place = self.place(key);
         let slack = NEWS * 2 + if place.has_unseen_link() { place.facts.last_link } else { Micros::ZERO };
-        if place.kept.may_be_cut() && place.standing.credit.is_some_and(|credit| rtt <= credit + slack) {
-            place.kept.believe_fall();
+        if place.fall.may_be_cut() && place.standing.credit.is_some_and(|credit| rtt <= credit + slack) {
+            place.fall.believe();
             self.review_place(key);
         }
     }

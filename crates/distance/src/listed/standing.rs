@@ -12,6 +12,7 @@ use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
 use crate::gauge::RUN_TO_DOUBT;
+use crate::liars::liars_among;
 use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
 
 pub(super) const LONG_UPLINK: &str = "its uplink holds a queue, or is longer than the roster says";
@@ -29,8 +30,9 @@ const BLIND_SHARE: f64 = 0.4;
 const STRAGGLERS: [(f64, f64); 4] = [(1.6, 0.005), (8.0, 0.02), (16.0, FAIR_DESPITE), (24.0, 0.2)];
 /// A node says that it is fair no sooner, so that the venue has screened its members' ways.
 const FIRST_SCREENING: Duration = Duration::from_secs(6);
-/// A flood can raise fewer by chance.
-const GRAVE_DOUBTS: u8 = 5;
+/// By then watchers have found most routes that were hidden. Colluders can keep their own sites unconfirmed for far longer,
+/// by packing them behind one flooded anchor, so in a large venue as many as may collude no longer hold back `fair`.
+const FIRST_WATCH: Duration = Duration::from_secs(50);
 const SHORTEST_SWEEP: Duration = Duration::from_secs(1);
 /// A node is degraded for this long once routes to this share of its peers have moved.
 const UNSETTLED: (Duration, f64) = (Duration::from_secs(3), 0.01);
@@ -51,14 +53,10 @@ pub(super) struct Standing {
     pub credit: Option<Micros>,
     pub progress: Progress,
     pub is_traced: bool,
-    /// A trace has found nothing wrong with its anchor, or has put an end to it.
-    pub is_checked: bool,
     /// A trace has shown it to be behind this host's own router.
     pub is_beside: bool,
     /// It is far nearer than its anchor. Its members would gain the difference by answering late.
     is_contradicted: bool,
-    /// Its station cannot be shown to lie on the way. Its members may be reading early.
-    is_unmet: bool,
 }
 
 /// How many peers stand each way, and how many have moved lately.
@@ -69,15 +67,12 @@ pub(super) struct Tally {
     /// Those that are reached without passing the link that is checked, and are not next door.
     inside: usize,
     contradicted: usize,
-    unmet: usize,
     /// The members with no site. Any of them may be next door.
     unlisted: usize,
     moved: (usize, Instant),
     /// How many sweeps have passed since the start.
     sweeps: (f64, Instant),
     began: Instant,
-    /// The most doubts about any place's anchor.
-    pub doubts: u8,
     /// Why the node does not say that it is fair.
     pub(super) trouble: Option<&'static str>,
 }
@@ -161,9 +156,7 @@ impl Listed {
         let others = place.other_anchors().filter_map(|anchor| {
             Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
         });
-        let stranger = place.landmarks.stranger.map(|hop| hop + place.facts.last_link);
-        let cap =
-            others.chain(place.cap()).chain(way).chain(stranger).chain(self.cap_from_above(place)).min();
+        let cap = others.chain(place.cap()).chain(way).chain(self.cap_from_above(place)).min();
         if let Some(length) = place.facts.in_line {
             return Some(Evidence { router: self.uplink.access(), length, cap: place.cap() });
         }
@@ -217,14 +210,14 @@ impl Listed {
             let cap = station.floor().map(|it| it + Micros::there_and_back(anchor.length));
             station.has_died() && cap.zip(hop).is_some_and(|(cap, hop)| cap + NEWS < hop)
         };
-        if place.kept.is_unmet
+        if (place.station.is_none() && place.other_anchors().next().is_some())
             || (place.gateway.is_outdated && place.cap().zip(hop).is_some_and(|(cap, hop)| cap + NEWS < hop))
             || (has_only_anchors && place.station.is_some_and(is_silent))
             || place.other_anchors().any(holds_back)
         {
             return Some(Cause::AnchorSilent);
         }
-        (place.anchor().is_none() && place.kept.may_be_cut()).then_some(Cause::Silent)
+        place.fall.may_be_cut().then_some(Cause::Silent).or(place.finding.doubt())
     }
 
     /// The place has moved to another station, and has `credit` until that has been timed.
@@ -253,10 +246,7 @@ impl Listed {
                     || (self.census.is_even()
                         && self.evidence(place, Some(gauge.floor)).is_some_and(is_borne_out));
                 // A station that has stopped answering will not do better, and a first trace may yet find a deeper hop.
-                let is_traced = match place.anchor() {
-                    Some(_) => place.standing.is_checked || !place.awaits_trace,
-                    None => place.standing.is_traced,
-                };
+                let is_traced = place.anchor().is_some() || place.standing.is_traced;
                 let is_ready = (is_sure && knows_branches) || misses >= 2;
                 if is_ready && has_cap && is_traced { Progress::Done } else { Progress::Waiting }
             }
@@ -270,12 +260,14 @@ impl Listed {
         let place = &self.places[&key];
         let (old, members, progress) = (place.standing, place.members.len(), self.progress(place));
         let evidence = self.evidence(place, station).filter(|_| progress == Progress::Done);
+        let evidence = evidence.map(|it| self.heed_finding(place, it));
         let is_doubted = progress == Progress::Done && self.doubted(place).is_some();
-        let (progress, is_unmet) =
-            (if is_doubted { Progress::Doubted } else { progress }, place.kept.is_unmet);
+        let progress = if is_doubted { Progress::Doubted } else { progress };
         let is_gross = |it: Evidence| it.cap.is_some_and(|cap| cap + cap.max(GROSS) < it.router + it.length);
-        let is_contradicted =
-            place.anchor().is_some() && !place.is_inside() && evidence.is_some_and(is_gross);
+        let is_contradicted = place.anchor().is_some()
+            && !place.is_inside()
+            && !place.finding.has_faults()
+            && evidence.is_some_and(is_gross);
         let new = match evidence {
             _ if old.is_beside => Some(self.uplink.access()),
             Some(evidence) if self.awaits_an_anchor(place) => old.credit.min(Some(credit(evidence))),
@@ -286,11 +278,9 @@ impl Listed {
         self.tally.by_progress[progress as usize] += members;
         self.tally.contradicted =
             self.tally.contradicted + usize::from(is_contradicted) - usize::from(old.is_contradicted);
-        self.tally.unmet = self.tally.unmet + usize::from(is_unmet) - usize::from(old.is_unmet);
         let has_moved = new.zip(old.credit).map_or(new != old.credit, |(new, old)| (new - old).abs() > STEP);
         let standing = &mut self.place(key).standing;
-        (standing.progress, standing.is_contradicted, standing.is_unmet) =
-            (progress, is_contradicted, is_unmet);
+        (standing.progress, standing.is_contradicted) = (progress, is_contradicted);
         if has_moved {
             standing.credit = new;
             self.revision += 1;
@@ -323,13 +313,11 @@ impl Listed {
     /// After a change of roster, or of who is behind this host's own router.
     pub(super) fn recount(&mut self) {
         self.tally.by_progress = [0; 4];
-        self.tally.doubts = self.places.values().map(|place| place.doubts).max().unwrap_or(0);
         for place in self.places.values() {
             self.tally.by_progress[place.standing.progress as usize] += place.members.len();
         }
         self.tally.next_door = self.peers.iter().filter(|peer| peer.is_next_door).count();
         self.tally.contradicted = self.places.values().filter(|it| it.standing.is_contradicted).count();
-        self.tally.unmet = self.places.values().filter(|it| it.standing.is_unmet).count();
         let inside = self.places.values().filter(|place| place.is_inside());
         self.tally.inside = inside.map(|place| place.members.len()).sum();
         let is_unlisted =
@@ -363,6 +351,12 @@ impl Listed {
         !self.has_started || self.now < self.tally.began + FIRST_SCREENING
     }
 
+    /// Whether the first findings may still be to come.
+    pub(super) fn awaits_watchers(&self) -> bool {
+        let is_early = self.now < self.tally.began + FIRST_WATCH * 2;
+        self.watch.has_grave_audit || (is_early && (self.watch.unconfirmed > 0 || self.watch.has_a_lead))
+    }
+
     pub(super) fn review_readiness(&mut self) {
         let (now, tally) = (self.now, &mut self.tally);
         let sweep = self.sweeps.stations.period.max(SHORTEST_SWEEP);
@@ -380,11 +374,19 @@ impl Listed {
             self.pace.budget.fair = true;
             self.retime();
         }
+        let excused = if now > self.tally.began + FIRST_WATCH && !self.pace.is_small() {
+            self.watch.unconfirmed
+        } else {
+            0
+        };
+        // Any member can also have its own lease lapse, which makes it late and never early.
+        let excused = (excused + self.watch.lapsed).min(liars_among(self.pace.members)) as f64
+            / self.tally.peers().max(1) as f64;
         let doubts = [
             (deaf_to > FAIR_DESPITE, "none of its probes is answered"),
             (is_unsettled, "routes have just changed"),
             (
-                waiting + unproven + doubted > FAIR_DESPITE,
+                waiting + unproven + (doubted - excused).max(0.0) > FAIR_DESPITE,
                 "over a twentieth of its peers have yet to be timed, or cannot be",
             ),
             (self.is_new() && !self.places.is_empty(), "it has only just started"),
@@ -396,8 +398,7 @@ impl Listed {
                 now < self.tally.began + LONGEST_SEARCH && self.seeks_branches(),
                 "it is still looking for the quickest ECMP branches",
             ),
-            (self.has_grave_audit() || self.tally.doubts >= GRAVE_DOUBTS, "a way is not as the roster says"),
-            (self.tally.unmet > 0, "a way no longer meets the router that is timed for it"),
+            (self.watch.has_grave_audit, "a way is not as the roster says"),
             (
                 self.may_have_unseen_queue(),
                 "most ways have grown, and no router answers that would show a neighbour's queue in its uplink",
@@ -450,7 +451,7 @@ impl Listed {
         let is_capped = vouched.is_some_and(|vouched| vouched - credited > CONTRADICTION + TOLERANCE);
         match uncredited {
             // A traced hop may answer by another way back, which is no fault of the roster's.
-            _ if self.falls_short_of_anchors(place) => Some(Cause::AnchorLeft),
+            _ if place.anchor().is_some() && place.finding.has_left_its_anchor() => Some(Cause::AnchorLeft),
             _ if place.standing.progress == Progress::Doubted => self.doubted(place),
             _ if self.hearing.is_deaf() => Some(Cause::AnchorSilent),
             _ if place.is_inside() && queue > NOTICEABLE => Some(Cause::Uplink),
@@ -484,7 +485,7 @@ impl Listed {
             None if peer.is_next_door => {
                 ("it is behind this host's own router", Some(Cause::Uplink).filter(|_| is_queued))
             }
-            _ if self.findings.parting(id).is_some() => ("its way is not its gateway's", Some(Cause::Astray)),
+            _ if peer.astray.is_some() => ("its way is not its gateway's", Some(Cause::Astray)),
             None => ("this post does not time it", None),
             Some(place) if place.anchor().is_some() => {
                 ("the roster lists its anchor, and the length from there", self.cause(place))

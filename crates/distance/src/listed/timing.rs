@@ -10,8 +10,8 @@ use super::branches::Flows;
 use super::places::{Key, Least, Place, Station};
 use super::queue::During;
 use super::scouts::NEWS;
-use super::trace::{Way, is_local, probe_of};
 use super::uplink::{Sight, Uplink};
+use super::walk::{Way, is_local, probe_of};
 use super::{Listed, PATIENCE, Task};
 use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, RUN_TO_HURRY, Shift};
 use crate::probe::{Heard, Query, Sweep};
@@ -231,7 +231,7 @@ impl Listed {
             station.gauge.get_or_insert(Gauge::new(rtt - self.uplink.queue(self.now)));
         }
         if misses == 2 && self.has_started {
-            places.iter().for_each(|&key| self.question_kept_hop(key, self.places[&key].misses == 0));
+            places.iter().for_each(|&key| self.look_soon(key));
         }
         self.review_station(key);
         let station = self.stations.get_mut(&key).expect("a review closes no station");
@@ -470,10 +470,6 @@ impl Listed {
         if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
             self.begin_trace(key);
         }
-        if is_mute {
-            self.note_landmarks(key);
-        }
-        self.screen_place(key);
     }
 
     pub(super) fn handle_gateway(&mut self, key: Key, query: Query, heard: Option<Heard>) {
@@ -492,6 +488,8 @@ impl Listed {
         let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
         place.gateway.sample_or_rise(heard.rtt);
+        self.sample_gateway(key, heard.rtt);
+        let place = self.places.get_mut(&key).expect("it has just been found");
         place.heard_at = self.now;
         (place.by_echo, place.answered_echo) = (query.echo, Some(query.echo));
         let misses = place.misses;
@@ -506,7 +504,7 @@ impl Listed {
             self.trace_afresh(key);
         }
         self.notice_healing(query, misses);
-        self.check_if_behind(key, heard.rtt, has_fallen);
+        self.check_if_behind(key, has_fallen);
         match station {
             Some(station) => self.review_places(station),
             None => self.review_place(key),

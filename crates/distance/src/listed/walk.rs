@@ -1,0 +1,114 @@
+//! Finds the deepest router that answers on one flow's route to a gateway.
+//!
+//! No host sees a probe to a gateway, so every hop at which one expires is real, and is not the last router.
+
+use std::net::Ipv4Addr;
+
+use smallvec::SmallVec;
+
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// How many silent hops past the deepest that answers are tried, if the gateway is silent too.
+pub(super) const SILENT_HOPS: u8 = 2;
+/// A route can pass one address twice, through a firewall or where private ones are used again. This often it is a loop.
+const LAPS: usize = 3;
+
+/// The deepest hop that is known on the way to a gateway.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Way {
+    pub hop: Ipv4Addr,
+    pub depth: Ttl,
+    /// The flow that met it.
+    pub query: Query,
+    /// By the probe that expired there.
+    pub rtt: Option<Micros>,
+    /// The gateway is the very next.
+    pub is_last: bool,
+}
+
+pub(super) struct Walk {
+    /// One flow throughout, so that every probe takes the same branches.
+    pub query: Query,
+    pub start: Ttl,
+    /// A gateway that answers is looked for this far, however many hops before it are silent.
+    pub reach: Ttl,
+    /// A bit for each depth.
+    tried: u64,
+    pub deepest: Option<Way>,
+    /// The routers that it has met.
+    met: SmallVec<[Ipv4Addr; 4]>,
+    pub arrives: Option<Ttl>,
+    /// It has ended at a router that had no route, as one has for a missing gateway and also during a cut.
+    pub is_refused: bool,
+}
+
+impl Walk {
+    pub fn new(query: Query, start: Ttl, reach: Ttl) -> Self {
+        let start = start.clamp(Ttl::FIRST, Ttl::DEEPEST);
+        let met = SmallVec::new();
+        Self { query, start, reach, tried: 0, deepest: None, met, arrives: None, is_refused: false }
+    }
+
+    /// The next depth to try. A `known` hop that has only fallen silent is kept, so nothing before it is tried.
+    pub fn next(&self, known: Option<Way>) -> Option<Ttl> {
+        let is_new = |ttl: &Ttl| self.tried & 1 << ttl.0 == 0;
+        let upwards = |from: Ttl| {
+            let last = self.arrives.map_or((from + SILENT_HOPS).max(self.reach), |arrives| arrives - 1);
+            (from + 1).to(last.min(Ttl::DEEPEST)).find(is_new)
+        };
+        let first = self.keeps(known).map_or(Ttl::FIRST, |way| way.depth);
+        let downwards = || first.to(self.arrives.map_or(self.start, |arrives| arrives - 1)).rfind(is_new);
+        match self.deepest {
+            _ if self.tried == 0 => Some(self.start),
+            Some(way) => upwards(way.depth),
+            None if self.reach > Ttl::ZERO => upwards(self.start).or_else(downwards),
+            None => downwards(),
+        }
+    }
+
+    fn keeps(&self, known: Option<Way>) -> Option<Way> {
+        known.filter(|way| self.arrives.is_none_or(|arrives| arrives > way.depth))
+    }
+
+    pub fn handle(&mut self, ttl: Ttl, heard: Option<Heard>) {
+        self.tried |= 1 << ttl.0;
+        self.is_refused |= heard.is_some_and(|heard| heard.has_no_route());
+        match heard {
+            Some(heard) if heard.expired() => {
+                self.met.extend(self.deepest.is_none_or(|way| way.depth != ttl).then_some(heard.from));
+                self.deepest = Some(Way {
+                    hop: heard.from,
+                    depth: ttl,
+                    query: self.query,
+                    rtt: Some(heard.rtt),
+                    is_last: false,
+                });
+            }
+            Some(heard) => self.arrives = Some(heard.depth.map_or(ttl, |depth| depth.min(ttl))),
+            None => {}
+        }
+    }
+
+    pub fn is_in_a_loop(&self) -> bool {
+        self.met.iter().filter(|&it| Some(it) == self.met.last()).count() >= LAPS
+    }
+
+    pub fn conclude(&self, known: Option<Way>) -> Option<Way> {
+        let found = self.deepest.map(|way| Way { is_last: self.arrives == Some(way.depth + 1), ..way });
+        found.or(self.keeps(known))
+    }
+}
+
+pub(super) fn probe_of(gateway: Ipv4Addr, is_echo: bool, flow: u8) -> Query {
+    match is_echo {
+        true => Query::echo(gateway).repeated(flow),
+        false => Query::closed_port(gateway, flow).repeated(flow % 16),
+    }
+}
+
+/// An address that means nothing outside its own network, and so is never probed.
+pub(super) fn is_local(address: Ipv4Addr) -> bool {
+    let is_shared = matches!(address.octets(), [100, 64..=127, ..]);
+    address.is_private() || address.is_link_local() || address.is_loopback() || is_shared
+}

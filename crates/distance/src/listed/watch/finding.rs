@@ -1,0 +1,376 @@
+//! What a sender does with its watchers' words. Nothing here adds to a credit.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::look::SLIGHT;
+use super::tally::Shortfall;
+use super::telling::is_close;
+use super::word::{Left, Page, Parting, Shown, Word};
+use crate::listed::Listed;
+use crate::listed::credit::Evidence;
+use crate::listed::places::{Key, Place};
+use crate::listed::scouts::NEWS;
+use crate::listed::walk::is_local;
+use crate::{Cause, Micros};
+
+/// A lead has room for this many of the hops that watchers were timing.
+const STATIONS_IN_A_LEAD: usize = 8;
+/// Watchers see a queue end in about this long.
+const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
+
+/// What watchers have shown of one place.
+#[derive(Default)]
+pub(in crate::listed) struct Finding {
+    /// None at a post, and for a place that has no gateway.
+    pub(super) lot: Option<Ipv4Addr>,
+    /// This node has had a look of its own since the place's facts last changed.
+    pub(super) is_watched: bool,
+    /// Whether most watchers have the route in sight, and whether this node has.
+    pub(super) is_seen: bool,
+    sight: Sight,
+    has_been_confirmed: bool,
+    pub(super) has_lapsed: bool,
+    /// Few places have any.
+    faults: Option<Box<Faults>>,
+}
+
+/// What this node has seen of the route for itself.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Sight {
+    #[default]
+    Unseen,
+    /// It is pressing on for its own hop before the gateway, which no other watcher can find for it.
+    Seeking,
+    Seen,
+}
+
+#[derive(Default)]
+struct Faults {
+    told: Option<Shortfall>,
+    /// What this node has plainly seen for itself.
+    own: Option<Left>,
+    /// The router that stands before the gateway in place of an anchor, which is timed as a cap.
+    hop: Option<Key>,
+    delay: Micros,
+    /// The gateway's last round trip since that delay was told.
+    gateway: Option<Micros>,
+    /// A queue that hides a shorter route from a few senders makes the gateway late for the rest. Less that delay, the
+    /// gateway shows those few their route. This is its round trip, and the delay that was told then.
+    sounded: Option<(Micros, Micros)>,
+}
+
+/// What an owner tells its post of a peer.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Lead(Option<Shortfall>, Micros, Option<Parting>);
+
+impl Finding {
+    /// Whether the route to the place has been seen, or else been given up, so that no hidden shortening is credited.
+    pub fn is_confirmed(&self) -> bool {
+        self.lot.is_none() || self.sight == Sight::Seen || (self.is_seen && self.sight == Sight::Unseen)
+    }
+
+    pub(super) fn told(&self) -> Option<&Shortfall> {
+        self.faults.as_ref()?.told.as_ref()
+    }
+
+    pub(super) fn delay(&self) -> Micros {
+        self.faults.as_ref().map_or(Micros::ZERO, |it| it.delay)
+    }
+
+    /// This node's own sight of the route is the better one for its own credit, so it comes first.
+    fn shortfall(&self) -> Option<(Micros, Shown)> {
+        let faults = self.faults.as_ref()?;
+        let told = faults.told.as_ref().map(|it| (it.nearer, it.evidence));
+        faults.own.map(|it| (it.nearer, it.evidence)).or(told)
+    }
+
+    fn nearer(&self) -> Option<Micros> {
+        self.shortfall().map(|it| it.0)
+    }
+
+    pub fn has_shortfall(&self) -> bool {
+        self.shortfall().is_some()
+    }
+
+    /// Whether watchers hold a shortfall or a delay against it.
+    pub fn has_faults(&self) -> bool {
+        self.faults.is_some()
+    }
+
+    /// Why the place's credit may be wrong.
+    pub fn doubt(&self) -> Option<Cause> {
+        let unseen = if self.has_been_confirmed { Cause::AnchorSilent } else { Cause::Waiting };
+        if self.has_lapsed { Some(Cause::Silent) } else { (!self.is_confirmed()).then_some(unseen) }
+    }
+
+    pub fn has_left_its_anchor(&self) -> bool {
+        self.shortfall().is_some_and(|(nearer, evidence)| nearer > NEWS && evidence != Shown::Lapsed)
+    }
+
+    fn by_gateway(&self) -> Option<Micros> {
+        let faults = self.faults.as_ref().filter(|it| it.delay > Micros::ZERO)?;
+        faults.sounded.map(|(rtt, delay)| rtt - delay.min(faults.delay))
+    }
+}
+
+impl Listed {
+    /// Takes off what the watchers have not seen of the route.
+    pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
+        let (Some(faults), Some(anchor)) = (&place.finding.faults, place.anchor()) else { return evidence };
+        if place.facts.in_line.is_some() || self.turns_early(place).is_some() {
+            return evidence;
+        }
+        let timed = |key: Key| self.stations[&key].round_trip(&self.census);
+        let by_hop = faults.hop.and_then(timed).map(|hop| hop + place.facts.last_link - evidence.length);
+        let by_figure = || Some(timed(anchor.address)? - place.facts.slow_hop - place.finding.nearer()?);
+        // The hop has had few samples, so where the two agree the lower is the better.
+        let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
+        let router =
+            by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
+        Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
+    }
+
+    /// A first sample that would lower the credit is soon followed by the second that it needs.
+    pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
+        let (now, place) = (self.now, self.place(key));
+        let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
+        let before = faults.gateway.replace(rtt);
+        // Two samples must agree, since the queue may have ended before its watchers knew.
+        let agreed =
+            before.map(
+                |before| {
+                    if (rtt - before).abs() <= Micros::NOISE { rtt.min(before) } else { rtt.max(before) }
+                },
+            );
+        faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
+        // A queue that only adds to the way makes every sender's gateway as late. A route that has grown does not.
+        let is_hidden =
+            |credit: Micros| rtt - faults.delay + NEWS < credit && rtt < credit + Micros(faults.delay.0 / 2);
+        if before.is_none() && place.standing.credit.is_some_and(is_hidden) {
+            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER, key));
+        }
+    }
+
+    /// The round trip that the member keeps of its place's `credit`.
+    pub(in crate::listed) fn unless_astray(&self, id: NodeId, place: &Place, credit: Micros) -> Micros {
+        match self.peers[id.index()].astray {
+            Some(Parting::Above) => Micros::ZERO,
+            Some(Parting::AtLastRouter) => (credit - place.facts.last_link).max(Micros::ZERO),
+            None => credit,
+        }
+    }
+
+    pub(in crate::listed) fn handle_page(&mut self, from: NodeId, mut page: Page) {
+        let Some(lot) = self.watch.lots.get_mut(&page.lot).filter(|_| page.first <= page.last) else {
+            return;
+        };
+        let Some(seat) = lot.tally.seat_of(from) else { return };
+        let place_of = |id: NodeId| self.peers.get(id.index())?.place;
+        let is_its = |key: Key| self.places[&key].finding.lot == Some(page.lot);
+        let is_sound = |word: Word| !matches!(word, Word::Left(Left { evidence: Shown::Hop(hop), .. }) if hop.is_multicast());
+        page.words.retain(|&(id, word)| {
+            (page.first..=page.last).contains(&id) && place_of(id).is_some_and(is_its) && is_sound(word)
+        });
+        let changed = lot.tally.file(seat, &page);
+        let mut places = changed
+            .as_ref()
+            .map_or_else(|| lot.places.clone(), |ids| ids.iter().filter_map(|&id| place_of(id)).collect());
+        places.dedup();
+        places.into_iter().for_each(|key| self.count_words(key));
+        if let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) {
+            page.words
+                .iter()
+                .filter(|it| matches!(it.1, Word::Astray(_)))
+                .for_each(|it| self.heed_accusers(it.0));
+            self.review_news(nth);
+            self.plan_watch();
+        }
+    }
+
+    /// Brings the place's finding into line with what its watchers say.
+    pub(super) fn count_words(&mut self, key: Key) {
+        let place = &self.places[&key];
+        let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
+        let members = place.members.clone();
+        let is_seen = tally.is_seen(&members).unwrap_or(place.finding.is_seen);
+        let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
+        // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
+        let first = || tally.shortfall_by_a_third(&members).filter(|_| !place.finding.has_been_confirmed);
+        let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
+        members.into_iter().for_each(|id| self.count_accusers(id));
+        self.take_count(key, told, delay);
+        self.set_sight(key, |finding| finding.is_seen = is_seen);
+    }
+
+    pub(super) fn count_accusers(&mut self, id: NodeId) {
+        let peer = self.peers[id.index()];
+        let lot = peer.place.and_then(|key| self.places[&key].finding.lot);
+        let told = lot.and_then(|lot| self.watch.lots[&lot].tally.parting(id)).unwrap_or(peer.told_astray);
+        let astray = told.max(self.proven_parting(id));
+        self.revision += u64::from(astray != peer.astray);
+        (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (told, astray);
+    }
+
+    fn set_sight(&mut self, key: Key, set: impl FnOnce(&mut Finding)) {
+        let place = self.place(key);
+        let was_confirmed = place.finding.is_confirmed();
+        set(&mut place.finding);
+        let is_confirmed = place.finding.is_confirmed();
+        place.finding.has_been_confirmed |= is_confirmed;
+        if is_confirmed == was_confirmed {
+            return;
+        }
+        if is_confirmed && !place.finding.has_shortfall() {
+            place.caps_until = u32::MAX;
+        }
+        let (members, count) = (place.members.len(), self.watch.unconfirmed);
+        self.watch.unconfirmed = if is_confirmed { count.saturating_sub(members) } else { count + members };
+        self.review_with_siblings(key);
+    }
+
+    fn review_with_siblings(&mut self, key: Key) {
+        let place = &self.places[&key];
+        let is_nearer = |station: &Key| {
+            self.stations[station].floor().zip(place.cap()).is_some_and(|it| it.1 < it.0 + place.length())
+        };
+        match place.station.filter(is_nearer) {
+            Some(station) => self.review_places(station),
+            None => self.review_place(key),
+        }
+    }
+
+    fn take_count(&mut self, key: Key, told: Option<Shortfall>, delay: Micros) {
+        let finding = &mut self.place(key).finding;
+        let is_same = |(a, b): (&Shortfall, &Shortfall)| {
+            a.evidence == b.evidence && is_close(a.nearer, b.nearer) && a.stations == b.stations
+        };
+        let is_news = finding
+            .told()
+            .zip(told.as_ref())
+            .map_or(finding.told().is_some() != told.is_some(), |it| !is_same(it));
+        let has_new_delay = !is_close(finding.delay(), delay);
+        if !is_news && !has_new_delay {
+            return;
+        }
+        let faults = finding.faults.get_or_insert_default();
+        let has_grown = delay > faults.delay + Micros::NOISE;
+        if has_grown {
+            faults.gateway = None;
+            faults.sounded.take_if(|_| faults.delay == Micros::ZERO);
+        }
+        faults.delay = delay;
+        let known = faults
+            .told
+            .as_ref()
+            .filter(|it| it.nearer > SLIGHT)
+            .map(|it| it.stations.clone())
+            .unwrap_or_default();
+        faults.told = told.clone();
+        if has_grown && self.pace.is_busy() {
+            self.hasten_gateway(key, self.pace.urgent_spread());
+        }
+        // At a start, the queue has most likely stood since before the gateway was first timed.
+        let first = self.places[&key].gateway.get().filter(|_| has_grown && !self.has_started);
+        first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
+        // A hop is dropped once for each finding, since this node's own route may well pass it still.
+        told.into_iter().for_each(|it| {
+            self.drop_if_timed(key, it.stations.iter().filter(|it| !known.contains(it)), it.nearer)
+        });
+        self.follow_finding(key);
+    }
+
+    /// What this node's own look at the place has shown.
+    pub(super) fn take_own_look(&mut self, key: Key, sight: Sight, own: Option<Left>) {
+        let place = self.place(key);
+        if let Some(left) = own.filter(|_| place.anchor().is_none() && place.way.is_some()) {
+            return self.drop_if_timed(key, [&left.station], left.nearer);
+        }
+        if place.finding.faults.as_ref().and_then(|it| it.own) != own {
+            place.finding.faults.get_or_insert_default().own = own;
+            own.into_iter().for_each(|it| self.drop_if_timed(key, [&it.station], it.nearer));
+            self.follow_finding(key);
+        }
+        self.set_sight(key, |finding| finding.sight = sight);
+    }
+
+    /// For a place that is timed by this node's own trace, or whose anchors have all fallen silent.
+    fn drop_if_timed<'a>(&mut self, key: Key, stations: impl IntoIterator<Item = &'a Key>, nearer: Micros) {
+        let place = &self.places[&key];
+        let is_timed = |&station: &Key| match place.way {
+            Some(way) => way.hop == station,
+            None => place.facts.anchors.iter().any(|it| it.address == station),
+        };
+        if place.anchor().is_none() && nearer > SLIGHT && stations.into_iter().any(is_timed) {
+            self.note_former_hop(key, None);
+            self.drop_hop(key, nearer);
+        }
+    }
+
+    /// Times the hop that a finding names, and no other.
+    fn follow_finding(&mut self, key: Key) {
+        let place = self.place(key);
+        let named = match place.finding.shortfall().filter(|_| !place.facts.anchors.is_empty()) {
+            Some((_, Shown::Hop(hop))) if !is_local(hop) || is_local(key) => Some(hop),
+            _ => None,
+        };
+        match place.finding.shortfall().filter(|_| place.anchor().is_some()) {
+            Some((nearer, Shown::Parted | Shown::Lapsed)) if nearer > NEWS && place.misses > 0 => {
+                place.fall.note(place.standing.credit)
+            }
+            None if place.anchor().is_some() => place.fall = Default::default(),
+            _ => {}
+        }
+        if place.finding.has_shortfall() {
+            place.caps_until = 0;
+        }
+        let old = std::mem::replace(&mut place.finding.faults.get_or_insert_default().hop, named);
+        place.finding.faults.take_if(|it| it.told.is_none() && it.own.is_none() && it.delay == Micros::ZERO);
+        let has_lapsed = place
+            .finding
+            .shortfall()
+            .is_some_and(|(nearer, evidence)| nearer > NEWS && evidence == Shown::Lapsed);
+        if std::mem::replace(&mut place.finding.has_lapsed, has_lapsed) != has_lapsed {
+            let (members, count) = (place.members.len(), self.watch.lapsed);
+            self.watch.lapsed = if has_lapsed { count + members } else { count.saturating_sub(members) };
+        }
+        if old != named {
+            if let Some(hop) = named {
+                self.open_station(hop).capped.push(key);
+                self.hasten_station(hop, self.pace.joiner_spread());
+            }
+            old.into_iter().for_each(|hop| self.leave_station(hop, key, |station| &mut station.capped));
+        }
+        self.review_with_siblings(key);
+    }
+
+    /// The place is about to go.
+    pub(in crate::listed) fn forget_finding(&mut self, key: Key) {
+        let hop = self.place(key).finding.faults.take().and_then(|it| it.hop);
+        hop.into_iter().for_each(|hop| self.leave_station(hop, key, |station| &mut station.capped));
+    }
+
+    /// A post hears no watchers, so its owner passes their findings on.
+    pub(in crate::listed) fn lead_to(&self, id: NodeId) -> Vec<u8> {
+        let peer = self.peers.get(id.index()).copied().unwrap_or_default();
+        let Some(finding) = peer.place.map(|key| &self.places[&key].finding) else { return Vec::new() };
+        let own = finding.faults.as_ref().and_then(|it| it.own).map(Shortfall::from);
+        let mut lead = Lead(finding.told().cloned().or(own), finding.delay(), peer.astray);
+        lead.0.iter_mut().for_each(|it| it.stations.truncate(STATIONS_IN_A_LEAD));
+        if lead == Lead::default() {
+            Vec::new()
+        } else {
+            postcard::to_stdvec(&lead).expect("a lead is plain data")
+        }
+    }
+
+    pub(in crate::listed) fn follow_lead(&mut self, id: NodeId, lead: &[u8]) {
+        let Some(key) = self.peers.get(id.index()).and_then(|peer| peer.place) else { return };
+        let Lead(told, delay, astray) = postcard::from_bytes(lead).unwrap_or_default();
+        self.revision += u64::from(std::mem::replace(&mut self.peers[id.index()].astray, astray) != astray);
+        self.take_count(key, told, delay);
+    }
+}

@@ -1,0 +1,155 @@
+//! One watcher's share of the probes that all of a router's watchers may send it.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+/// Probes a second from all of them together. The second is for a tiny venue, whose senders leave more room.
+const CALM_POOLS: [f64; 2] = [30.0, 60.0];
+/// The same once replies have leaked through a flood, which gives the router hundreds of times as much to do.
+const FLOOD_POOLS: [f64; 2] = [210.0, 270.0];
+/// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
+const CALM_LEASE: f64 = 1000.0;
+/// It stops the second number of one watcher's once in 34 times. One that cannot hear the others needs the first.
+const FLOOD_LEASES: [f64; 2] = [1500.0, 350.0];
+/// An answer after so many silences shows a flood.
+pub(super) const LEAK_AFTER: u32 = 10;
+const FLOOD_LASTS: Duration = Duration::from_secs(120);
+/// Linux lets one prober have six errors at once, and then one a second. The rest are left to this node's other probes.
+const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
+
+/// Those who share a lane.
+#[derive(Clone, Copy)]
+pub(super) struct Crew {
+    pub seats: usize,
+    /// Most of the lot's watchers, and whether so many have been heard from.
+    pub quorum: usize,
+    pub has_quorum: bool,
+    /// How many such lanes are taken to be pressing on alike, each of which would tell of a leak.
+    pub tellers: usize,
+    /// The part of a whole budget that they have.
+    pub share: f64,
+    pub is_tiny: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Lane {
+    free_at: Instant,
+    /// When the router has all its errors to spare again.
+    rested_at: Instant,
+    /// The other watchers that have told of a leak, and until when that counts: at this router, and at any that may be it.
+    leaks: Vec<(NodeId, Instant)>,
+    nearby: Vec<(NodeId, Instant)>,
+    /// The same for this watcher's own last leak, and when it may tell of another.
+    leaks_until: Instant,
+    tell_at: Instant,
+    /// Counts the probes that have pressed on and drawn nothing.
+    pub silences: u32,
+}
+
+impl Lane {
+    pub fn free_at(&self) -> Instant {
+        self.free_at.max(self.rested_at - ERRORS.1 * (ERRORS.0 - 1))
+    }
+
+    pub fn is_flooded(&self, now: Instant) -> bool {
+        self.has_leaked(now) || self.leaks.iter().any(|it| now < it.1)
+    }
+
+    pub fn may_be_flooded(&self, now: Instant) -> bool {
+        self.nearby.iter().any(|it| now < it.1)
+    }
+
+    pub fn has_leaked(&self, now: Instant) -> bool {
+        now < self.leaks_until
+    }
+
+    /// The pool for pressing on. It grows with the watchers that tell of leaks, and in all but a tiny venue
+    /// with their square, so a few liars cannot raise it far.
+    fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
+        let told = leaks.iter().filter(|it| now < it.1).count() as f64 / crew.quorum as f64;
+        let (calm, flood) = (CALM_POOLS[usize::from(crew.is_tiny)], FLOOD_POOLS[usize::from(crew.is_tiny)]);
+        calm + (flood - calm)
+            * if self.has_leaked(now) { 1.0 } else { told.min(1.0).powi(if crew.is_tiny { 1 } else { 2 }) }
+    }
+
+    /// Books one probe. `jitter` is near 1.
+    pub fn take(&mut self, now: Instant, crew: Crew, is_pressing: bool, jitter: f64) {
+        let pool = if is_pressing {
+            self.pool(now, crew, &self.nearby)
+        } else {
+            CALM_POOLS[usize::from(crew.is_tiny)]
+        };
+        self.free_at =
+            self.free_at.max(now) + Duration::from_secs_f64(crew.seats as f64 / pool / crew.share * jitter);
+    }
+
+    /// The last probe went past the router.
+    pub fn refund(&mut self, now: Instant) {
+        self.free_at = now;
+    }
+
+    pub fn count_error(&mut self, now: Instant) {
+        self.rested_at = self.rested_at.max(now) + ERRORS.1;
+    }
+
+    pub fn hear_of_leak(&mut self, now: Instant, from: NodeId) {
+        renew(&mut self.leaks, now, from);
+        self.hear_of_leak_nearby(now, from);
+    }
+
+    pub fn hear_of_leak_nearby(&mut self, now: Instant, from: NodeId) {
+        renew(&mut self.nearby, now, from);
+    }
+
+    /// True if the other watchers are to be told.
+    pub fn count_leak(&mut self, now: Instant) -> bool {
+        self.leaks_until = now + FLOOD_LASTS;
+        let is_news = now >= self.tell_at;
+        if is_news {
+            self.tell_at = now + FLOOD_LASTS / 4;
+        }
+        is_news
+    }
+
+    /// How much of its patience a watcher has used on one question, which has met `own` silences. The lane had counted
+    /// `before` when that began. Until something leaks, every silence of every watcher counts against all questions.
+    pub fn patience_used(&self, now: Instant, crew: Crew, own: u32, before: u32) -> f64 {
+        if !self.is_flooded(now) {
+            return f64::from(self.silences - before) * crew.tellers.max(1) as f64 / CALM_LEASE;
+        }
+        // A lease takes as long at any pace, so false word of a leak does not stretch it.
+        let pace = self.pool(now, crew, &self.leaks) / FLOOD_POOLS[usize::from(crew.is_tiny)];
+        f64::from(own) / FLOOD_LEASES[usize::from(crew.has_quorum)] / pace
+    }
+}
+
+fn renew(leaks: &mut Vec<(NodeId, Instant)>, now: Instant, from: NodeId) {
+    leaks.retain(|it| it.0 != from && now < it.1);
+    leaks.push((from, now + FLOOD_LASTS));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CREW: Crew =
+        Crew { seats: 31, quorum: 16, has_quorum: true, tellers: 26, share: 1.0, is_tiny: false };
+
+    /// The probes a second of all 31 while they press on, and the seconds until the lease lapses.
+    fn press(told_by: u16) -> (u32, u64) {
+        let (mut lane, mut now) = (Lane::default(), Instant::ZERO);
+        (0..told_by).for_each(|id| (0..3).for_each(|_| lane.hear_of_leak(now, NodeId(id))));
+        while lane.patience_used(now, CREW, lane.silences, 0) < 1.0 {
+            lane.take(now, CREW, true, 1.0);
+            (now, lane.silences) = (lane.free_at(), lane.silences + 1);
+        }
+        let seconds = (now - Instant::ZERO).as_secs_f64();
+        ((f64::from(lane.silences) * 31.0 / seconds).round() as u32, seconds.round() as u64)
+    }
+
+    #[test]
+    fn word_of_a_leak_from_a_few_hardly_raises_the_pace_and_the_lease_never_takes_over_a_minute() {
+        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (48, 52), (210, 52), (210, 52)]);
+    }
+}

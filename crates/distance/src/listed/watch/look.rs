@@ -1,0 +1,543 @@
+//! One watcher's check that the route to a gateway still goes as far as the router that is timed for it.
+//!
+//! A queue can keep a gateway as far as it was, but no host can slow the hops before it. A flood can only silence them,
+//! and so can a cut or a route that has lost hops. So silence takes a credit away only when the station's own route is
+//! not silent in the same place, or when it has outlasted any flood that leaks.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+use super::lane::LEAK_AFTER;
+use super::word::{Left, Shown};
+use crate::listed::credit::TOLERANCE;
+use crate::listed::places::Least;
+use crate::listed::scouts::NEWS;
+use crate::listed::walk::{SILENT_HOPS, Walk, Way, probe_of};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// A hop that is nearer than the station by less is as far. It would win a liar 30 us.
+pub(in crate::listed) const SLIGHT: Micros = Micros(60);
+/// Routers take unequal times to answer, so a shortfall of under a millisecond needs this many samples.
+const SAMPLES: u8 = 3;
+/// A hop that has answered before is tried this often before the route is walked. The second is for a tiny venue.
+const TRIES_AT_A_HOP: [u8; 2] = [2, 5];
+/// One look in so many finds the gateway's depth afresh.
+const LOOKS_TO_A_WALK: u8 = 12;
+/// A flooded router answers a probe for itself and not the one before once in a hundred times.
+const WITNESSES: u8 = 3;
+/// Once the lease has lapsed: between two tries, and between two walks.
+const LAPSED_GAPS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
+/// A router that is only short of errors has one to spare within this time, however often it is asked.
+const STARVES_FOR: Duration = Duration::from_secs(2);
+/// With this part of its patience used, a watcher has lost sight of the route.
+const OUT_OF_SIGHT: f64 = 0.35;
+
+/// What this node knows of the site as a sender.
+#[derive(Clone, Copy)]
+pub(super) struct Ground {
+    pub gateway: Ipv4Addr,
+    pub station: Ipv4Addr,
+    /// The least round trip to the station, less its listed slowness.
+    pub distance: Option<Micros>,
+    /// What a route that misses the station forfeits besides: its vouched length, but for the last link.
+    pub forfeit: Micros,
+    /// How much ECMP may add to a round trip.
+    pub slack: Micros,
+    /// And how much a branch to the station may save, while this node is still looking for those.
+    pub unsounded: Micros,
+    /// About where the station is on the route.
+    pub depth: Option<Ttl>,
+    /// The route that this node has traced for itself, if the site has no anchor.
+    pub way: Option<Way>,
+    /// The silent depth between that route's end and the gateway, if it is worth pressing on there.
+    pub hidden: Option<Ttl>,
+    /// A tiny venue waits for that hop, though nobody gains by its absence. Its senders also use up most of a router's errors.
+    pub is_tiny: bool,
+    /// Whether the station's address can be probed, whether it should be echoed first, and whether its echoes have stopped.
+    pub is_public: bool,
+    pub wants_echo: bool,
+    pub has_died: bool,
+    pub may_be_cut: bool,
+    pub is_flooded: bool,
+    /// The lot's probes that have drawn nothing since this site's silence began.
+    pub silences: u32,
+    /// The part of the lease that silence has used.
+    pub patience_used: f64,
+    /// Between two looks that find nothing.
+    pub rest: Duration,
+}
+
+impl Ground {
+    /// Whether a probe has ended where this node's own trace met nothing, so that the trace is out of date.
+    pub fn is_outrun_by(&self, query: Query, heard: Heard) -> bool {
+        // A router before the hop that only answers late shows nothing, while that hop is in no doubt.
+        let is_farther = |(way, distance): (Way, Micros)| {
+            let may_replace = way.depth < query.ttl || self.has_died || self.may_be_cut;
+            may_replace && way.hop != heard.from && distance + NEWS + self.slack < heard.rtt
+        };
+        let is_hidden = |last: Ttl| query.ttl <= last && self.way.is_none_or(|way| way.depth < query.ttl);
+        self.hidden.is_some_and(is_hidden)
+            || (heard.expired() && self.way.zip(self.distance).is_some_and(is_farther))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Station,
+    Gateway,
+    Hop,
+    /// One of many through silence.
+    Press,
+    Witness,
+}
+
+enum Step {
+    Begin,
+    Gateway,
+    /// The hop that answered last time, and how often it has been silent.
+    Hop(u8),
+    Walk(Walk),
+    /// The walk fell short of the station, which may have come nearer itself.
+    Recheck,
+    /// The station's route is tried at the depth of the deepest hop. So many times it has gone elsewhere.
+    Compare(u8),
+    /// The station is asked for an error right after a probe that should expire there. So many times it made only that one.
+    Pair(u8),
+    Press,
+}
+
+pub(super) struct Look {
+    step: Step,
+    pub due: Instant,
+    is_away: bool,
+    turns: u8,
+    by_echo: bool,
+    /// The gateway's round trips, and how far away it seemed in this look.
+    pub gateway: Least<1>,
+    gateway_depth: Option<Ttl>,
+    /// The deepest hop that has answered, its round trips, and how many those are.
+    hop: Option<Way>,
+    rtts: (Least<3>, u8),
+    has_lost_hop: bool,
+    arrives: Option<Ttl>,
+    /// Where the station has said that it is.
+    pub station_depth: Option<Ttl>,
+    /// The silences since the route was last seen whole, and the lane's count when they began.
+    pub silences: u32,
+    pub silent_from: Option<u32>,
+    pub seen_at: Instant,
+    pressed_at: Instant,
+    walk_at: Instant,
+    /// Whether the station had died when its route was compared, once that has been done.
+    compared: Option<bool>,
+    has_lapsed: bool,
+    is_seen: bool,
+    pub left: Option<Left>,
+    /// The shortfall is too large for noise or ECMP, so this node goes by it whatever the others say.
+    pub is_plain: bool,
+}
+
+impl Look {
+    pub fn new(due: Instant) -> Self {
+        Self {
+            step: Step::Begin,
+            due,
+            is_away: false,
+            turns: 0,
+            by_echo: true,
+            gateway: Least::default(),
+            gateway_depth: None,
+            hop: None,
+            rtts: Default::default(),
+            has_lost_hop: false,
+            arrives: None,
+            station_depth: None,
+            silences: 0,
+            silent_from: None,
+            seen_at: due,
+            pressed_at: due,
+            walk_at: Instant::ZERO,
+            compared: None,
+            has_lapsed: false,
+            is_seen: false,
+            left: None,
+            is_plain: false,
+        }
+    }
+
+    pub fn is_seen(&self) -> bool {
+        self.is_seen
+    }
+
+    /// It has yet to send a probe.
+    pub fn is_new(&self) -> bool {
+        matches!(self.step, Step::Begin) && self.hop.is_none() && !self.is_away
+    }
+
+    /// The site is now timed at another hop. The lease goes on, if the new route ends in silence too.
+    pub fn forget(&mut self, now: Instant) {
+        *self = Self {
+            is_seen: true,
+            has_lapsed: self.has_lapsed,
+            silent_from: self.silent_from,
+            ..Self::new(now)
+        };
+    }
+
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed
+    }
+
+    pub fn is_pressing(&self) -> bool {
+        matches!(self.step, Step::Press)
+    }
+
+    /// The deepest router that answers, while it presses on past that.
+    pub fn presses_past(&self) -> Option<Ipv4Addr> {
+        self.hop.filter(|_| self.is_pressing() && !self.has_lapsed && !self.has_lost_hop).map(|way| way.hop)
+    }
+
+    pub fn next_at(&self) -> Instant {
+        if self.is_away { Instant::NEVER } else { self.due }
+    }
+
+    /// The depth of the subnet's router.
+    pub fn last(&self) -> Option<Ttl> {
+        self.arrives.or(self.hop.map(|way| way.depth + 1).filter(|_| self.silent_from.is_none()))
+    }
+
+    /// Whether the gateway's own answer shows that depth.
+    pub fn has_reached_gateway(&self) -> bool {
+        self.arrives.is_some()
+    }
+
+    /// This node can show nothing of the site, for now.
+    pub fn abstain(&mut self, until: Instant) {
+        *self = Self { is_seen: true, ..Self::new(until) };
+    }
+
+    /// This node's own trace has just met the hop before the gateway.
+    pub fn adopt(&mut self, way: Way, until: Instant) {
+        *self = Self {
+            hop: Some(way),
+            arrives: way.is_last.then_some(way.depth + 1),
+            turns: 1,
+            ..Self::new(until)
+        };
+        self.is_seen = true;
+    }
+
+    /// Something else has shown that the route may have changed.
+    pub fn hurry(&mut self, now: Instant) {
+        if matches!(self.step, Step::Begin) {
+            self.due = self.due.min(now);
+        }
+    }
+
+    fn flow(&self, ground: &Ground) -> Query {
+        ground.way.map_or_else(|| probe_of(ground.gateway, self.by_echo, 0), |way| way.query)
+    }
+
+    fn start_walk(&self, ground: &Ground, start: Option<Ttl>) -> Walk {
+        let start = start.or(self.gateway_depth.map(|it| it - 1)).or(ground.depth).unwrap_or_default();
+        let reach = self.gateway_depth.map(|depth| depth + 2 * SILENT_HOPS).or(ground.depth.map(|it| it + 1));
+        Walk::new(
+            self.flow(ground),
+            start,
+            reach.filter(|_| self.gateway_depth.is_some() || self.hop.is_none()).unwrap_or_default(),
+        )
+    }
+
+    /// The silent depths at which an answer would show the route to be long enough.
+    fn gap(&self, ground: &Ground) -> (Ttl, Ttl) {
+        let first = self.hop.map_or(Ttl::FIRST, |way| way.depth + u8::from(!self.has_lost_hop));
+        let station = self.station_depth.or(ground.depth);
+        let last = self.arrives.map(|it| it - 1).or(ground.hidden).or(station).unwrap_or(first);
+        let last = last.max(first).min(Ttl::DEEPEST);
+        (ground.hidden.or(station).unwrap_or(last).max(first).min(last), last)
+    }
+
+    /// The probes that are to leave now, together.
+    pub fn take_turn(&mut self, now: Instant, ground: &Ground, dice: u8) -> [Option<(Query, Role)>; 2] {
+        let (flow, echo) = (self.flow(ground), Query::echo(ground.station).repeated(dice));
+        let hop = self.hop.map_or(Ttl::FIRST, |way| way.depth);
+        if self.is_pressing() && self.press_is_over(now, ground) {
+            self.step = Step::Walk(self.start_walk(ground, self.hop.map(|way| way.depth)));
+        }
+        let (first, last) = self.gap(ground);
+        self.is_away = !self.is_pressing();
+        let probe = match &self.step {
+            Step::Begin if ground.wants_echo => (echo, Role::Station),
+            Step::Begin | Step::Gateway => (probe_of(ground.gateway, self.by_echo, dice), Role::Gateway),
+            Step::Hop(_) => {
+                (flow.at(ground.way.filter(|_| self.left.is_none()).map_or(hop, |way| way.depth)), Role::Hop)
+            }
+            Step::Walk(walk) => {
+                (walk.query.at(walk.next(None).expect("a walk that is over has been judged")), Role::Hop)
+            }
+            Step::Recheck => (echo, Role::Station),
+            Step::Compare(_) => (echo.at(hop), Role::Witness),
+            Step::Pair(_) => {
+                let witness = (Query::closed_port(ground.station, 0), Role::Witness);
+                return [Some((flow.at(first), Role::Press)), Some(witness)];
+            }
+            Step::Press => {
+                let is_slow = self.has_lapsed && !ground.is_flooded;
+                self.due = if is_slow { now + LAPSED_GAPS[0] } else { now };
+                // With no gateway to show where the route ends, it may end anywhere past the deepest hop.
+                let first = self
+                    .hop
+                    .filter(|_| self.arrives.is_none() || ground.hidden.is_some())
+                    .map_or(first, |way| first.min(way.depth + 1));
+                (flow.at(first + dice % (last.hops_past(first) + 1)), Role::Press)
+            }
+        };
+        [Some(probe), None]
+    }
+
+    /// Whether the route is to be walked again, as the lease lapses and now and then afterwards.
+    fn press_is_over(&mut self, now: Instant, ground: &Ground) -> bool {
+        let lapses = !self.has_lapsed && ground.patience_used >= 1.0;
+        self.has_lapsed |= lapses;
+        self.is_seen &= self.has_lapsed
+            || self.left.is_some()
+            || ground.hidden.is_some()
+            || ground.patience_used < OUT_OF_SIGHT;
+        let has_just_died =
+            ground.has_died && self.compared == Some(false) && self.left.is_none() && !ground.is_flooded;
+        lapses || has_just_died || (self.has_lapsed && now >= self.walk_at)
+    }
+
+    /// True if the answer has come through a flood, from a router that is as far as the station.
+    pub fn handle(
+        &mut self,
+        now: Instant,
+        ground: &Ground,
+        role: Role,
+        query: Query,
+        heard: Option<Heard>,
+    ) -> bool {
+        if role == Role::Press {
+            return self.handle_press(now, ground, query, heard);
+        }
+        if !std::mem::take(&mut self.is_away) {
+            return false;
+        }
+        self.due = now;
+        let tries = TRIES_AT_A_HOP[usize::from(ground.is_tiny && !ground.has_died)];
+        match (&mut self.step, role) {
+            (Step::Begin, Role::Station) => self.step = Step::Gateway,
+            (Step::Begin | Step::Gateway, Role::Gateway) => self.handle_gateway(now, ground, heard),
+            (Step::Hop(silences), Role::Hop) if heard.is_none() && *silences + 1 < tries => *silences += 1,
+            (Step::Hop(_), Role::Hop) if heard.is_none() && ground.is_flooded => {
+                self.has_lost_hop = true;
+                self.press(now, ground);
+            }
+            (Step::Hop(_), Role::Hop) => self.handle_hop(now, ground, query, heard),
+            (Step::Walk(walk), Role::Hop) => {
+                walk.handle(query.ttl, heard);
+                self.review_walk(now, ground);
+            }
+            (Step::Recheck, Role::Station) => self.judge(now, ground),
+            (&mut Step::Compare(times), Role::Witness) => {
+                let is_elsewhere = |it: Heard| {
+                    let (way, rtt) = self.hop.zip(self.rtts.0.get())?;
+                    Some(it.from != way.hop && rtt + NEWS + ground.slack < it.rtt)
+                };
+                match heard.map_or(ground.has_died, |it| is_elsewhere(it) == Some(true)) {
+                    true if times + 1 == WITNESSES => self.part(now, ground),
+                    true => self.step = Step::Compare(times + 1),
+                    false => self.step = Step::Pair(0),
+                }
+            }
+            (&mut Step::Pair(times), Role::Witness) => match heard.filter(Heard::arrived) {
+                Some(_) if times == WITNESSES => self.part(now, ground),
+                Some(heard) => {
+                    (self.step, self.station_depth) = (Step::Pair(times + 1), Some(heard.place()));
+                    // Its probe may have been answered, and be as slow as the witness's.
+                    self.due = now + Duration::from_millis(200);
+                }
+                None => self.press(now, ground),
+            },
+            _ => self.is_away = true,
+        }
+        false
+    }
+
+    fn handle_gateway(&mut self, now: Instant, ground: &Ground, heard: Option<Heard>) {
+        let heard = heard.filter(Heard::arrived);
+        heard.into_iter().for_each(|heard| self.gateway.sample(heard.rtt));
+        self.gateway_depth = heard.map(|heard| heard.place());
+        self.by_echo ^= heard.is_none();
+        // Many gateways ignore echoes, and only one that answers shows where a walk ends.
+        if heard.is_none() && !self.by_echo {
+            return self.step = Step::Gateway;
+        }
+        if ground.distance.is_none() {
+            return self.abstain(now + ground.rest);
+        }
+        self.turns = (self.turns + 1) % LOOKS_TO_A_WALK;
+        self.step = match self.hop {
+            Some(_) if self.turns != 0 || ground.is_flooded => Step::Hop(0),
+            hop => Step::Walk(self.start_walk(ground, hop.map(|way| way.depth))),
+        };
+    }
+
+    fn handle_press(&mut self, now: Instant, ground: &Ground, query: Query, heard: Option<Heard>) -> bool {
+        if !matches!(self.step, Step::Press | Step::Pair(_)) {
+            return false;
+        }
+        let Some(answer) = heard else {
+            self.silences += 1;
+            return false;
+        };
+        let is_thin = self.silences.max(ground.silences) >= LEAK_AFTER
+            && now > self.pressed_at + STARVES_FOR
+            && answer.expired();
+        (self.is_away, self.due) = (false, now);
+        if is_thin {
+            self.rtts.1 = SAMPLES;
+        }
+        self.handle_hop(now, ground, query, heard);
+        is_thin && self.fits(ground)
+    }
+
+    /// One probe at a depth that was known has ended. Unless it shows what it should, a walk goes on from there.
+    fn handle_hop(&mut self, now: Instant, ground: &Ground, query: Query, heard: Option<Heard>) {
+        let mut walk = self.start_walk(ground, Some(query.ttl));
+        walk.handle(query.ttl, heard);
+        if let Some(way) = walk.deepest {
+            self.meet(way);
+            if self.fits(ground) {
+                return self.judge(now, ground);
+            }
+            walk.deepest = Some(Way { rtt: None, ..way });
+        }
+        self.step = Step::Walk(walk);
+        self.review_walk(now, ground);
+    }
+
+    fn meet(&mut self, way: Way) {
+        let is_same = self.hop.replace(way).is_some_and(|old| old.hop == way.hop);
+        (self.has_lost_hop, self.compared) = (false, self.compared.filter(|_| is_same));
+        let Some(rtt) = way.rtt else { return };
+        // A route that has grown must not be judged by samples from before.
+        if !is_same || self.rtts.0.get().is_some_and(|least| least + Micros::NOISE < rtt) {
+            self.rtts = (Least::default(), if self.silences >= LEAK_AFTER { SAMPLES } else { 0 });
+        }
+        self.rtts.0.sample(rtt);
+        self.rtts.1 = self.rtts.1.saturating_add(1);
+    }
+
+    /// By how much the deepest hop is nearer than the station.
+    fn short_by(&self, ground: &Ground) -> Micros {
+        match self.hop {
+            // A private address is used again at other depths.
+            Some(way)
+                if way.hop == ground.station && (ground.is_public || ground.depth == Some(way.depth)) =>
+            {
+                Micros::ZERO
+            }
+            Some(_) => ground.distance.unwrap_or_default() - self.rtts.0.get().unwrap_or_default(),
+            None => ground.distance.unwrap_or_default(),
+        }
+    }
+
+    fn fits(&self, ground: &Ground) -> bool {
+        let slack = match self.hop {
+            Some(way) if self.arrives == Some(way.depth + 1) => SLIGHT,
+            // It may be the station under another address, and the silence past it would cost the whole vouched length.
+            _ => TOLERANCE + ground.slack,
+        };
+        self.short_by(ground) <= slack
+    }
+
+    fn review_walk(&mut self, now: Instant, ground: &Ground) {
+        let Step::Walk(walk) = &self.step else { return };
+        // Neither shows anything of the route that copies will take once they get through again.
+        if walk.is_in_a_loop() || (walk.is_refused && self.gateway.get().is_some()) {
+            return (self.step, self.due) = (Step::Begin, now + ground.rest);
+        }
+        if walk.next(None).is_some() {
+            return;
+        }
+        let way = walk.conclude(None);
+        (self.arrives, self.walk_at) = (walk.arrives, now + LAPSED_GAPS[1]);
+        match way {
+            Some(way) => self.meet(way),
+            None if walk.arrives == Some(Ttl::FIRST) => return self.abstain(now + ground.rest),
+            None => self.hop = None,
+        }
+        let may_be_stale = ground.way.is_none() && !ground.has_died;
+        if !self.fits(ground) && may_be_stale { self.step = Step::Recheck } else { self.judge(now, ground) }
+    }
+
+    fn judge(&mut self, now: Instant, ground: &Ground) {
+        let last = self.hop.filter(|way| way.is_last);
+        if self.fits(ground) {
+            let may_hide_more =
+                ground.hidden.is_some_and(|depth| self.hop.is_none_or(|way| way.depth < depth));
+            if !may_hide_more {
+                return self.confirm(now, ground);
+            }
+            self.is_seen |= self.has_lapsed || !ground.is_tiny;
+            self.press(now, ground);
+        } else if let Some(way) = last {
+            let is_sure = self.rtts.1 >= SAMPLES || self.short_by(ground) > NEWS;
+            let was_plain = self.left.is_some_and(|it| it.nearer > NEWS);
+            if is_sure {
+                self.report(ground, Shown::Hop(way.hop), was_plain);
+            }
+            let is_settled = self.rtts.1 >= 2 * SAMPLES || self.silences >= LEAK_AFTER;
+            self.rest(now, if is_settled { ground.rest * 4 } else { Duration::ZERO });
+            self.is_seen = true;
+        } else if self.has_lapsed || self.left.is_some_and(|it| it.evidence == Shown::Parted) {
+            let is_parted = self.left.is_some_and(|it| it.evidence != Shown::Lapsed);
+            self.report(ground, if is_parted { Shown::Parted } else { Shown::Lapsed }, true);
+            self.press(now, ground);
+        } else if ground.is_public
+            && !ground.is_flooded
+            && self.compared.replace(ground.has_died) < Some(ground.has_died)
+        {
+            // Where the gateway answers, a branch with fewer routers is the likelier cause of any difference.
+            self.step =
+                if self.hop.is_some() && self.arrives.is_none() { Step::Compare(0) } else { Step::Pair(0) };
+        } else {
+            self.press(now, ground);
+        }
+    }
+
+    fn report(&mut self, ground: &Ground, evidence: Shown, is_sure: bool) {
+        let short_by = self.short_by(ground);
+        self.left = Some(Left { station: ground.station, nearer: short_by + ground.forfeit, evidence });
+        self.is_plain = is_sure && short_by > NEWS + ground.slack.max(ground.unsounded);
+        self.is_seen = true;
+    }
+
+    /// The station's route has been seen to differ. An answer from farther on still takes that back.
+    fn part(&mut self, now: Instant, ground: &Ground) {
+        self.report(ground, Shown::Parted, true);
+        self.press(now, ground);
+    }
+
+    fn press(&mut self, now: Instant, ground: &Ground) {
+        (self.step, self.due) = (Step::Press, now);
+        if self.silences == 0 {
+            self.pressed_at = now;
+        }
+        self.is_seen &= self.left.is_some() || self.has_lapsed || !ground.has_died;
+    }
+
+    fn confirm(&mut self, now: Instant, ground: &Ground) {
+        (self.left, self.is_plain, self.is_seen) = (None, false, true);
+        self.rest(now, ground.rest);
+    }
+
+    fn rest(&mut self, now: Instant, pause: Duration) {
+        (self.step, self.due, self.seen_at) = (Step::Begin, now + pause, now);
+        (self.silences, self.silent_from, self.compared, self.has_lapsed) = (0, None, None, false);
+    }
+}

@@ -1,0 +1,296 @@
+//! Gives a watcher's looks their turns, and what they need to know of the site.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+
+use super::auditing::DOUBT_LASTS;
+use super::finding::Sight;
+use super::look::{Ground, Look, Role};
+use super::tally::Seats;
+use super::word::{Left, Shown};
+use super::{Duty, Errand, Job, Level, Site};
+use crate::listed::note::Note;
+use crate::listed::places::{Key, Least};
+use crate::listed::scouts::NEWS;
+use crate::listed::walk::is_local;
+use crate::listed::{Listed, PATIENCE, Task};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// Between two looks at a site that is as listed. A route that shortens pays for about this long.
+const REST: Duration = Duration::from_secs(5);
+/// Through a flood, a site gives up every other try after this many.
+const TRIES_AT_A_TIME: u32 = 150;
+const ECHO_GAP: Duration = Duration::from_secs(8);
+/// A probe is awaited this long past the station's round trip.
+const SPARE_WAIT: Duration = Duration::from_millis(200);
+/// Every sender hears of a hop that has been left in this time, and one that starts later never times it.
+const FORMER_LASTS: Duration = Duration::from_secs(900);
+
+/// A watcher's own echoes to a station. As a sender it may time that only once in a minute or two.
+#[derive(Default)]
+pub(super) struct Echoes {
+    least: Least<3>,
+    latest: [Option<Micros>; 2],
+    due: Instant,
+}
+
+impl Echoes {
+    fn sample(&mut self, rtt: Micros) {
+        self.least.sample(rtt);
+        self.latest = [Some(rtt), self.latest[0]];
+    }
+}
+
+impl Listed {
+    pub(super) fn rest(&self, key: Key) -> Duration {
+        // Many sites with no anchor can share the hop before them.
+        REST * if self.places[&key].facts.anchors.is_empty() && !self.pace.is_small() { 4 } else { 1 }
+    }
+
+    /// `None` if this node's own route can show nothing of the site.
+    fn ground(&self, (nth, site): (usize, usize)) -> Option<Ground> {
+        let (duty, site) = (&self.watch.duties[nth], &self.watch.duties[nth].sites[site]);
+        let place = Some(&self.places[&site.key])
+            .filter(|it| it.facts.in_line.is_none() && !it.standing.is_beside)?;
+        let way = place.way.filter(|_| place.anchor().is_none());
+        let silent = || place.facts.anchors.iter().find(|it| self.stations[&it.address].gauge.is_some());
+        let anchor = place.anchor().or_else(silent).filter(|_| way.is_none());
+        let address = anchor.map(|it| it.address).or(way.map(|way| way.hop));
+        let station = anchor.map(|it| it.address).or(place.station).map(|it| &self.stations[&it]);
+        let echoes = address.and_then(|it| duty.echoes.get(&it));
+        let timed = station.and_then(|it| it.floor()).into_iter().chain(echoes.and_then(|it| it.least.get()));
+        let distance = match timed.chain(way.and_then(|way| way.rtt)).min() {
+            // The route from behind the same anchor may turn before it.
+            _ if address.is_none() || self.turns_early(place).is_some() => Some(Micros::ZERO),
+            distance => distance.map(|it| it - place.facts.slow_hop),
+        };
+        let branches = station.map_or(Micros::ZERO, |it| it.flows.width());
+        let rtt = distance.unwrap_or_default();
+        let (lane, look) = (&duty.desk.lane, &site.look);
+        let used =
+            |before| lane.patience_used(self.now, self.crew(duty, Level::Before), look.silences, before);
+        Some(Ground {
+            gateway: site.key,
+            station: address.unwrap_or(site.key),
+            distance,
+            forfeit: anchor
+                .map_or(Micros::ZERO, |it| Micros::there_and_back(it.length) - place.facts.last_link),
+            slack: self.census.widest(rtt).max(branches.min(Micros(rtt.0 / 5))),
+            unsounded: Micros(rtt.0 / 5)
+                * i32::from(self.pace.is_tiny() && station.is_some_and(|it| it.flows.are_wanted())),
+            depth: (way.map(|way| way.depth))
+                .or_else(|| station.and_then(|it| it.depth.or(Some(Ttl(it.hops_back?) + 1))))
+                .or(look.station_depth),
+            way,
+            hidden: place
+                .hidden
+                .filter(|_| place.anchor().is_none() && (self.pace.is_small() || site.former.is_some())),
+            is_tiny: self.pace.is_tiny(),
+            // A private address is somebody else's, unless the whole venue is in that network.
+            is_public: address.is_some_and(|it| !is_local(it) || is_local(site.key)),
+            wants_echo: anchor.is_some() && echoes.is_none_or(|it| self.now >= it.due),
+            has_died: station.is_some_and(|it| it.has_died()),
+            may_be_cut: place.fall.may_be_cut(),
+            is_flooded: lane.is_flooded(self.now),
+            silences: look.silent_from.map_or(0, |before| lane.silences - before),
+            patience_used: look.silent_from.map_or(0.0, used),
+            rest: self.rest(site.key),
+        })
+    }
+
+    /// The other watchers who say that the site has moved, and whose word this one has not just found false.
+    fn doubters(&self, duty: &Duty, key: Key) -> Seats {
+        let refuted = if self.now < duty.refuted.1 { duty.refuted.0 } else { 0 };
+        self.watch.lots[&duty.lot].tally.doubters(&self.places[&key].members) & !refuted
+    }
+
+    /// The site whose look is next. Those that need only a probe or two come first. Through a flood, watchers spread over
+    /// the sites, and all turn to one as soon as any of them has seen it move. So decoys delay only that first answer.
+    fn next_look(&self, nth: usize) -> Option<usize> {
+        let duty = &self.watch.duties[nth];
+        let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns % 2 == 0);
+        let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
+        let next = due.min_by_key(|(_, Site { key, look, .. })| {
+            if !look.is_pressing() || !is_flooded {
+                return (u8::from(look.is_pressing() && is_even), 0, look.due);
+            }
+            let doubters = if look.left.is_none() { self.doubters(duty, *key) } else { 0 };
+            let yields = look.has_lapsed() || (look.silences > TRIES_AT_A_TIME && is_even && doubters == 0);
+            (1 + u8::from(yields), doubters.count_zeros(), look.seen_at)
+        });
+        next.map(|it| it.0)
+    }
+
+    /// False if no look wants the turn.
+    pub(super) fn take_look_turn(&mut self, nth: usize) -> bool {
+        let Some(site) = self.next_look(nth) else { return false };
+        let (now, key, ground) = (self.now, self.watch.duties[nth].sites[site].key, self.ground((nth, site)));
+        let place = &self.places[&key];
+        if place.anchor().is_none() && (!place.standing.is_traced || place.awaits_a_hop) && ground.is_some() {
+            // Its own trace comes first, since that finds the hop to be watched.
+            self.watch.duties[nth].sites[site].look.due = now + PATIENCE;
+            self.watch.duties[nth].desk.lane.count_error(now);
+            self.begin_trace(key);
+            return true;
+        }
+        let may_answer = place.answered_echo.is_some() || place.misses < 2;
+        let (crew, jitter) =
+            (self.crew(&self.watch.duties[nth], Level::Before), self.rng.random_range(0.8..1.2));
+        let duty = &mut self.watch.duties[nth];
+        let look = &mut duty.sites[site].look;
+        match ground {
+            None => look.abstain(now + REST),
+            Some(Ground { way: Some(way), hidden: None, rest, .. }) if look.is_new() => {
+                look.adopt(way, now + rest)
+            }
+            Some(ground) => {
+                let probes = look.take_turn(now, &ground, self.rng.random());
+                let (is_pressing, rtt) = (look.is_pressing(), look.gateway.get().max(ground.distance));
+                look.silent_from = look.silent_from.or(is_pressing.then_some(duty.desk.lane.silences));
+                let patience = rtt
+                    .filter(|&it| it > Micros::ZERO)
+                    .map_or(PATIENCE, |it| (it.whole() + SPARE_WAIT).min(PATIENCE));
+                for (query, role) in probes.into_iter().flatten() {
+                    let duty = &mut self.watch.duties[nth];
+                    match role {
+                        Role::Gateway => {}
+                        _ => duty.desk.lane.take(now, crew, is_pressing, jitter),
+                    }
+                    if role == Role::Station {
+                        duty.echoes.entry(ground.station).or_default().due = now + ECHO_GAP;
+                    }
+                    // A gateway that has just become far later is what a delay is.
+                    let patience = if role == Role::Gateway && may_answer { PATIENCE } else { patience };
+                    self.prober.send(
+                        now,
+                        query,
+                        patience,
+                        Task::Watch(Errand { site: key, job: Job::Look(role) }),
+                    );
+                }
+            }
+        }
+        self.review_site((nth, site));
+        true
+    }
+
+    pub(super) fn handle_look(&mut self, at: (usize, usize), role: Role, query: Query, heard: Option<Heard>) {
+        let (now, duty) = (self.now, &mut self.watch.duties[at.0]);
+        // Silence shows nothing of a site while this host hears nothing at all.
+        if role == Role::Press && heard.is_none() && self.hearing.is_deaf() {
+            return;
+        }
+        match (role, heard) {
+            (Role::Station, Some(heard)) if heard.arrived() => {
+                duty.echoes.entry(*query.to.ip()).or_default().sample(heard.rtt);
+                duty.sites[at.1].look.station_depth.get_or_insert(heard.place());
+            }
+            (Role::Hop | Role::Press, Some(heard)) if heard.expired() => duty.desk.lane.count_error(now),
+            (Role::Hop, Some(_)) => duty.desk.lane.refund(now),
+            (Role::Press, None) => duty.desk.lane.silences += 1,
+            _ => {}
+        }
+        let (key, ground) = (self.watch.duties[at.0].sites[at.1].key, self.ground(at));
+        let duty = &mut self.watch.duties[at.0];
+        let past = duty.presses_past();
+        let look = &mut duty.sites[at.1].look;
+        let Some(ground) = ground else { return look.abstain(now + REST) };
+        let (was_seen_at, has_leaked) = (look.seen_at, look.handle(now, &ground, role, query, heard));
+        // Only a gateway that was nearer before the route was seen can show that the station is slow.
+        let is_nearer = look.gateway.get().zip(ground.distance).is_some_and(|it| it.0 < it.1);
+        let is_confirmed = look.seen_at != was_seen_at && look.left.is_none() && is_nearer;
+        if has_leaked {
+            let doubters = self.doubters(&self.watch.duties[at.0], key);
+            let refuted = &mut self.watch.duties[at.0].refuted;
+            *refuted = if now < refuted.1 {
+                (refuted.0 | doubters, refuted.1)
+            } else {
+                (doubters, now + DOUBT_LASTS)
+            };
+        }
+        if has_leaked && self.watch.duties[at.0].desk.lane.count_leak(now) {
+            self.tell_fellows(at.0, Note::Leak { site: self.places[&key].members[0], is_last: false });
+            self.share_leak(self.me.expect("only members watch"), past);
+        }
+        match (role, heard) {
+            (Role::Hop | Role::Press, Some(heard)) if ground.is_outrun_by(query, heard) => {
+                self.resume_trace(key, query, heard)
+            }
+            (Role::Gateway, _) => self.handle_gateway(key, query, heard),
+            _ => {}
+        }
+        if is_confirmed {
+            self.place(key).caps_until = u32::MAX;
+        }
+        self.review_site(at);
+    }
+
+    /// Lots whose silence begins past the same router share a budget, so a leak in one raises the pace of all.
+    pub(super) fn share_leak(&mut self, from: NodeId, past: Option<Key>) {
+        let alike = self.watch.duties.iter_mut().filter(|duty| past.is_some() && duty.presses_past() == past);
+        alike.for_each(|duty| duty.desk.lane.hear_of_leak_nearby(self.now, from));
+    }
+
+    /// The route to the place may have changed, so it is looked at without waiting, if this node watches it.
+    pub(in crate::listed) fn look_soon(&mut self, key: Key) {
+        if let Some((nth, site)) = self.watch.find(key) {
+            self.watch.duties[nth].sites[site].look.hurry(self.now);
+            self.plan_watch();
+        }
+    }
+
+    /// This node's trace has ended. If that was short of the gateway at a new hop, the search there gets a whole lease.
+    pub(in crate::listed) fn follow_trace(&mut self, key: Key, is_newly_hidden: bool) {
+        let Some(at @ (nth, site)) = self.watch.find(key) else { return };
+        let site = &mut self.watch.duties[nth].sites[site];
+        site.is_seeking =
+            (site.is_seeking || is_newly_hidden) && self.pace.is_tiny() && self.places[&key].hidden.is_some();
+        if is_newly_hidden && self.pace.is_small() {
+            site.look = Look::new(self.now);
+        }
+        self.review_site(at);
+        self.plan_watch();
+    }
+
+    /// The route to a place with no anchor no longer passes the hop that this node has been timing, as its trace
+    /// or else its look has shown.
+    pub(in crate::listed) fn note_former_hop(&mut self, key: Key, left: Option<Left>) {
+        if let Some((nth, site)) = self.watch.find(key) {
+            let site = &mut self.watch.duties[nth].sites[site];
+            site.former = left.or(site.look.left).map(|left| (left, self.now + FORMER_LASTS)).or(site.former);
+            site.look.forget(self.now);
+            self.plan_watch();
+        }
+    }
+
+    /// How much later the gateway answers than the station and the route from there explain.
+    pub(super) fn delay(&self, (nth, index): (usize, usize)) -> Option<Micros> {
+        let (duty, site) = (&self.watch.duties[nth], &self.watch.duties[nth].sites[index]);
+        let place = Some(&self.places[&site.key]).filter(|it| self.turns_early(it).is_none())?;
+        let branches = self.ground((nth, index)).map(|it| it.slack.max(it.unsounded))?;
+        let [latest, before] = duty.echoes.get(&place.anchor()?.address)?.latest;
+        // A hop that a flood hides may be far past the last that answers.
+        let moved = site.look.left.filter(|it| matches!(it.evidence, Shown::Hop(_)));
+        let due = latest?.max(before?) + place.length() - moved.map_or(Micros::ZERO, |it| it.nearer);
+        Some(site.look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS)
+    }
+
+    fn review_site(&mut self, at: (usize, usize)) {
+        let site = &self.watch.duties[at.0].sites[at.1];
+        let (key, duty) = (site.key, &self.watch.duties[at.0]);
+        // One watcher's lease lapses by chance now and then, so it goes by that only if it cannot hear the others.
+        let is_alone = !self.crew(duty, Level::Before).has_quorum;
+        let own =
+            site.look.left.filter(|it| site.look.is_plain && (is_alone || it.evidence != Shown::Lapsed));
+        let sight = match site.look.is_seen() {
+            _ if self.is_seeking(site) => Sight::Seeking,
+            true => Sight::Seen,
+            false => Sight::Unseen,
+        };
+        self.take_own_look(key, sight, own);
+        self.review_words(at.0);
+    }
+}

@@ -1,0 +1,307 @@
+//! A few members, drawn by lot, check the routes to each site for everyone, within one budget for each router.
+//!
+//! A watcher *looks* at the route to a site's gateway, and *audits* the route to each of its members. It says what it
+//! has seen in *words*, and a sender takes up what most of a site's watchers say as a *finding*. A finding can only
+//! lower a credit, and makes no sender press on through silence.
+
+mod audit;
+mod auditing;
+mod finding;
+mod lane;
+mod look;
+mod looking;
+pub mod lot;
+mod tally;
+mod telling;
+pub mod word;
+
+use std::net::Ipv4Addr;
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+pub(super) use self::audit::control_addresses;
+use self::auditing::{Desk, Ward};
+pub(super) use self::finding::Finding;
+use self::lane::Crew;
+pub(super) use self::look::SLIGHT;
+use self::look::{Look, Role};
+use self::looking::Echoes;
+use self::tally::{Seats, Tally};
+use self::telling::Telling;
+use self::word::{Left, Word};
+use super::Listed;
+use super::places::Key;
+use crate::probe::{Heard, Query};
+
+/// In a large venue, at least this many sites with no anchor are taken to share the hop before them.
+const SITES_AT_A_HOP: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct Errand {
+    site: Key,
+    job: Job,
+}
+
+#[derive(Clone, Copy)]
+enum Job {
+    Look(Role),
+    /// With the number of the audit at that level's desk.
+    Audit(Level, u8),
+}
+
+/// Each has a budget of its own, since its probes end at other routers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Level {
+    /// The site's own router.
+    Last,
+    /// The hop before, which the lot shares.
+    Before,
+    /// Any hop before that, which the whole venue may share.
+    Upper,
+}
+
+struct Lot {
+    tally: Tally,
+    places: Vec<Key>,
+}
+
+/// A lot that this node watches.
+struct Duty {
+    lot: Ipv4Addr,
+    desk: Desk,
+    sites: Vec<Site>,
+    echoes: FxHashMap<Key, Echoes>,
+    turns: u8,
+    /// The watchers whose word has sent this one on a vain audit, and until when they are not heeded. The same for looks.
+    doubted: (Seats, Instant),
+    refuted: (Seats, Instant),
+    /// What it has to say, and what it last had for those who do not watch the lot.
+    words: Vec<(NodeId, Word)>,
+    published: Option<Vec<(NodeId, Word)>>,
+    /// Those of its words that were part of a finding then.
+    upheld: Vec<(NodeId, Word)>,
+    /// Whether the other watchers have yet to hear its words, and when they may next.
+    is_stale: bool,
+    tell_at: Instant,
+}
+
+struct Site {
+    key: Key,
+    look: Look,
+    /// A traced hop that the route has left, and until when that is told. Other senders may still be timing it.
+    former: Option<(Left, Instant)>,
+    /// This node's own trace has ended short of the gateway, and it waits for the hop between.
+    is_seeking: bool,
+    desk: Desk,
+    wards: Vec<Ward>,
+}
+
+#[derive(Default)]
+pub(super) struct Watch {
+    lots: FxHashMap<Ipv4Addr, Lot>,
+    duties: Vec<Duty>,
+    upper: Desk,
+    telling: Telling,
+    /// The members whose sites' routes have yet to be seen.
+    pub unconfirmed: usize,
+    /// And those whose sites' leases have lapsed.
+    pub lapsed: usize,
+    /// This node has seen a member's route differ, and is making sure.
+    pub has_grave_audit: bool,
+    /// Or it has seen a difference that is less sure, or that too few others have seen.
+    pub has_a_lead: bool,
+    due: Option<Instant>,
+}
+
+impl Watch {
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.due
+    }
+
+    /// The numbers of the duty and the site.
+    fn find(&self, key: Key) -> Option<(usize, usize)> {
+        let within = |duty: &Duty| duty.sites.iter().position(|site| site.key == key);
+        self.duties.iter().enumerate().find_map(|(nth, duty)| Some((nth, within(duty)?)))
+    }
+}
+
+impl Listed {
+    /// Brings the lots and this node's duties into line with its places. What still applies is kept.
+    pub(super) fn draw_watchers(&mut self) {
+        let Some(me) = self.me else { return };
+        let mut old = std::mem::take(&mut self.watch.lots);
+        self.places.values_mut().for_each(|place| place.finding.lot = None);
+        for (id, lot) in lot::lots(&self.roster) {
+            let Lot { places, .. } = self.watch.lots.entry(lot).or_insert_with(|| {
+                let mut tally = old.remove(&lot).map_or_else(|| Tally::new(Vec::new()), |it| it.tally);
+                tally.reseat(lot::watchers(&self.roster, lot), |id| self.roster.member(id).is_some());
+                Lot { tally, places: Vec::new() }
+            });
+            let Some(key) = self.peers[id.index()].place else { continue };
+            let finding = &mut self.places.get_mut(&key).expect("a peer's place exists").finding;
+            places.extend(finding.lot.replace(lot).is_none().then_some(key));
+        }
+        let mut old = std::mem::take(&mut self.watch.duties);
+        let own = self.watch.lots.iter().filter(|it| it.1.tally.seat_of(me).is_some());
+        for (lot, places) in own.map(|(&lot, it)| (lot, it.places.clone())).collect::<Vec<_>>() {
+            let mut duty = old.extract_if(.., |it| it.lot == lot).next().unwrap_or_else(|| Duty::new(lot));
+            let mut sites = std::mem::take(&mut duty.sites);
+            for key in places {
+                let kept = sites.extract_if(.., |it| it.key == key).next();
+                let mut site = kept
+                    .filter(|_| self.places[&key].finding.is_watched)
+                    .unwrap_or_else(|| self.new_site(key));
+                self.list_wards(&mut site);
+                self.place(key).finding.is_watched = true;
+                duty.sites.push(site);
+            }
+            // New watchers have heard nothing yet.
+            duty.is_stale = true;
+            self.watch.duties.push(duty);
+        }
+        (0..self.watch.duties.len()).for_each(|nth| self.review_words(nth));
+        self.watch.unconfirmed =
+            self.places.values().filter(|it| !it.finding.is_confirmed()).map(|it| it.members.len()).sum();
+        self.watch.lapsed =
+            self.places.values().filter(|it| it.finding.has_lapsed).map(|it| it.members.len()).sum();
+        let lots = self.watch.lots.values().flat_map(|lot| lot.places.clone());
+        lots.collect::<Vec<_>>().into_iter().for_each(|key| self.count_words(key));
+        self.watch.due = Some(self.now).filter(|_| !self.watch.duties.is_empty());
+    }
+
+    fn new_site(&mut self, key: Key) -> Site {
+        let due =
+            self.now + self.rest(key).mul_f64(self.rng.random()) / if self.pace.is_tiny() { 8 } else { 1 };
+        Site {
+            key,
+            look: Look::new(due),
+            former: None,
+            is_seeking: false,
+            desk: Desk::default(),
+            wards: Vec::new(),
+        }
+    }
+
+    fn crew(&self, duty: &Duty, level: Level) -> Crew {
+        let tally = &self.watch.lots[&duty.lot].tally;
+        let sharers = if level == Level::Before { self.sharers(duty) } else { 1 };
+        // Only those whose own routes have that hop press on for it, and in a tiny venue they all say so.
+        let is_seeking = |site: &&Site| self.is_seeking(site);
+        let sought = duty.sites.first().filter(|_| level == Level::Before).filter(is_seeking);
+        let seekers =
+            sought.map(|site| (tally.unseen(&self.places[&site.key].members).count_ones() as usize).max(2));
+        let is_shared = duty.presses_past().is_some() && !duty.desk.lane.may_be_flooded(self.now);
+        let lots = if is_shared && self.pace.is_small() { sharers } else { 1 };
+        let tellers = seekers.map_or(tally.heard(), |it| it - 1) * lots;
+        Crew {
+            seats: seekers.unwrap_or(tally.watchers.len()),
+            quorum: tally.quorum(),
+            has_quorum: tally.heard() >= tally.quorum(),
+            tellers,
+            share: 1.0 / sharers as f64,
+            is_tiny: self.pace.is_tiny(),
+        }
+    }
+
+    fn is_seeking(&self, site: &Site) -> bool {
+        let place = &self.places[&site.key];
+        let is_wanted = place.hidden.is_some() && place.facts.in_line.is_none() && !place.standing.is_beside;
+        site.is_seeking && is_wanted && !site.look.has_lapsed() && site.look.left.is_none()
+    }
+
+    /// How many lots may be asking the same router as this one does before its gateways.
+    fn sharers(&self, duty: &Duty) -> usize {
+        let traced =
+            duty.sites.first().map(|it| &self.places[&it.key]).filter(|it| it.facts.anchors.is_empty());
+        let least = if traced.is_some() && !self.pace.is_small() { SITES_AT_A_HOP } else { 1 };
+        let pressing = || self.watch.duties.iter().filter_map(Duty::presses_past);
+        least.max(match (duty.presses_past(), traced) {
+            // Silence that begins past the same router may hide the same one, until an answer shows otherwise.
+            (Some(past), _) if traced.is_some() || !duty.desk.lane.has_leaked(self.now) => {
+                pressing().filter(|&it| it == past).count()
+            }
+            // Those that have yet to find their hop need it more.
+            (_, Some(place)) => {
+                place.station.map_or(1, |it| self.stations[&it].places.len())
+                    * (1 + pressing().count().min(3))
+            }
+            _ => 1,
+        })
+    }
+
+    /// Whether replies have leaked through a flood at the hop before the place, as far as this node has heard.
+    pub(super) fn is_flooded(&self, key: Key) -> bool {
+        self.watch.find(key).is_some_and(|at| self.watch.duties[at.0].desk.lane.is_flooded(self.now))
+    }
+
+    pub(super) fn take_watch_turns(&mut self) {
+        if self.watch.due.is_none_or(|due| self.now < due) {
+            return;
+        }
+        for nth in 0..self.watch.duties.len() {
+            let duty = &self.watch.duties[nth];
+            if self.now >= duty.desk.lane.free_at() {
+                // Audits get a quarter of the turns that both want.
+                let audits_first = duty.turns % 4 == 3;
+                let is_taken = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
+                    || self.take_look_turn(nth)
+                    || self.take_audit_turn(Level::Before, nth, 0);
+                self.watch.duties[nth].turns = self.watch.duties[nth].turns.wrapping_add(is_taken.into());
+            }
+            for site in 0..self.watch.duties[nth].sites.len() {
+                self.take_audit_turn(Level::Last, nth, site);
+            }
+        }
+        self.take_audit_turn(Level::Upper, 0, 0);
+        self.tell_words();
+        self.plan_watch();
+    }
+
+    pub(super) fn handle_watch(&mut self, Errand { site, job }: Errand, query: Query, heard: Option<Heard>) {
+        let at = self.watch.find(site);
+        match (job, at) {
+            (Job::Look(role), Some(at)) => self.handle_look(at, role, query, heard),
+            (Job::Audit(level, serial), _) => self.handle_audit(level, serial, at, query, heard),
+            (Job::Look(_), None) => {}
+        }
+        self.plan_watch();
+    }
+
+    /// Works out when there will next be something to do.
+    fn plan_watch(&mut self) {
+        let watch = &self.watch;
+        let sites = || watch.duties.iter().flat_map(|duty| &duty.sites);
+        let lots = watch.duties.iter().map(|duty| {
+            let looks = duty.sites.iter().map(|site| site.look.next_at()).min().unwrap_or(Instant::NEVER);
+            looks.max(duty.desk.lane.free_at()).min(duty.desk.due(Level::Before, duty.sites.iter()))
+        });
+        let others = sites().map(|site| site.desk.due(Level::Last, [site].into_iter()));
+        let rest = [watch.upper.due(Level::Upper, sites()), self.telling_due()];
+        self.watch.due = lots.chain(others).chain(rest).min().filter(|&due| due != Instant::NEVER);
+    }
+}
+
+impl Duty {
+    fn presses_past(&self) -> Option<Ipv4Addr> {
+        self.sites.iter().find_map(|site| site.look.presses_past())
+    }
+
+    fn new(lot: Ipv4Addr) -> Self {
+        Self {
+            lot,
+            desk: Desk::default(),
+            sites: Vec::new(),
+            echoes: FxHashMap::default(),
+            turns: 0,
+            doubted: (0, Instant::ZERO),
+            refuted: (0, Instant::ZERO),
+            words: Vec::new(),
+            published: None,
+            upheld: Vec::new(),
+            is_stale: true,
+            tell_at: Instant::ZERO,
+        }
+    }
+}

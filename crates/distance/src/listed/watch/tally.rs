@@ -1,0 +1,250 @@
+//! Counts what a lot's watchers say. Every figure is the one that most of them bear out, so a minority moves none
+//! past what some honest watcher has measured.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::net::Ipv4Addr;
+
+use evencast_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::word::{Left, Page, Parting, Shown, Word};
+use crate::Micros;
+
+/// A bit for each of a lot's watchers.
+pub(super) type Seats = u32;
+
+/// What most of a site's watchers hold against it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::listed) struct Shortfall {
+    /// The routers that they were timing. Where a site has no anchor, those differ.
+    pub stations: Vec<Ipv4Addr>,
+    pub nearer: Micros,
+    pub evidence: Shown,
+}
+
+impl From<Left> for Shortfall {
+    fn from(Left { station, nearer, evidence }: Left) -> Self {
+        Self { stations: vec![station], nearer, evidence }
+    }
+}
+
+/// `None` leaves the last count standing, since most watchers say neither one thing nor the other.
+pub(super) type Count<T> = Option<T>;
+
+pub(super) struct Tally {
+    pub watchers: Vec<NodeId>,
+    /// Those that count, and those that have been heard since the last roll call. One that is down must not go on saying
+    /// that all is well.
+    heard: Seats,
+    heard_lately: Seats,
+    has_called_roll: bool,
+    words: BTreeMap<NodeId, Vec<(u8, Word)>>,
+}
+
+impl Tally {
+    pub fn new(watchers: Vec<NodeId>) -> Self {
+        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: BTreeMap::new() }
+    }
+
+    /// Keeps what those who stay have said of the members that `stay`.
+    pub fn reseat(&mut self, watchers: Vec<NodeId>, stays: impl Fn(NodeId) -> bool) {
+        let old = std::mem::replace(&mut self.watchers, watchers);
+        let moved: Vec<_> = old.iter().map(|&id| self.seat_of(id)).collect();
+        let keep = |seats: Seats| {
+            let kept = moved.iter().zip(0..).filter(|it| seats & 1 << it.1 != 0);
+            kept.filter_map(|it| *it.0).fold(0, |all, seat| all | 1 << seat)
+        };
+        (self.heard, self.heard_lately) = (keep(self.heard), keep(self.heard_lately));
+        for words in self.words.values_mut() {
+            *words =
+                words.iter().filter_map(|&(seat, word)| Some((moved[usize::from(seat)]?, word))).collect();
+        }
+        self.words.retain(|&id, words| stays(id) && !words.is_empty());
+    }
+
+    pub fn seat_of(&self, id: NodeId) -> Option<u8> {
+        self.watchers.iter().position(|&it| it == id).map(|seat| seat as u8)
+    }
+
+    pub fn heard(&self) -> usize {
+        self.heard.count_ones() as usize
+    }
+
+    /// Most of those that are up, over a third of all, and never one alone.
+    pub fn quorum(&self) -> usize {
+        let up = if self.has_called_roll { self.heard() } else { self.watchers.len() };
+        (up / 2).max(self.watchers.len() / 3).max(1) + 1
+    }
+
+    /// Forgets those that have not been heard since the last call, but for this node. True if that may change a count.
+    pub fn call_roll(&mut self, me: NodeId) -> bool {
+        let (before, own) = ((self.heard, self.quorum()), self.seat_of(me).map_or(0, |seat| 1 << seat));
+        (self.heard, self.has_called_roll) =
+            (self.heard & (std::mem::take(&mut self.heard_lately) | own), true);
+        self.words.values_mut().for_each(|words| words.retain(|it| self.heard & 1 << it.0 != 0));
+        before != (self.heard, self.quorum())
+    }
+
+    /// Takes in a page whose words are all about the lot's members. Returns those whose counts may have changed, or
+    /// `None` if anyone's may.
+    pub fn file(&mut self, seat: u8, page: &Page) -> Option<Vec<NodeId>> {
+        let mut old = Vec::new();
+        for (&id, words) in self.words.range_mut(page.first..=page.last) {
+            old.extend(words.extract_if(.., |it| it.0 == seat).map(|it| (id, it.1)));
+        }
+        for &(id, word) in &page.words {
+            let words = self.words.entry(id).or_default();
+            if !words.iter().any(|it| it.0 == seat && discriminant(&it.1) == discriminant(&word)) {
+                words.push((seat, word));
+            }
+        }
+        let is_same = old == page.words;
+        let gone = old.iter().filter(|it| !page.words.contains(it));
+        let changed = gone.chain(page.words.iter().filter(|it| !old.contains(it))).map(|it| it.0);
+        let changed = if is_same { Vec::new() } else { changed.collect() };
+        let is_new = self.heard & 1 << seat == 0;
+        (self.heard, self.heard_lately) = (self.heard | 1 << seat, self.heard_lately | 1 << seat);
+        (!is_new || self.heard() < self.quorum()).then_some(changed)
+    }
+
+    /// The words about any of `members` that `pick` takes, one from each watcher, and who said them.
+    fn said<T>(&self, members: &[NodeId], pick: impl Fn(Word) -> Option<T>) -> (Vec<T>, Seats) {
+        let (mut picked, mut seats) = (Vec::new(), 0);
+        for &(seat, word) in members.iter().filter_map(|id| self.words.get(id)).flatten() {
+            if let Some(it) = pick(word).filter(|_| seats & 1 << seat == 0) {
+                picked.push(it);
+                seats |= 1 << seat;
+            }
+        }
+        (picked, seats)
+    }
+
+    pub fn unseen(&self, members: &[NodeId]) -> Seats {
+        self.said(members, |word| (word == Word::Unseen).then_some(())).1
+    }
+
+    fn are_most(&self, seats: Seats) -> bool {
+        seats.count_ones() as usize >= self.quorum()
+    }
+
+    /// Whether the route to the site of `members` has been seen, as listed or not.
+    pub fn is_seen(&self, members: &[NodeId]) -> Count<bool> {
+        let is_lost = self.are_most(self.unseen(members));
+        (is_lost || self.shortfall(members).is_some()).then_some(!is_lost)
+    }
+
+    pub fn shortfall(&self, members: &[NodeId]) -> Count<Option<Shortfall>> {
+        let clear = self.heard & !self.lefts(members).1 & !self.unseen(members);
+        self.shortfall_by(self.quorum(), members).map(Some).or(self.are_most(clear).then_some(None))
+    }
+
+    pub fn shortfall_by_a_third(&self, members: &[NodeId]) -> Option<Shortfall> {
+        self.shortfall_by((self.watchers.len() / 3).max(1) + 1, members)
+    }
+
+    fn lefts(&self, members: &[NodeId]) -> (Vec<Left>, Seats) {
+        self.said(members, |word| if let Word::Left(it) = word { Some(it) } else { None })
+    }
+
+    fn shortfall_by(&self, enough: usize, members: &[NodeId]) -> Option<Shortfall> {
+        let mut lefts = Some(self.lefts(members).0).filter(|it| it.len() >= enough)?;
+        lefts.sort_unstable_by_key(|it| std::cmp::Reverse(it.nearer));
+        let is_shown_by_most =
+            |shown: &Shown| lefts.iter().filter(|it| it.evidence == *shown).count() >= self.quorum();
+        let evidence = lefts.iter().map(|it| it.evidence).find(is_shown_by_most).unwrap_or(Shown::Parted);
+        let mut stations: Vec<_> = lefts.iter().map(|it| it.station).collect();
+        stations.sort_unstable();
+        stations.dedup();
+        let nearer = lefts[enough - 1].nearer.max(Micros::ZERO);
+        Some(Shortfall { stations, nearer, evidence })
+    }
+
+    /// The watchers who say that the site is nearer than listed.
+    pub fn doubters(&self, members: &[NodeId]) -> Seats {
+        self.said(members, |word| matches!(word, Word::Left(it) if it.nearer > Micros::ZERO).then_some(())).1
+    }
+
+    pub fn delay(&self, members: &[NodeId]) -> Micros {
+        let (mut delays, _) =
+            self.said(members, |word| if let Word::Delayed(it) = word { Some(it) } else { None });
+        delays.sort_unstable_by_key(|&it| std::cmp::Reverse(it));
+        delays.get(self.quorum() - 1).map_or(Micros::ZERO, |&it| it.max(Micros::ZERO))
+    }
+
+    /// The watchers who say that the member's route parts from its subnet's there, or higher up.
+    pub fn accusers(&self, id: NodeId, least: Parting) -> Seats {
+        self.said(&[id], |word| matches!(word, Word::Astray(it) if it >= least).then_some(())).1
+    }
+
+    pub fn parting(&self, id: NodeId) -> Count<Option<Parting>> {
+        let upheld = [Parting::Above, Parting::AtLastRouter]
+            .into_iter()
+            .find(|&it| self.are_most(self.accusers(id, it)));
+        (upheld.is_some() || self.are_most(self.heard & !self.accusers(id, Parting::AtLastRouter)))
+            .then_some(upheld)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SITE: [NodeId; 2] = [NodeId(40), NodeId(41)];
+    const LOT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+
+    fn left(nearer: i32, hop: u8) -> Word {
+        let evidence = Shown::Hop(Ipv4Addr::new(203, 0, 113, hop));
+        Word::Left(Left { station: LOT, nearer: Micros(nearer), evidence })
+    }
+
+    fn tally(say: impl Fn(u8) -> Vec<Word>) -> Tally {
+        let mut tally = Tally::new((0..31).map(NodeId).collect());
+        for seat in 0..31 {
+            let words = say(seat).into_iter().flat_map(|word| SITE.map(|id| (id, word)));
+            tally.file(seat, &Page::all(LOT, words.collect())[0]);
+        }
+        tally
+    }
+
+    #[test]
+    fn fifteen_watchers_make_no_finding_however_often_they_say_it() {
+        let lies =
+            [left(50_000, 9), Word::Delayed(Micros(50_000)), Word::Astray(Parting::Above), Word::Unseen];
+        let tally = tally(|seat| if seat < 15 { lies.repeat(3) } else { Vec::new() });
+        assert_eq!((tally.shortfall(&SITE), tally.parting(SITE[0])), (Some(None), Some(None)));
+        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE)), (Micros::ZERO, Some(true)));
+    }
+
+    #[test]
+    fn fifteen_watchers_neither_shrink_a_finding_nor_name_its_hop() {
+        let tally = tally(|seat| vec![if seat < 15 { left(1, 9) } else { left(30_000, 20 + seat % 2) }]);
+        let found = tally.shortfall(&SITE).flatten().unwrap();
+        assert_eq!((found.nearer, found.evidence), (Micros(30_000), Shown::Parted));
+    }
+
+    #[test]
+    fn watchers_that_are_down_stop_counting_but_a_third_of_the_seats_never_decides() {
+        for (up, is_upheld) in [(14, true), (11, true), (10, false)] {
+            let mut tally = tally(|_| Vec::new());
+            tally.call_roll(NodeId(99));
+            (0..up).for_each(|seat| {
+                drop(tally.file(seat, &Page::all(LOT, vec![(SITE[0], left(30_000, 20))])[0]))
+            });
+            assert_eq!(tally.shortfall(&SITE), Some(None));
+            tally.call_roll(NodeId(99));
+            assert_eq!(tally.shortfall(&SITE).flatten().is_some(), is_upheld, "{up} are up");
+        }
+    }
+
+    #[test]
+    fn a_finding_stands_while_new_watchers_have_yet_to_look() {
+        let mut tally = tally(|_| vec![left(30_000, 20)]);
+        tally.reseat((20..51).map(NodeId).collect(), |_| true);
+        assert_eq!(tally.shortfall(&SITE), None);
+        for seat in 11..31 {
+            tally.file(seat, &Page::all(LOT, vec![(SITE[0], Word::Unseen)])[0]);
+        }
+        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE)), (None, Some(false)));
+    }
+}

@@ -1,0 +1,20 @@
+# 40.1: A silent anchor costs an honest site credit, and a small venue waits for its watchers
+
+The author of [watchers](../watchers.md), a model, found it. It is open. Figures are simulated.
+
+## How it shows
+
+A site whose anchor never reports an expired probe loses the distance from the last router that does. So does one behind a flood that lets nothing through. It is told `silent`. In 0.3.0 it kept its credit.
+
+In a venue of under 40, a node says `fair` only once it has found its own hop before each gateway that has no anchor, or has given up. With many such sites behind one silent or flooded router, that takes a minute or two.
+
+## The cause
+
+Such a site draws the same replies as one that has left its anchor and hides that by a flood. And a flood lets one probe in a hundred through, while all of a router's watchers may send it only 270 a second.
+
+The signers could record at admission that an anchor is mute by nature. A liar behind it could then hide a shorter route for good, with no flood, so that was not built.
+
+## Tests
+
+`a_credit_lapses_behind_a_flood_that_lets_nothing_through_and_one_answer_brings_it_back` in crates/distance holds the lapse.
+`a_listed_venue_with_a_silent_hop_beside_a_flooded_one_is_fair_in_half_a_minute` in the rehearsal is expected to fail.
