@@ -27,3 +27,15 @@ fn a_hidden_shortening_that_the_venue_has_found_does_not_pay_on_joiners_orders()
     let us = last_head_start_us("joiners", "hide-shortening:form=anchor-left-unseen", 60, 9111);
     assert!(us <= MOST_HEAD_START_US, "a head start of {us} us");
 }
+
+#[test]
+fn colluders_who_hide_their_own_routes_keep_no_sender_from_being_fair() {
+    let attack = options("hide-shortening:form=anchor-left-unseen");
+    let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, ..attack };
+    let options = RunOptions { nodes: 60, seed: 9142, rate: 10.0, seconds: 10.0, ..listed };
+    let simulation = run(&options, Variant::Attacked, |_| ()).1;
+    let honest = simulation.nodes().filter(|&id| !simulation.colludes(id));
+    let readiness = honest.map(|id| simulation.core(id).unwrap().estimator().readiness());
+    let unfair = readiness.filter(|&it| it != evencast_distance::Readiness::Fair).count();
+    assert!(unfair == 0, "{unfair} honest senders are not fair");
+}
