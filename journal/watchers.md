@@ -1,6 +1,6 @@
 # Watchers: a few members look, and senders only time
 
-**This design is built, and is not on main.** The branch `w-watchers` has it, with its manual page, docs/watchers.md. Main has only the mend of the lost note.
+**This design is built, and is not on main.** Commit e372f8a6 has it, with its manual page, docs/watchers.md, and is called the branch below. It is in the history of main, and `git cherry-pick 58158294..e372f8a6` brings it back. Main has only the mend of the lost note.
 Figures are simulated, from one run each, and were taken at several points of the work. None is of the branch's last commit.
 
 ## The problem
