@@ -230,7 +230,7 @@ impl Listed {
         if let Some(rtt) = traced.and_then(|place| place.way?.rtt).filter(|_| misses >= 2) {
             station.gauge.get_or_insert(Gauge::new(rtt - self.uplink.queue(self.now)));
         }
-        if misses == 2 && self.has_started {
+        if (misses == 2 || (misses == 1 && !station.by_expiry)) && self.has_started {
             places.iter().for_each(|&key| self.look_soon(key));
         }
         self.review_station(key);

@@ -33,8 +33,9 @@ pub(super) struct Walk {
     pub start: Ttl,
     /// A gateway that answers is looked for this far, however many hops before it are silent.
     pub reach: Ttl,
-    /// A bit for each depth.
+    /// A bit for each depth, and for each whose probe is still awaited.
     tried: u64,
+    away: u64,
     pub deepest: Option<Way>,
     /// The routers that it has met.
     met: SmallVec<[Ipv4Addr; 4]>,
@@ -47,7 +48,7 @@ impl Walk {
     pub fn new(query: Query, start: Ttl, reach: Ttl) -> Self {
         let start = start.clamp(Ttl::FIRST, Ttl::DEEPEST);
         let met = SmallVec::new();
-        Self { query, start, reach, tried: 0, deepest: None, met, arrives: None, is_refused: false }
+        Self { query, start, reach, tried: 0, away: 0, deepest: None, met, arrives: None, is_refused: false }
     }
 
     /// The next depth to try. A `known` hop that has only fallen silent is kept, so nothing before it is tried.
@@ -71,10 +72,28 @@ impl Walk {
         known.filter(|way| self.arrives.is_none_or(|arrives| arrives > way.depth))
     }
 
+    /// The next probe, for a caller that may send it before the last has ended.
+    pub fn take_turn(&mut self) -> Option<Query> {
+        let ttl = self.next(None)?;
+        (self.tried, self.away) = (self.tried | 1 << ttl.0, self.away | 1 << ttl.0);
+        Some(self.query.at(ttl))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.away == 0 && self.next(None).is_none()
+    }
+
+    /// Whether the gateway has been reached, and nothing has answered from `first` up to it.
+    pub fn is_silent_from(&self, first: Ttl) -> bool {
+        let has_ended = |ttl: Ttl| self.tried & !self.away & 1 << ttl.0 != 0;
+        self.deepest.is_none() && self.arrives.is_some_and(|it| first.min(it - 1).to(it - 1).all(has_ended))
+    }
+
     pub fn handle(&mut self, ttl: Ttl, heard: Option<Heard>) {
-        self.tried |= 1 << ttl.0;
+        (self.tried, self.away) = (self.tried | 1 << ttl.0, self.away & !(1 << ttl.0));
         self.is_refused |= heard.is_some_and(|heard| heard.has_no_route());
         match heard {
+            Some(heard) if heard.expired() && self.deepest.is_some_and(|way| way.depth > ttl) => {}
             Some(heard) if heard.expired() => {
                 self.met.extend(self.deepest.is_none_or(|way| way.depth != ttl).then_some(heard.from));
                 self.deepest = Some(Way {
@@ -85,7 +104,7 @@ impl Walk {
                     is_last: false,
                 });
             }
-            Some(heard) => self.arrives = Some(heard.depth.map_or(ttl, |depth| depth.min(ttl))),
+            Some(heard) => self.arrives = [self.arrives, heard.depth, Some(ttl)].into_iter().flatten().min(),
             None => {}
         }
     }

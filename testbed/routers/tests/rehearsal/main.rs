@@ -480,23 +480,11 @@ fn drawn(seed: u64, members: usize) -> Recipe {
 
 #[test]
 fn listed_venues_with_slower_branches_are_fair() {
-    for (seed, members) in [(1007, 20), (1021, 8), (1030, 8), (1033, 8), (1041, 8)] {
+    for (seed, members) in [(1007, 20), (1021, 8), (1021, 20), (1030, 8), (1033, 8), (1041, 8)] {
         let recipe = Recipe { has_equal_ecmp: false, ..drawn(seed, members) };
         assert!(recipe.draw().shapes.contains(&"unequal ECMP"));
         assert_fair(&recipe);
     }
-}
-
-/// Several of its sites lie behind a border that answers nothing, and others behind a flood. Its watchers need nearly a
-/// minute to tell the two apart within their budget.
-#[test]
-#[should_panic(expected = "open bug 40.1")]
-fn a_listed_venue_with_a_silent_hop_beside_a_flooded_one_is_fair_in_half_a_minute() {
-    let mut misses =
-        misses_in(&Recipe { has_equal_ecmp: false, ..drawn(1021, 20) }.draw(), Mode::Unequal, &UNCUT).0;
-    misses.retain(|it| !it.starts_with("load"));
-    assert!(misses.iter().all(|it| it.starts_with("slow Some")), "{misses:#?}");
-    assert!(misses.is_empty(), "open bug 40.1: {misses:#?}");
 }
 
 #[test]

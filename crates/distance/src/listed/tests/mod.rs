@@ -237,24 +237,13 @@ fn behind_a_mute_gateway_a_member_is_credited_no_more_than_its_own_answer() {
 }
 
 #[test]
-fn a_member_that_answers_nothing_loses_a_dead_hops_credit_within_ten_seconds() {
-    for mut bench in among_others() {
-        (bench.way, bench.cut) = (&PEERING, &[6]);
-        bench.run(10);
-        let credits = bench.run(90);
-        assert!(credits.iter().all(|&it| it <= Some(5)) && credits.ends_with(&[Some(5)]), "{credits:?}");
-        assert_eq!(bench.listed.readiness(), Readiness::Degraded);
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug 10.2")]
 fn a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings() {
     for mut bench in among_others() {
         (bench.way, bench.cut) = (&PEERING, &[6]);
         bench.run(3);
-        let credits = bench.run(10);
-        assert!(credits.iter().all(|&it| it <= Some(5)), "open bug 10.2: {credits:?}");
+        let credits = bench.run(90);
+        assert!(credits.iter().all(|&it| it <= Some(5)) && credits.ends_with(&[Some(5)]), "{credits:?}");
+        assert_eq!(bench.listed.readiness(), Readiness::Degraded);
     }
 }
 

@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::audit::{Audit, Ruling, control_addresses};
-use super::lane::{Crew, Lane};
+use super::lane::{Crew, Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
 use super::word::Parting;
@@ -56,7 +56,7 @@ struct Open {
     member: NodeId,
     audit: Audit,
     /// The lane's count of silences when it began.
-    before: u32,
+    before: Silences,
     probes: u32,
 }
 
@@ -323,7 +323,7 @@ impl Listed {
         let has_leaked = open.audit.handle(query, heard);
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
-            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences += 1,
+            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences.count(crew),
             None => {}
         }
         // Both sides are tried, and the member's may take longer than a look would.

@@ -10,8 +10,8 @@ const CALM_POOLS: [f64; 2] = [30.0, 60.0];
 const FLOOD_POOLS: [f64; 2] = [210.0, 270.0];
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
 const CALM_LEASE: f64 = 1000.0;
-/// It stops the second number of one watcher's once in 34 times. One that cannot hear the others needs the first.
-const FLOOD_LEASES: [f64; 2] = [1500.0, 350.0];
+/// It stops the second number of one watcher's once in 20 times. One that cannot hear the others needs the first.
+const FLOOD_LEASES: [f64; 2] = [1500.0, 300.0];
 /// An answer after so many silences shows a flood.
 pub(super) const LEAK_AFTER: u32 = 10;
 const FLOOD_LASTS: Duration = Duration::from_secs(120);
@@ -43,8 +43,21 @@ pub(super) struct Lane {
     /// The same for this watcher's own last leak, and when it may tell of another.
     leaks_until: Instant,
     tell_at: Instant,
-    /// Counts the probes that have pressed on and drawn nothing.
-    pub silences: u32,
+    pub silences: Silences,
+}
+
+/// Counts the probes that have pressed on and drawn nothing.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Silences {
+    pub own: u32,
+    /// With those that the others are taken to have sent meanwhile.
+    all: u32,
+}
+
+impl Silences {
+    pub fn count(&mut self, crew: Crew) {
+        (self.own, self.all) = (self.own.wrapping_add(1), self.all.wrapping_add(crew.tellers.max(1) as u32));
+    }
 }
 
 impl Lane {
@@ -64,13 +77,13 @@ impl Lane {
         now < self.leaks_until
     }
 
-    /// The pool for pressing on. It grows with the watchers that tell of leaks, and in all but a tiny venue
-    /// with their square, so a few liars cannot raise it far.
+    /// The pool for pressing on. It grows with the square of the watchers that tell of leaks, so that a few liars
+    /// cannot raise it far. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
         let told = leaks.iter().filter(|it| now < it.1).count() as f64 / crew.quorum as f64;
         let (calm, flood) = (CALM_POOLS[usize::from(crew.is_tiny)], FLOOD_POOLS[usize::from(crew.is_tiny)]);
-        calm + (flood - calm)
-            * if self.has_leaked(now) { 1.0 } else { told.min(1.0).powi(if crew.is_tiny { 1 } else { 2 }) }
+        let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
+        calm + (flood - calm) * if is_sure { 1.0 } else { told.min(1.0).powi(2) }
     }
 
     /// Books one probe. `jitter` is near 1.
@@ -114,9 +127,9 @@ impl Lane {
 
     /// How much of its patience a watcher has used on one question, which has met `own` silences. The lane had counted
     /// `before` when that began. Until something leaks, every silence of every watcher counts against all questions.
-    pub fn patience_used(&self, now: Instant, crew: Crew, own: u32, before: u32) -> f64 {
+    pub fn patience_used(&self, now: Instant, crew: Crew, own: u32, before: Silences) -> f64 {
         if !self.is_flooded(now) {
-            return f64::from(self.silences - before) * crew.tellers.max(1) as f64 / CALM_LEASE;
+            return f64::from(self.silences.all.wrapping_sub(before.all)) / CALM_LEASE;
         }
         // A lease takes as long at any pace, so false word of a leak does not stretch it.
         let pace = self.pool(now, crew, &self.leaks) / FLOOD_POOLS[usize::from(crew.is_tiny)];
@@ -140,16 +153,17 @@ mod tests {
     fn press(told_by: u16) -> (u32, u64) {
         let (mut lane, mut now) = (Lane::default(), Instant::ZERO);
         (0..told_by).for_each(|id| (0..3).for_each(|_| lane.hear_of_leak(now, NodeId(id))));
-        while lane.patience_used(now, CREW, lane.silences, 0) < 1.0 {
+        while lane.patience_used(now, CREW, lane.silences.own, Silences::default()) < 1.0 {
             lane.take(now, CREW, true, 1.0);
-            (now, lane.silences) = (lane.free_at(), lane.silences + 1);
+            lane.silences.count(CREW);
+            now = lane.free_at();
         }
         let seconds = (now - Instant::ZERO).as_secs_f64();
-        ((f64::from(lane.silences) * 31.0 / seconds).round() as u32, seconds.round() as u64)
+        ((f64::from(lane.silences.own) * 31.0 / seconds).round() as u32, seconds.round() as u64)
     }
 
     #[test]
     fn word_of_a_leak_from_a_few_hardly_raises_the_pace_and_the_lease_never_takes_over_a_minute() {
-        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (48, 52), (210, 52), (210, 52)]);
+        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (48, 44), (210, 44), (210, 44)]);
     }
 }

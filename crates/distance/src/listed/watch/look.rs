@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use evencast_types::Instant;
 
-use super::lane::LEAK_AFTER;
+use super::lane::{LEAK_AFTER, Silences};
 use super::word::{Left, Shown};
 use crate::listed::credit::TOLERANCE;
 use crate::listed::places::Least;
@@ -60,6 +60,8 @@ pub(super) struct Ground {
     pub is_public: bool,
     pub wants_echo: bool,
     pub has_died: bool,
+    /// The station has just begun to miss echoes, which no flood explains. The look then waits for no probe to end.
+    pub is_urgent: bool,
     pub may_be_cut: bool,
     pub is_flooded: bool,
     /// The lot's probes that have drawn nothing since this site's silence began.
@@ -113,6 +115,8 @@ pub(super) struct Look {
     step: Step,
     pub due: Instant,
     is_away: bool,
+    /// The witnesses that have been called in this comparison.
+    called: u8,
     turns: u8,
     by_echo: bool,
     /// The gateway's round trips, and how far away it seemed in this look.
@@ -127,13 +131,15 @@ pub(super) struct Look {
     pub station_depth: Option<Ttl>,
     /// The silences since the route was last seen whole, and the lane's count when they began.
     pub silences: u32,
-    pub silent_from: Option<u32>,
+    pub silent_from: Option<Silences>,
     pub seen_at: Instant,
     pressed_at: Instant,
     walk_at: Instant,
     /// Whether the station had died when its route was compared, once that has been done.
     compared: Option<bool>,
     has_lapsed: bool,
+    /// The search for a hop past the one that is timed has had a whole lease.
+    has_given_up: bool,
     is_seen: bool,
     pub left: Option<Left>,
     /// The shortfall is too large for noise or ECMP, so this node goes by it whatever the others say.
@@ -146,6 +152,7 @@ impl Look {
             step: Step::Begin,
             due,
             is_away: false,
+            called: 0,
             turns: 0,
             by_echo: true,
             gateway: Least::default(),
@@ -162,6 +169,7 @@ impl Look {
             walk_at: Instant::ZERO,
             compared: None,
             has_lapsed: false,
+            has_given_up: false,
             is_seen: false,
             left: None,
             is_plain: false,
@@ -177,18 +185,14 @@ impl Look {
         matches!(self.step, Step::Begin) && self.hop.is_none() && !self.is_away
     }
 
-    /// The site is now timed at another hop. The lease goes on, if the new route ends in silence too.
+    /// The site is now timed at another hop. Silence that has used up the lease is not searched again.
     pub fn forget(&mut self, now: Instant) {
-        *self = Self {
-            is_seen: true,
-            has_lapsed: self.has_lapsed,
-            silent_from: self.silent_from,
-            ..Self::new(now)
-        };
+        *self = Self { is_seen: true, has_given_up: self.is_spent(), ..Self::new(now) };
     }
 
-    pub fn has_lapsed(&self) -> bool {
-        self.has_lapsed
+    /// It has pressed on for a whole lease in vain.
+    pub fn is_spent(&self) -> bool {
+        self.has_lapsed || self.has_given_up
     }
 
     pub fn is_pressing(&self) -> bool {
@@ -197,7 +201,7 @@ impl Look {
 
     /// The deepest router that answers, while it presses on past that.
     pub fn presses_past(&self) -> Option<Ipv4Addr> {
-        self.hop.filter(|_| self.is_pressing() && !self.has_lapsed && !self.has_lost_hop).map(|way| way.hop)
+        self.hop.filter(|_| self.is_pressing() && !self.is_spent() && !self.has_lost_hop).map(|way| way.hop)
     }
 
     pub fn next_at(&self) -> Instant {
@@ -206,7 +210,8 @@ impl Look {
 
     /// The depth of the subnet's router.
     pub fn last(&self) -> Option<Ttl> {
-        self.arrives.or(self.hop.map(|way| way.depth + 1).filter(|_| self.silent_from.is_none()))
+        let past_hop = self.hop.map(|way| way.depth + 1).filter(|_| self.silent_from.is_none());
+        self.arrives.or(past_hop).or(self.gateway_depth)
     }
 
     /// Whether the gateway's own answer shows that depth.
@@ -231,10 +236,15 @@ impl Look {
     }
 
     /// Something else has shown that the route may have changed.
-    pub fn hurry(&mut self, now: Instant) {
-        if matches!(self.step, Step::Begin) {
+    pub fn hurry(&mut self, now: Instant, is_urgent: bool) {
+        if self.is_routine() {
             self.due = self.due.min(now);
+            self.is_away &= !is_urgent || self.hop.is_none();
         }
+    }
+
+    fn is_routine(&self) -> bool {
+        matches!(self.step, Step::Begin | Step::Gateway | Step::Hop(_))
     }
 
     fn flow(&self, ground: &Ground) -> Query {
@@ -267,19 +277,30 @@ impl Look {
         if self.is_pressing() && self.press_is_over(now, ground) {
             self.step = Step::Walk(self.start_walk(ground, self.hop.map(|way| way.depth)));
         }
+        if ground.is_urgent && self.hop.is_some() && self.is_routine() {
+            self.step = Step::Walk(self.start_walk(ground, Some(hop)));
+            return [Some((echo, Role::Station)), None];
+        }
         let (first, last) = self.gap(ground);
         self.is_away = !self.is_pressing();
-        let probe = match &self.step {
+        let probe = match &mut self.step {
             Step::Begin if ground.wants_echo => (echo, Role::Station),
             Step::Begin | Step::Gateway => (probe_of(ground.gateway, self.by_echo, dice), Role::Gateway),
             Step::Hop(_) => {
                 (flow.at(ground.way.filter(|_| self.left.is_none()).map_or(hop, |way| way.depth)), Role::Hop)
             }
             Step::Walk(walk) => {
-                (walk.query.at(walk.next(None).expect("a walk that is over has been judged")), Role::Hop)
+                let query = walk.take_turn();
+                self.is_away = !ground.is_urgent || walk.next(None).is_none();
+                return [query.zip(Some(Role::Hop)), None];
             }
             Step::Recheck => (echo, Role::Station),
-            Step::Compare(_) => (echo.at(hop), Role::Witness),
+            // The silence past that hop may have been a cut that has since ended, so it is tried again each time.
+            Step::Compare(_) => {
+                self.called += 1;
+                self.is_away = !ground.is_urgent || self.called >= WITNESSES;
+                return [Some((flow.at(hop + 1), Role::Press)), Some((echo.at(hop), Role::Witness))];
+            }
             Step::Pair(_) => {
                 let witness = (Query::closed_port(ground.station, 0), Role::Witness);
                 return [Some((flow.at(first), Role::Press)), Some(witness)];
@@ -300,6 +321,16 @@ impl Look {
 
     /// Whether the route is to be walked again, as the lease lapses and now and then afterwards.
     fn press_is_over(&mut self, now: Instant, ground: &Ground) -> bool {
+        if ground.hidden.is_some() && self.fits(ground) && !self.has_lost_hop {
+            // No majority makes up for one searcher's bad luck in a flood.
+            self.has_given_up |= ground.patience_used >= if ground.is_flooded { 2.0 } else { 1.0 };
+            self.is_seen |= self.has_given_up;
+            let is_over = self.has_given_up && (!ground.is_flooded || now >= self.walk_at);
+            if is_over {
+                (self.silences, self.silent_from) = (0, None);
+            }
+            return is_over;
+        }
         let lapses = !self.has_lapsed && ground.patience_used >= 1.0;
         self.has_lapsed |= lapses;
         self.is_seen &= self.has_lapsed
@@ -323,9 +354,15 @@ impl Look {
         if role == Role::Press {
             return self.handle_press(now, ground, query, heard);
         }
-        if !std::mem::take(&mut self.is_away) {
+        let is_awaited = match self.step {
+            Step::Walk(_) => role == Role::Hop,
+            Step::Compare(_) => role == Role::Witness,
+            _ => self.is_away,
+        };
+        if !is_awaited {
             return false;
         }
+        self.is_away = false;
         self.due = now;
         let tries = TRIES_AT_A_HOP[usize::from(ground.is_tiny && !ground.has_died)];
         match (&mut self.step, role) {
@@ -349,7 +386,7 @@ impl Look {
                 };
                 match heard.map_or(ground.has_died, |it| is_elsewhere(it) == Some(true)) {
                     true if times + 1 == WITNESSES => self.part(now, ground),
-                    true => self.step = Step::Compare(times + 1),
+                    true => (self.step, self.is_away) = (Step::Compare(times + 1), self.called >= WITNESSES),
                     false => self.step = Step::Pair(0),
                 }
             }
@@ -387,7 +424,7 @@ impl Look {
     }
 
     fn handle_press(&mut self, now: Instant, ground: &Ground, query: Query, heard: Option<Heard>) -> bool {
-        if !matches!(self.step, Step::Press | Step::Pair(_)) {
+        if !matches!(self.step, Step::Press | Step::Compare(_) | Step::Pair(_)) {
             return false;
         }
         let Some(answer) = heard else {
@@ -402,7 +439,7 @@ impl Look {
             self.rtts.1 = SAMPLES;
         }
         self.handle_hop(now, ground, query, heard);
-        is_thin && self.fits(ground)
+        is_thin && self.fits(ground) && ground.hidden.is_none_or(|depth| query.ttl >= depth)
     }
 
     /// One probe at a depth that was known has ended. Unless it shows what it should, a walk goes on from there.
@@ -461,8 +498,15 @@ impl Look {
         if walk.is_in_a_loop() || (walk.is_refused && self.gateway.get().is_some()) {
             return (self.step, self.due) = (Step::Begin, now + ground.rest);
         }
-        if walk.next(None).is_some() {
-            return;
+        // Which router before a flood still answers matters only once the lease has lapsed.
+        let station =
+            self.station_depth.filter(|_| ground.is_flooded && !self.has_lapsed && self.hop.is_none());
+        if station.is_some_and(|depth| walk.is_silent_from(depth)) && !walk.is_over() {
+            self.arrives = walk.arrives;
+            return self.press(now, ground);
+        }
+        if !walk.is_over() {
+            return self.is_away = walk.next(None).is_none();
         }
         let way = walk.conclude(None);
         (self.arrives, self.walk_at) = (walk.arrives, now + LAPSED_GAPS[1]);
@@ -480,10 +524,10 @@ impl Look {
         if self.fits(ground) {
             let may_hide_more =
                 ground.hidden.is_some_and(|depth| self.hop.is_none_or(|way| way.depth < depth));
-            if !may_hide_more {
+            if !may_hide_more || (self.has_given_up && !ground.is_flooded) {
                 return self.confirm(now, ground);
             }
-            self.is_seen |= self.has_lapsed || !ground.is_tiny;
+            self.is_seen |= self.is_spent() || !ground.is_tiny;
             self.press(now, ground);
         } else if let Some(way) = last {
             let is_sure = self.rtts.1 >= SAMPLES || self.short_by(ground) > NEWS;
@@ -503,6 +547,7 @@ impl Look {
             && self.compared.replace(ground.has_died) < Some(ground.has_died)
         {
             // Where the gateway answers, a branch with fewer routers is the likelier cause of any difference.
+            self.called = 0;
             self.step =
                 if self.hop.is_some() && self.arrives.is_none() { Step::Compare(0) } else { Step::Pair(0) };
         } else {

@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::auditing::DOUBT_LASTS;
 use super::finding::Sight;
+use super::lane::LEAK_AFTER;
 use super::look::{Ground, Look, Role};
 use super::tally::Seats;
 use super::word::{Left, Shown};
@@ -23,6 +24,8 @@ use crate::{Micros, Ttl};
 const REST: Duration = Duration::from_secs(5);
 /// Through a flood, a site gives up every other try after this many.
 const TRIES_AT_A_TIME: u32 = 150;
+/// A station's silence is news until it has missed this many echoes.
+const URGENT_MISSES: u8 = 3;
 const ECHO_GAP: Duration = Duration::from_secs(8);
 /// A probe is awaited this long past the station's round trip.
 const SPARE_WAIT: Duration = Duration::from_millis(200);
@@ -34,13 +37,14 @@ const FORMER_LASTS: Duration = Duration::from_secs(900);
 pub(super) struct Echoes {
     least: Least<3>,
     latest: [Option<Micros>; 2],
+    is_missed: bool,
     due: Instant,
 }
 
 impl Echoes {
     fn sample(&mut self, rtt: Micros) {
         self.least.sample(rtt);
-        self.latest = [Some(rtt), self.latest[0]];
+        (self.latest, self.is_missed) = ([Some(rtt), self.latest[0]], false);
     }
 }
 
@@ -72,6 +76,8 @@ impl Listed {
         let (lane, look) = (&duty.desk.lane, &site.look);
         let used =
             |before| lane.patience_used(self.now, self.crew(duty, Level::Before), look.silences, before);
+        let is_urgent = station
+            .is_some_and(|it| it.echoes.is_some() && !it.by_expiry && matches!(it.misses, 1..=URGENT_MISSES));
         Some(Ground {
             gateway: site.key,
             station: address.unwrap_or(site.key),
@@ -92,10 +98,12 @@ impl Listed {
             // A private address is somebody else's, unless the whole venue is in that network.
             is_public: address.is_some_and(|it| !is_local(it) || is_local(site.key)),
             wants_echo: anchor.is_some() && echoes.is_none_or(|it| self.now >= it.due),
-            has_died: station.is_some_and(|it| it.has_died()),
+            has_died: station.is_some_and(|it| it.has_died())
+                || (is_urgent && echoes.is_some_and(|it| it.is_missed)),
+            is_urgent,
             may_be_cut: place.fall.may_be_cut(),
             is_flooded: lane.is_flooded(self.now),
-            silences: look.silent_from.map_or(0, |before| lane.silences - before),
+            silences: look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own)),
             patience_used: look.silent_from.map_or(0.0, used),
             rest: self.rest(site.key),
         })
@@ -114,11 +122,14 @@ impl Listed {
         let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns % 2 == 0);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
-            if !look.is_pressing() || !is_flooded {
-                return (u8::from(look.is_pressing() && is_even), 0, look.due);
+            if !look.is_pressing() {
+                return (u8::from(!is_flooded && !is_even), 0, look.seen_at);
+            }
+            if !is_flooded {
+                return (u8::from(is_even), 0, look.due);
             }
             let doubters = if look.left.is_none() { self.doubters(duty, *key) } else { 0 };
-            let yields = look.has_lapsed() || (look.silences > TRIES_AT_A_TIME && is_even && doubters == 0);
+            let yields = look.is_spent() || (look.silences > TRIES_AT_A_TIME && is_even && doubters == 0);
             (1 + u8::from(yields), doubters.count_zeros(), look.seen_at)
         });
         next.map(|it| it.0)
@@ -178,6 +189,7 @@ impl Listed {
     }
 
     pub(super) fn handle_look(&mut self, at: (usize, usize), role: Role, query: Query, heard: Option<Heard>) {
+        let crew = self.crew(&self.watch.duties[at.0], Level::Before);
         let (now, duty) = (self.now, &mut self.watch.duties[at.0]);
         // Silence shows nothing of a site while this host hears nothing at all.
         if role == Role::Press && heard.is_none() && self.hearing.is_deaf() {
@@ -189,8 +201,14 @@ impl Listed {
                 duty.sites[at.1].look.station_depth.get_or_insert(heard.place());
             }
             (Role::Hop | Role::Press, Some(heard)) if heard.expired() => duty.desk.lane.count_error(now),
+            (Role::Station, None) => duty.echoes.entry(*query.to.ip()).or_default().is_missed = true,
             (Role::Hop, Some(_)) => duty.desk.lane.refund(now),
-            (Role::Press, None) => duty.desk.lane.silences += 1,
+            (Role::Press, None) => {
+                duty.desk.lane.silences.count(crew);
+                let site = &mut duty.sites[at.1];
+                let has_pressed = site.is_seeking && site.look.silences >= LEAK_AFTER;
+                site.seekers = if has_pressed { site.seekers.max(crew.seats) } else { 0 };
+            }
             _ => {}
         }
         let (key, ground) = (self.watch.duties[at.0].sites[at.1].key, self.ground(at));
@@ -237,7 +255,8 @@ impl Listed {
     /// The route to the place may have changed, so it is looked at without waiting, if this node watches it.
     pub(in crate::listed) fn look_soon(&mut self, key: Key) {
         if let Some((nth, site)) = self.watch.find(key) {
-            self.watch.duties[nth].sites[site].look.hurry(self.now);
+            let is_urgent = self.ground((nth, site)).is_some_and(|it| it.is_urgent);
+            self.watch.duties[nth].sites[site].look.hurry(self.now, is_urgent);
             self.plan_watch();
         }
     }

@@ -94,6 +94,8 @@ struct Site {
     former: Option<(Left, Instant)>,
     /// This node's own trace has ended short of the gateway, and it waits for the hop between.
     is_seeking: bool,
+    /// The most watchers that have pressed on for that hop along with this one.
+    seekers: usize,
     desk: Desk,
     wards: Vec<Ward>,
 }
@@ -179,6 +181,7 @@ impl Listed {
             look: Look::new(due),
             former: None,
             is_seeking: false,
+            seekers: 0,
             desk: Desk::default(),
             wards: Vec::new(),
         }
@@ -194,7 +197,8 @@ impl Listed {
             sought.map(|site| (tally.unseen(&self.places[&site.key].members).count_ones() as usize).max(2));
         let is_shared = duty.presses_past().is_some() && !duty.desk.lane.may_be_flooded(self.now);
         let lots = if is_shared && self.pace.is_small() { sharers } else { 1 };
-        let tellers = seekers.map_or(tally.heard(), |it| it - 1) * lots;
+        // Those that have stopped and told of no leak have used their whole lease.
+        let tellers = seekers.max(sought.map(|it| it.seekers)).map_or(tally.heard(), |it| it - 1) * lots;
         Crew {
             seats: seekers.unwrap_or(tally.watchers.len()),
             quorum: tally.quorum(),
@@ -208,7 +212,7 @@ impl Listed {
     fn is_seeking(&self, site: &Site) -> bool {
         let place = &self.places[&site.key];
         let is_wanted = place.hidden.is_some() && place.facts.in_line.is_none() && !place.standing.is_beside;
-        site.is_seeking && is_wanted && !site.look.has_lapsed() && site.look.left.is_none()
+        site.is_seeking && is_wanted && !site.look.is_spent() && site.look.left.is_none()
     }
 
     /// How many lots may be asking the same router as this one does before its gateways.
