@@ -3,6 +3,7 @@
 //! It compares the last two hops of each in turn. A host that has moved nearer can forge those, so it also tries a
 //! higher hop now and then, and all of them once it or another watcher has seen a difference.
 
+use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use super::lane::{Crew, Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
 use super::word::Parting;
-use super::{Errand, Job, Level, Site};
+use super::{Duty, Errand, Job, Level, Site, Watch};
 use crate::Ttl;
 use crate::listed::note::Note;
 use crate::listed::places::Key;
@@ -35,16 +36,18 @@ const UPPER_POOLS: [f64; 2] = [120.0, 480.0];
 const UPPER_GAPS: [Duration; 2] = [Duration::from_millis(800), Duration::from_millis(400)];
 /// The routes to two cities have mostly parted by this hop, and a large venue's watchers share those before it.
 const FIRST_COMPARED: Ttl = Ttl(5);
+/// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
+const ABREAST: usize = 6;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
 
-/// One budget, and the audit that is using it.
+/// One budget, and the audits that are using it.
 #[derive(Default)]
 pub(super) struct Desk {
     pub lane: Lane,
-    open: Option<Open>,
-    serial: u8,
+    open: Vec<Open>,
+    serial: u16,
     presses_at: Instant,
     /// The most unprompted audits that any member has had at it.
     screenings: u32,
@@ -54,6 +57,8 @@ pub(super) struct Desk {
 
 struct Open {
     member: NodeId,
+    site: Key,
+    serial: u16,
     audit: Audit,
     /// The lane's count of silences when it began.
     before: Silences,
@@ -89,19 +94,28 @@ pub(super) struct Astray {
 
 impl Desk {
     /// When it can next send a probe for an audit of one of these sites.
-    pub fn due<'a>(&self, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
-        let next = match &self.open {
-            Some(open) if open.audit.is_ready() => Some(Instant::ZERO),
-            Some(_) => None,
-            None => {
-                let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
-                wards.map(|ward| self.begins(level, ward)).min()
-            }
+    pub fn due<'a>(&self, now: Instant, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
+        let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
+        let next = match self.open.iter().any(|it| it.audit.is_ready()) {
+            true => Some(Instant::ZERO),
+            false => self.has_room(now).then(|| wards.map(|ward| self.begins(level, ward)).min()).flatten(),
         };
         next.map_or(Instant::NEVER, |next| next.max(self.lane.free_at()))
     }
 
+    fn has_room(&self, now: Instant) -> bool {
+        let quick = self.open.iter().filter(|it| !it.audit.is_pressing()).count();
+        quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
+    }
+
+    pub fn has_a_lead(&self) -> bool {
+        self.open.iter().any(|it| it.audit.has_a_lead())
+    }
+
     fn begins(&self, level: Level, ward: &Ward) -> Instant {
+        if self.open.iter().any(|it| it.member == ward.id) {
+            return Instant::NEVER;
+        }
         let due = ward.due[level as usize];
         if level == Level::Upper { due.max(self.begin_at[1]).min(self.begin_at[0]) } else { due }
     }
@@ -148,6 +162,14 @@ impl Listed {
         }
     }
 
+    /// An audit ends with its member's place among this node's duties.
+    pub(super) fn drop_stale_audits(&mut self) {
+        let Watch { duties, upper, .. } = &mut self.watch;
+        let is_among = |open: &Open, sites: &[Site]| sites.iter().any(|it| it.key == open.site);
+        upper.open.retain(|open| duties.iter().any(|duty| is_among(open, &duty.sites)));
+        duties.iter_mut().for_each(|duty| duty.desk.open.retain(|open| is_among(open, &duty.sites)));
+    }
+
     /// How many audits at the last router there are to one at the hop before, which more members share.
     fn rarity(&self, key: Key) -> u32 {
         if self.places[&key].facts.anchors.is_empty() && !self.pace.is_small() {
@@ -173,7 +195,7 @@ impl Listed {
         Some(((nth, site), self.watch.duties[nth].sites[site].wards.iter().position(|it| it.id == id)?))
     }
 
-    /// The member whose audit may begin at this desk: the most overdue, and of those the most accused.
+    /// The member whose audit may begin at this desk: the most overdue, and of those the most suspect.
     fn next_ward(&mut self, level: Level, at: (usize, usize)) -> Option<NodeId> {
         let (dice, watch) = (self.rng.random::<u16>(), &self.watch);
         let (desk, duties, sites) = match level {
@@ -187,19 +209,56 @@ impl Listed {
             sites.flat_map(|site| &site.wards).map(move |ward| (duty, ward))
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
-            let accusers =
-                watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter) & !duty.doubted.0;
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
-            let accusers = if due.is_some() { accusers.count_zeros() } else { 0 };
             (
                 due.unwrap_or(Instant::NEVER),
-                accusers,
+                due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
                 ward.screenings,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
         next.map(|it| it.1.id)
+    }
+
+    /// This node's own sight of a difference counts for more than any number of words.
+    fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, u32) {
+        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+        (ward.astray.is_some(), accusers.count_ones())
+    }
+
+    /// The open audit whose turn it is. One that needs a few probes never waits for one that needs hundreds.
+    fn next_audit(&mut self, level: Level, at: (usize, usize)) -> Option<usize> {
+        let (now, desk) = (self.now, self.desk(level, at));
+        if let Some(nth) = desk.open.iter().position(|it| it.audit.is_ready() && !it.audit.is_pressing()) {
+            return Some(nth);
+        }
+        if let Some(member) = desk.has_room(now).then(|| self.next_ward(level, at)).flatten() {
+            let Some(audit) = self.begin_audit(level, member) else {
+                self.end_audit(level, at, member, None);
+                return None;
+            };
+            let (site, desk) = (self.peers[member.index()].place?, self.desk(level, at));
+            desk.serial = desk.serial.wrapping_add(1);
+            desk.open.push(Open {
+                member,
+                site,
+                serial: desk.serial,
+                audit,
+                before: desk.lane.silences,
+                probes: 0,
+            });
+            return Some(desk.open.len() - 1);
+        }
+        let open = self.desk(level, at).open.iter().enumerate();
+        let pressing: Vec<_> =
+            open.filter(|it| it.1.audit.is_pressing()).map(|it| (it.0, it.1.member)).collect();
+        let suspicion = |id| {
+            let ((nth, site), ward) = self.find_ward(id)?;
+            let duty = &self.watch.duties[nth];
+            Some(self.suspicion(duty, &duty.sites[site].wards[ward]))
+        };
+        pressing.into_iter().min_by_key(|it| Reverse(suspicion(it.1))).map(|it| it.0)
     }
 
     fn first_compared(&self, last: Ttl) -> Ttl {
@@ -269,25 +328,16 @@ impl Listed {
         if now < self.desk(level, at).lane.free_at() {
             return false;
         }
-        if self.desk(level, at).open.is_none() {
-            let Some(member) = self.next_ward(level, at) else { return false };
-            let Some(audit) = self.begin_audit(level, member) else {
-                self.end_audit(level, at, member, None);
-                return false;
-            };
-            let desk = self.desk(level, at);
-            desk.serial = desk.serial.wrapping_add(1);
-            desk.open = Some(Open { member, audit, before: desk.lane.silences, probes: 0 });
-        }
+        let Some(next) = self.next_audit(level, at) else { return false };
         let (crew, jitter, dice) =
             (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
         let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|it| it.audit.is_ready()) else { return false };
-        let (query, member, serial) = (open.audit.take_turn(dice), open.member, desk.serial);
+        let open = &mut desk.open[next];
+        let (query, member, serial) = (open.audit.take_turn(dice), open.member, open.serial);
         open.probes += 1;
-        desk.lane.take(now, crew, open.audit.is_pressing(), jitter);
+        desk.lane.take(now, crew, jitter);
         let Some(((nth, site), _)) = self.find_ward(member) else {
-            self.desk(level, at).open = None;
+            self.desk(level, at).open.remove(next);
             return false;
         };
         let site = &self.watch.duties[nth].sites[site];
@@ -305,21 +355,14 @@ impl Listed {
     pub(super) fn handle_audit(
         &mut self,
         level: Level,
-        serial: u8,
-        at: Option<(usize, usize)>,
+        serial: u16,
+        at: (usize, usize),
         query: Query,
         heard: Option<Heard>,
     ) {
-        let Some(at) = at else {
-            // The site has gone from the roster, and its audit with it.
-            let is_its = |desk: &&mut Desk| desk.serial == serial && level != Level::Last;
-            let desks =
-                self.watch.duties.iter_mut().map(|duty| &mut duty.desk).chain([&mut self.watch.upper]);
-            return desks.filter(is_its).for_each(|desk| desk.open = None);
-        };
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
         let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|_| desk.serial == serial) else { return };
+        let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
         let has_leaked = open.audit.handle(query, heard);
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
@@ -344,7 +387,7 @@ impl Listed {
         }
         let sites = self.watch.duties.iter().flat_map(|duty| &duty.sites).map(|site| &site.desk);
         let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
-        let mut open = desks.filter_map(|desk| desk.open.as_ref());
+        let mut open = desks.flat_map(|desk| &desk.open);
         let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
         self.watch.has_a_lead =
             open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
@@ -382,7 +425,7 @@ impl Listed {
         let (now, members) = (self.now, self.pace.members as f64);
         let gap = GAPS[usize::from(!self.pace.is_small())].mul_f64(self.rng.random_range(0.5..1.5));
         let desk = self.desk(level, at);
-        let probes = desk.open.take().map_or(1, |open| open.probes);
+        let probes = desk.open.extract_if(.., |it| it.member == id).next().map_or(1, |open| open.probes);
         // What a finding cost is not owed, so that it keeps no other audit waiting. No colluder can make it cheap.
         let owed = if matches!(end, Some((_, Ruling::Astray { .. }, _))) { 2 } else { probes };
         // In a tiny venue every member is watched by all, and the higher hops are short of errors.

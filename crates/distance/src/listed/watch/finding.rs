@@ -274,7 +274,9 @@ impl Listed {
             self.hasten_gateway(key, self.pace.urgent_spread());
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
-        let first = self.places[&key].gateway.get().filter(|_| has_grown && !self.has_started);
+        let place = &self.places[&key];
+        let is_starting = !self.has_started || !place.finding.has_been_confirmed;
+        let first = place.gateway.get().filter(|_| has_grown && is_starting);
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
         told.into_iter().for_each(|it| {

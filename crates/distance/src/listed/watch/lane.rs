@@ -87,12 +87,8 @@ impl Lane {
     }
 
     /// Books one probe. `jitter` is near 1.
-    pub fn take(&mut self, now: Instant, crew: Crew, is_pressing: bool, jitter: f64) {
-        let pool = if is_pressing {
-            self.pool(now, crew, &self.nearby)
-        } else {
-            CALM_POOLS[usize::from(crew.is_tiny)]
-        };
+    pub fn take(&mut self, now: Instant, crew: Crew, jitter: f64) {
+        let pool = self.pool(now, crew, &self.nearby);
         self.free_at =
             self.free_at.max(now) + Duration::from_secs_f64(crew.seats as f64 / pool / crew.share * jitter);
     }
@@ -154,7 +150,7 @@ mod tests {
         let (mut lane, mut now) = (Lane::default(), Instant::ZERO);
         (0..told_by).for_each(|id| (0..3).for_each(|_| lane.hear_of_leak(now, NodeId(id))));
         while lane.patience_used(now, CREW, lane.silences.own, Silences::default()) < 1.0 {
-            lane.take(now, CREW, true, 1.0);
+            lane.take(now, CREW, 1.0);
             lane.silences.count(CREW);
             now = lane.free_at();
         }

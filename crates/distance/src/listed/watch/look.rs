@@ -214,6 +214,11 @@ impl Look {
         self.arrives.or(past_hop).or(self.gateway_depth)
     }
 
+    /// The round trip to the hop right before the gateway, if that has answered.
+    pub fn last_hop(&self) -> Option<Micros> {
+        self.hop.filter(|way| self.arrives == Some(way.depth + 1)).and(self.rtts.0.get())
+    }
+
     /// Whether the gateway's own answer shows that depth.
     pub fn has_reached_gateway(&self) -> bool {
         self.arrives.is_some()

@@ -168,7 +168,7 @@ impl Listed {
                     let duty = &mut self.watch.duties[nth];
                     match role {
                         Role::Gateway => {}
-                        _ => duty.desk.lane.take(now, crew, is_pressing, jitter),
+                        _ => duty.desk.lane.take(now, crew, jitter),
                     }
                     if role == Role::Station {
                         duty.echoes.entry(ground.station).or_default().due = now + ECHO_GAP;
@@ -292,8 +292,9 @@ impl Listed {
         let branches = self.ground((nth, index)).map(|it| it.slack.max(it.unsounded))?;
         let [latest, before] = duty.echoes.get(&place.anchor()?.address)?.latest;
         // A hop that a flood hides may be far past the last that answers.
-        let moved = site.look.left.filter(|it| matches!(it.evidence, Shown::Hop(_)));
-        let due = latest?.max(before?) + place.length() - moved.map_or(Micros::ZERO, |it| it.nearer);
+        let listed = Some(latest?.max(before?) + place.length());
+        let by_hop = site.look.last_hop().map(|rtt| rtt + place.facts.last_link);
+        let due = if site.look.left.is_some() { by_hop.or(listed) } else { by_hop.max(listed) }?;
         Some(site.look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS)
     }
 

@@ -48,7 +48,7 @@ pub(super) struct Errand {
 enum Job {
     Look(Role),
     /// With the number of the audit at that level's desk.
-    Audit(Level, u8),
+    Audit(Level, u16),
 }
 
 /// Each has a budget of its own, since its probes end at other routers.
@@ -163,6 +163,7 @@ impl Listed {
             duty.is_stale = true;
             self.watch.duties.push(duty);
         }
+        self.drop_stale_audits();
         (0..self.watch.duties.len()).for_each(|nth| self.review_words(nth));
         self.watch.unconfirmed =
             self.places.values().filter(|it| !it.finding.is_confirmed()).map(|it| it.members.len()).sum();
@@ -247,8 +248,8 @@ impl Listed {
         for nth in 0..self.watch.duties.len() {
             let duty = &self.watch.duties[nth];
             if self.now >= duty.desk.lane.free_at() {
-                // Audits get a quarter of the turns that both want.
-                let audits_first = duty.turns % 4 == 3;
+                // Audits get a quarter of the turns that both want, and half once they have seen a difference.
+                let audits_first = duty.turns % 4 >= 3 - u8::from(duty.desk.has_a_lead());
                 let is_taken = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
                     || self.take_look_turn(nth)
                     || self.take_audit_turn(Level::Before, nth, 0);
@@ -264,11 +265,10 @@ impl Listed {
     }
 
     pub(super) fn handle_watch(&mut self, Errand { site, job }: Errand, query: Query, heard: Option<Heard>) {
-        let at = self.watch.find(site);
-        match (job, at) {
+        match (job, self.watch.find(site)) {
             (Job::Look(role), Some(at)) => self.handle_look(at, role, query, heard),
-            (Job::Audit(level, serial), _) => self.handle_audit(level, serial, at, query, heard),
-            (Job::Look(_), None) => {}
+            (Job::Audit(level, serial), Some(at)) => self.handle_audit(level, serial, at, query, heard),
+            (_, None) => {}
         }
         self.plan_watch();
     }
@@ -279,10 +279,10 @@ impl Listed {
         let sites = || watch.duties.iter().flat_map(|duty| &duty.sites);
         let lots = watch.duties.iter().map(|duty| {
             let looks = duty.sites.iter().map(|site| site.look.next_at()).min().unwrap_or(Instant::NEVER);
-            looks.max(duty.desk.lane.free_at()).min(duty.desk.due(Level::Before, duty.sites.iter()))
+            looks.max(duty.desk.lane.free_at()).min(duty.desk.due(self.now, Level::Before, duty.sites.iter()))
         });
-        let others = sites().map(|site| site.desk.due(Level::Last, [site].into_iter()));
-        let rest = [watch.upper.due(Level::Upper, sites()), self.telling_due()];
+        let others = sites().map(|site| site.desk.due(self.now, Level::Last, [site].into_iter()));
+        let rest = [watch.upper.due(self.now, Level::Upper, sites()), self.telling_due()];
         self.watch.due = lots.chain(others).chain(rest).min().filter(|&due| due != Instant::NEVER);
     }
 }
