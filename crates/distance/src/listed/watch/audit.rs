@@ -131,7 +131,7 @@ impl Audit {
     pub fn take_turn(&mut self, dice: u8) -> Query {
         (self.is_away, self.turns) = (true, self.turns + 1);
         let is_members_turn = match self.is_pressing {
-            true => self.own.is_empty() && (self.turns % 2 == 0 || !self.others.is_empty()),
+            true => self.own.is_empty() && (self.turns.is_multiple_of(2) || !self.others.is_empty()),
             false => {
                 !self.is_retrying && (self.own.len() * 3 <= self.others.len() || self.has_enough_flows())
             }

@@ -119,7 +119,7 @@ impl Listed {
     /// the sites, and all turn to one as soon as any of them has seen it move. So decoys delay only that first answer.
     fn next_look(&self, nth: usize) -> Option<usize> {
         let duty = &self.watch.duties[nth];
-        let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns % 2 == 0);
+        let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns.is_multiple_of(2));
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
             if !look.is_pressing() {
