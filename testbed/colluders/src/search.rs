@@ -63,7 +63,7 @@ impl Chooser<'_> {
 
     fn vary(&mut self, attack: Attack) -> Attack {
         match self.rng.random_range(0..4) {
-            0 => Attack { lie: self.lie(), ..attack },
+            0 => Attack { lie: self.lie_near(attack.lie.unwrap_or_default()), ..attack },
             1 => Attack { start: self.start(), ..attack },
             2 => self.with_forms(attack, &[]),
             _ => {
@@ -80,6 +80,12 @@ impl Chooser<'_> {
     fn lie(&mut self) -> Option<Duration> {
         let lie_us = self.rng.random_range(LIES_US.start.ln()..LIES_US.end.ln()).exp();
         Some(Duration::from_micros((lie_us as u64).next_multiple_of(100)))
+    }
+
+    /// From a quarter of `lie` to four times it, so that a leader can climb.
+    fn lie_near(&mut self, lie: Duration) -> Option<Duration> {
+        let lie_us = lie.as_micros() as f64 * 4f64.powf(self.rng.random_range(-1.0..1.0));
+        Some(Duration::from_micros((lie_us.clamp(LIES_US.start, LIES_US.end) as u64).next_multiple_of(100)))
     }
 
     fn start(&mut self) -> Option<Duration> {

@@ -119,6 +119,18 @@ impl Audit {
         }
     }
 
+    /// Another member's audit has just found the subnet silent here. One flow is still tried, in case a flood has ended.
+    pub fn assume_silence(&mut self) {
+        self.others.extend(self.controls.iter().cycle().take(FLOWS + 2).map(|&it| (it, None)));
+    }
+
+    /// Whether its own probes have found that.
+    pub fn has_shown_silence(&self) -> bool {
+        !self.is_pressing
+            && self.misses[1] as usize >= 2 * (FLOWS + 2)
+            && self.others.iter().all(|it| it.1.is_none())
+    }
+
     pub fn is_pressing(&self) -> bool {
         self.is_pressing
     }

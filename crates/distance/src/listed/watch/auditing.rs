@@ -20,6 +20,7 @@ use super::{Duty, Errand, Job, Level, Site, Watch};
 use crate::Ttl;
 use crate::listed::note::Note;
 use crate::listed::places::Key;
+use crate::listed::scouts::NEWS;
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -36,6 +37,8 @@ const UPPER_POOLS: [f64; 2] = [120.0, 480.0];
 const UPPER_GAPS: [Duration; 2] = [Duration::from_millis(800), Duration::from_millis(400)];
 /// The routes to two cities have mostly parted by this hop, and a large venue's watchers share those before it.
 const FIRST_COMPARED: Ttl = Ttl(5);
+/// A subnet's silence at one hop stands for this long in the audits of its other members.
+const HUSH_LASTS: Duration = Duration::from_secs(30);
 /// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
 const ABREAST: usize = 6;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
@@ -78,6 +81,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
+    /// It has answered later than its gateway, or not at all.
+    is_late: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -156,10 +161,17 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
+                is_late: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
         }
+    }
+
+    /// A whole venue may start at once, and its first audits of the higher hops must not.
+    pub(super) fn stagger_audits(&mut self) {
+        let share = 2.0 * self.pace.members as f64 * self.rng.random::<f64>();
+        self.watch.upper.begin_at = UPPER_POOLS.map(|pool| self.now + Duration::from_secs_f64(share / pool));
     }
 
     /// An audit ends with its member's place among this node's duties.
@@ -214,17 +226,45 @@ impl Listed {
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
-                ward.screenings,
+                ward.screenings / if ward.is_late { 4 } else { 1 },
+                !ward.is_late,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
         next.map(|it| it.1.id)
     }
 
-    /// This node's own sight of a difference counts for more than any number of words.
-    fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, u32) {
+    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
+    /// that it accuses, so accusing everyone hides nobody.
+    fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
         let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
-        (ward.astray.is_some(), accusers.count_ones())
+        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
+        (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+    }
+
+    pub(super) fn count_accusations(&mut self, nth: usize) {
+        let duty = &mut self.watch.duties[nth];
+        duty.accusations = Default::default();
+        for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
+            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+            duty.accusations
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
+        }
+    }
+
+    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
+    /// brings its audits forward.
+    pub(super) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let site = &mut self.watch.duties[nth].sites[site];
+        let Some(gateway) = site.look.gateway.get() else { return };
+        let ward = &mut site.wards[ward];
+        let is_late = heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway));
+        if is_late && !std::mem::replace(&mut ward.is_late, true) {
+            ward.due[Level::Before as usize] = Instant::ZERO;
+        }
     }
 
     /// The open audit whose turn it is. One that needs a few probes never waits for one that needs hundreds.
@@ -238,7 +278,12 @@ impl Listed {
                 self.end_audit(level, at, member, None);
                 return None;
             };
-            let (site, desk) = (self.peers[member.index()].place?, self.desk(level, at));
+            let site = self.peers[member.index()].place?;
+            if level == Level::Last {
+                let echo = Query::echo(*self.roster.member(member)?.address.ip());
+                self.send(echo, Task::Watch(Errand { site, job: Job::Member(member) }));
+            }
+            let desk = self.desk(level, at);
             desk.serial = desk.serial.wrapping_add(1);
             desk.open.push(Open {
                 member,
@@ -249,6 +294,15 @@ impl Listed {
                 probes: 0,
             });
             return Some(desk.open.len() - 1);
+        }
+        // Until something leaks, the looks need every turn to tell a flood from a router that is mute.
+        let duty = self.watch.duties.get(at.0).filter(|_| level == Level::Before);
+        if duty.is_some_and(|it| {
+            it.is_pressing()
+                && !it.desk.lane.is_flooded(now)
+                && it.sites.iter().any(|it| it.look.next_at() <= now)
+        }) {
+            return None;
         }
         let open = self.desk(level, at).open.iter().enumerate();
         let pressing: Vec<_> =
@@ -310,6 +364,9 @@ impl Listed {
             && level != Level::Upper
             && (ward.is_suspect
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
+        if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
+            audit.assume_silence();
+        }
         Some(audit)
     }
 
@@ -376,9 +433,12 @@ impl Listed {
         let ruling = open.audit.ruling().or(is_spent.then_some((Ruling::Unknown, true)));
         let (member, depth, parting, has_pressed) =
             (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
+        let is_hushed = open.audit.has_shown_silence();
         if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
             self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
         }
+        let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
+        hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
         if let Some((ruling, is_over)) = ruling {
             self.take_ruling(member, level, (depth, parting), ruling);
             if is_over {

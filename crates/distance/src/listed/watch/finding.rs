@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::NodeId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
@@ -21,6 +22,8 @@ use crate::{Cause, Micros};
 const STATIONS_IN_A_LEAD: usize = 8;
 /// Watchers see a queue end in about this long.
 const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
+/// At most about this share of the senders need that sample at once.
+const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 
 /// What watchers have shown of one place.
 #[derive(Default)]
@@ -75,6 +78,10 @@ impl Finding {
 
     pub(super) fn told(&self) -> Option<&Shortfall> {
         self.faults.as_ref()?.told.as_ref()
+    }
+
+    pub(super) fn hop(&self) -> Option<Key> {
+        self.faults.as_ref()?.hop
     }
 
     pub(super) fn delay(&self) -> Micros {
@@ -147,11 +154,10 @@ impl Listed {
                 },
             );
         faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
-        // A queue that only adds to the way makes every sender's gateway as late. A route that has grown does not.
-        let is_hidden =
-            |credit: Micros| rtt - faults.delay + NEWS < credit && rtt < credit + Micros(faults.delay.0 / 2);
-        if before.is_none() && place.standing.credit.is_some_and(is_hidden) {
-            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER, key));
+        if before.is_none() && place.standing.credit.is_some_and(|credit| rtt - faults.delay + NEWS < credit)
+        {
+            let spread = self.pace.joiner_spread().mul_f64(self.rng.random_range(0.0..SECOND_SAMPLE_SPREAD));
+            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER + spread, key));
         }
     }
 
@@ -186,6 +192,9 @@ impl Listed {
                 .iter()
                 .filter(|it| matches!(it.1, Word::Astray(_)))
                 .for_each(|it| self.heed_accusers(it.0));
+            if changed.is_none_or(|it| !it.is_empty()) {
+                self.count_accusations(nth);
+            }
             self.review_news(nth);
             self.plan_watch();
         }

@@ -64,6 +64,8 @@ pub(super) struct Ground {
     pub is_urgent: bool,
     pub may_be_cut: bool,
     pub is_flooded: bool,
+    /// The same, or the look at another site of the lot has found the station to make no errors.
+    pub is_mute: bool,
     /// The lot's probes that have drawn nothing since this site's silence began.
     pub silences: u32,
     /// The part of the lease that silence has used.
@@ -246,6 +248,11 @@ impl Look {
             self.due = self.due.min(now);
             self.is_away &= !is_urgent || self.hop.is_none();
         }
+    }
+
+    /// Its next probe is for the gateway, and so costs the lot's budget nothing.
+    pub fn is_at_gateway(&self) -> bool {
+        matches!(self.step, Step::Begin | Step::Gateway)
     }
 
     fn is_routine(&self) -> bool {
@@ -497,6 +504,14 @@ impl Look {
         self.short_by(ground) <= slack
     }
 
+    /// The hop before the gateway, if it lies far past where the anchor's lengths put it. The route has then left the
+    /// anchor, and though it is longer from here it may be shorter from elsewhere.
+    fn stranger(&self, ground: &Ground) -> Option<Ipv4Addr> {
+        let (way, distance) = self.hop.zip(ground.distance.filter(|_| ground.way.is_none()))?;
+        let is_far = self.last_hop()? > distance + ground.forfeit + NEWS + ground.slack.max(ground.unsounded);
+        (is_far && distance > Micros::ZERO && way.hop != ground.station).then_some(way.hop)
+    }
+
     fn review_walk(&mut self, now: Instant, ground: &Ground) {
         let Step::Walk(walk) = &self.step else { return };
         // Neither shows anything of the route that copies will take once they get through again.
@@ -504,8 +519,7 @@ impl Look {
             return (self.step, self.due) = (Step::Begin, now + ground.rest);
         }
         // Which router before a flood still answers matters only once the lease has lapsed.
-        let station =
-            self.station_depth.filter(|_| ground.is_flooded && !self.has_lapsed && self.hop.is_none());
+        let station = ground.depth.filter(|_| ground.is_mute && !self.has_lapsed && self.hop.is_none());
         if station.is_some_and(|depth| walk.is_silent_from(depth)) && !walk.is_over() {
             self.arrives = walk.arrives;
             return self.press(now, ground);
@@ -526,7 +540,10 @@ impl Look {
 
     fn judge(&mut self, now: Instant, ground: &Ground) {
         let last = self.hop.filter(|way| way.is_last);
-        if self.fits(ground) {
+        if let Some(hop) = self.stranger(ground) {
+            self.report(ground, Shown::Hop(hop), false);
+            self.rest(now, ground.rest * 4);
+        } else if self.fits(ground) {
             let may_hide_more =
                 ground.hidden.is_some_and(|depth| self.hop.is_none_or(|way| way.depth < depth));
             if !may_hide_more || (self.has_given_up && !ground.is_flooded) {

@@ -38,11 +38,13 @@ pub(super) struct Echoes {
     least: Least<3>,
     latest: [Option<Micros>; 2],
     is_missed: bool,
+    depth: Option<Ttl>,
     due: Instant,
 }
 
 impl Echoes {
-    fn sample(&mut self, rtt: Micros) {
+    fn sample(&mut self, heard @ Heard { rtt, .. }: Heard) {
+        self.depth = Some(heard.place());
         self.least.sample(rtt);
         (self.latest, self.is_missed) = ([Some(rtt), self.latest[0]], false);
     }
@@ -89,7 +91,8 @@ impl Listed {
                 * i32::from(self.pace.is_tiny() && station.is_some_and(|it| it.flows.are_wanted())),
             depth: (way.map(|way| way.depth))
                 .or_else(|| station.and_then(|it| it.depth.or(Some(Ttl(it.hops_back?) + 1))))
-                .or(look.station_depth),
+                .or(look.station_depth)
+                .or(echoes.and_then(|it| it.depth)),
             way,
             hidden: place
                 .hidden
@@ -103,6 +106,7 @@ impl Listed {
             is_urgent,
             may_be_cut: place.fall.may_be_cut(),
             is_flooded: lane.is_flooded(self.now),
+            is_mute: lane.is_flooded(self.now) || duty.is_pressing(),
             silences: look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own)),
             patience_used: look.silent_from.map_or(0.0, used),
             rest: self.rest(site.key),
@@ -120,13 +124,19 @@ impl Listed {
     fn next_look(&self, nth: usize) -> Option<usize> {
         let duty = &self.watch.duties[nth];
         let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns.is_multiple_of(2));
+        let has_leaked = duty.desk.lane.has_leaked(self.now);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
             if !look.is_pressing() {
-                return (u8::from(!is_flooded && !is_even), 0, look.seen_at);
+                let is_free = look.is_at_gateway();
+                return (
+                    u8::from(!is_free && !has_leaked && !is_even) * 3,
+                    u32::from(!is_free),
+                    look.seen_at,
+                );
             }
             if !is_flooded {
-                return (u8::from(is_even), 0, look.due);
+                return (1, 0, look.due);
             }
             let doubters = if look.left.is_none() { self.doubters(duty, *key) } else { 0 };
             let yields = look.is_spent() || (look.silences > TRIES_AT_A_TIME && is_even && doubters == 0);
@@ -197,7 +207,7 @@ impl Listed {
         }
         match (role, heard) {
             (Role::Station, Some(heard)) if heard.arrived() => {
-                duty.echoes.entry(*query.to.ip()).or_default().sample(heard.rtt);
+                duty.echoes.entry(*query.to.ip()).or_default().sample(heard);
                 duty.sites[at.1].look.station_depth.get_or_insert(heard.place());
             }
             (Role::Hop | Role::Press, Some(heard)) if heard.expired() => duty.desk.lane.count_error(now),

@@ -33,6 +33,7 @@ use self::telling::Telling;
 use self::word::{Left, Word};
 use super::Listed;
 use super::places::Key;
+use crate::Ttl;
 use crate::probe::{Heard, Query};
 
 /// In a large venue, at least this many sites with no anchor are taken to share the hop before them.
@@ -49,6 +50,7 @@ enum Job {
     Look(Role),
     /// With the number of the audit at that level's desk.
     Audit(Level, u16),
+    Member(NodeId),
 }
 
 /// Each has a budget of its own, since its probes end at other routers.
@@ -77,6 +79,8 @@ struct Duty {
     /// The watchers whose word has sent this one on a vain audit, and until when they are not heeded. The same for looks.
     doubted: (Seats, Instant),
     refuted: (Seats, Instant),
+    /// By seat, how many members each accuses that this node has not found astray.
+    accusations: [u16; lot::SEATS],
     /// What it has to say, and what it last had for those who do not watch the lot.
     words: Vec<(NodeId, Word)>,
     published: Option<Vec<(NodeId, Word)>>,
@@ -97,6 +101,8 @@ struct Site {
     /// The most watchers that have pressed on for that hop along with this one.
     seekers: usize,
     desk: Desk,
+    /// At the last two hops: the depth at which an audit has found the subnet silent, and until when that counts.
+    hushed: [(Ttl, Instant); 2],
     wards: Vec<Ward>,
 }
 
@@ -133,6 +139,9 @@ impl Listed {
     /// Brings the lots and this node's duties into line with its places. What still applies is kept.
     pub(super) fn draw_watchers(&mut self) {
         let Some(me) = self.me else { return };
+        if self.watch.duties.is_empty() {
+            self.stagger_audits();
+        }
         let mut old = std::mem::take(&mut self.watch.lots);
         self.places.values_mut().for_each(|place| place.finding.lot = None);
         for (id, lot) in lot::lots(&self.roster) {
@@ -184,6 +193,7 @@ impl Listed {
             is_seeking: false,
             seekers: 0,
             desk: Desk::default(),
+            hushed: Default::default(),
             wards: Vec::new(),
         }
     }
@@ -221,10 +231,17 @@ impl Listed {
         let traced =
             duty.sites.first().map(|it| &self.places[&it.key]).filter(|it| it.facts.anchors.is_empty());
         let least = if traced.is_some() && !self.pace.is_small() { SITES_AT_A_HOP } else { 1 };
+        // The sites of several lots may have moved behind one router.
+        let moved = |site: &Site| {
+            self.places[&site.key].finding.hop().map_or(1, |it| self.stations[&it].capped.len())
+        };
+        let least = least.max(duty.sites.iter().map(moved).min().unwrap_or(1) / duty.sites.len().max(1));
         let pressing = || self.watch.duties.iter().filter_map(Duty::presses_past);
         least.max(match (duty.presses_past(), traced) {
             // Silence that begins past the same router may hide the same one, until an answer shows otherwise.
-            (Some(past), _) if traced.is_some() || !duty.desk.lane.has_leaked(self.now) => {
+            (Some(past), _)
+                if traced.is_some() || (self.pace.is_small() && !duty.desk.lane.has_leaked(self.now)) =>
+            {
                 pressing().filter(|&it| it == past).count()
             }
             // Those that have yet to find their hop need it more.
@@ -250,10 +267,12 @@ impl Listed {
             if self.now >= duty.desk.lane.free_at() {
                 // Audits get a quarter of the turns that both want, and half once they have seen a difference.
                 let audits_first = duty.turns % 4 >= 3 - u8::from(duty.desk.has_a_lead());
-                let is_taken = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
+                let free_at = duty.desk.lane.free_at();
+                _ = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
                     || self.take_look_turn(nth)
                     || self.take_audit_turn(Level::Before, nth, 0);
-                self.watch.duties[nth].turns = self.watch.duties[nth].turns.wrapping_add(is_taken.into());
+                let duty = &mut self.watch.duties[nth];
+                duty.turns = duty.turns.wrapping_add((duty.desk.lane.free_at() != free_at).into());
             }
             for site in 0..self.watch.duties[nth].sites.len() {
                 self.take_audit_turn(Level::Last, nth, site);
@@ -268,6 +287,7 @@ impl Listed {
         match (job, self.watch.find(site)) {
             (Job::Look(role), Some(at)) => self.handle_look(at, role, query, heard),
             (Job::Audit(level, serial), Some(at)) => self.handle_audit(level, serial, at, query, heard),
+            (Job::Member(id), _) => self.handle_ward(id, heard),
             (_, None) => {}
         }
         self.plan_watch();
@@ -288,6 +308,11 @@ impl Listed {
 }
 
 impl Duty {
+    /// Whether a look presses on at a station that makes no errors.
+    fn is_pressing(&self) -> bool {
+        self.sites.iter().any(|it| it.look.is_pressing() && it.look.left.is_none())
+    }
+
     fn presses_past(&self) -> Option<Ipv4Addr> {
         self.sites.iter().find_map(|site| site.look.presses_past())
     }
@@ -301,6 +326,7 @@ impl Duty {
             turns: 0,
             doubted: (0, Instant::ZERO),
             refuted: (0, Instant::ZERO),
+            accusations: Default::default(),
             words: Vec::new(),
             published: None,
             upheld: Vec::new(),
