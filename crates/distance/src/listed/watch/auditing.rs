@@ -3,6 +3,9 @@
 //! It compares the last two hops of each in turn. A host that has moved nearer can forge those, so it also tries a
 //! higher hop now and then, and all of them once it or another watcher has seen a difference.
 
+mod suspects;
+mod turns;
+
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -12,17 +15,14 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::audit::{Audit, Ruling, control_addresses};
-use super::lane::{Crew, Lane, Silences};
+use super::lane::{Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
 use super::word::Parting;
-use super::{Duty, Errand, Job, Level, Site, Watch};
+use super::{Level, Site, Watch};
 use crate::Ttl;
-use crate::listed::note::Note;
+use crate::listed::Listed;
 use crate::listed::places::Key;
-use crate::listed::scouts::NEWS;
-use crate::listed::{Listed, PATIENCE, Task};
-use crate::probe::{Heard, Query};
 
 /// Between two audits of one member at its last router, in a small venue and a large one.
 const GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(40)];
@@ -234,87 +234,6 @@ impl Listed {
         next.map(|it| it.1.id)
     }
 
-    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
-    /// that it accuses, so accusing everyone hides nobody.
-    fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
-        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
-        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
-        (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
-    }
-
-    pub(super) fn count_accusations(&mut self, nth: usize) {
-        let duty = &mut self.watch.duties[nth];
-        duty.accusations = Default::default();
-        for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
-            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
-            duty.accusations
-                .iter_mut()
-                .zip(0..)
-                .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
-        }
-    }
-
-    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
-    /// brings its audits forward.
-    pub(super) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
-        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let site = &mut self.watch.duties[nth].sites[site];
-        let Some(gateway) = site.look.gateway.get() else { return };
-        let ward = &mut site.wards[ward];
-        let is_late = heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway));
-        if is_late && !std::mem::replace(&mut ward.is_late, true) {
-            ward.due[Level::Before as usize] = Instant::ZERO;
-        }
-    }
-
-    /// The open audit whose turn it is. One that needs a few probes never waits for one that needs hundreds.
-    fn next_audit(&mut self, level: Level, at: (usize, usize)) -> Option<usize> {
-        let (now, desk) = (self.now, self.desk(level, at));
-        if let Some(nth) = desk.open.iter().position(|it| it.audit.is_ready() && !it.audit.is_pressing()) {
-            return Some(nth);
-        }
-        if let Some(member) = desk.has_room(now).then(|| self.next_ward(level, at)).flatten() {
-            let Some(audit) = self.begin_audit(level, member) else {
-                self.end_audit(level, at, member, None);
-                return None;
-            };
-            let site = self.peers[member.index()].place?;
-            if level == Level::Last {
-                let echo = Query::echo(*self.roster.member(member)?.address.ip());
-                self.send(echo, Task::Watch(Errand { site, job: Job::Member(member) }));
-            }
-            let desk = self.desk(level, at);
-            desk.serial = desk.serial.wrapping_add(1);
-            desk.open.push(Open {
-                member,
-                site,
-                serial: desk.serial,
-                audit,
-                before: desk.lane.silences,
-                probes: 0,
-            });
-            return Some(desk.open.len() - 1);
-        }
-        // Until something leaks, the looks need every turn to tell a flood from a router that is mute.
-        let duty = self.watch.duties.get(at.0).filter(|_| level == Level::Before);
-        if duty.is_some_and(|it| {
-            it.is_pressing()
-                && !it.desk.lane.is_flooded(now)
-                && it.sites.iter().any(|it| it.look.next_at() <= now)
-        }) {
-            return None;
-        }
-        let open = self.desk(level, at).open.iter().enumerate();
-        let pressing: Vec<_> =
-            open.filter(|it| it.1.audit.is_pressing()).map(|it| (it.0, it.1.member)).collect();
-        let suspicion = |id| {
-            let ((nth, site), ward) = self.find_ward(id)?;
-            let duty = &self.watch.duties[nth];
-            Some(self.suspicion(duty, &duty.sites[site].wards[ward]))
-        };
-        pressing.into_iter().min_by_key(|it| Reverse(suspicion(it.1))).map(|it| it.0)
-    }
-
     fn first_compared(&self, last: Ttl) -> Ttl {
         if self.pace.is_small() { Ttl(2) } else { FIRST_COMPARED.min(last - 2) }
     }
@@ -368,92 +287,6 @@ impl Listed {
             audit.assume_silence();
         }
         Some(audit)
-    }
-
-    fn audit_crew(&self, level: Level, nth: usize) -> Crew {
-        match level {
-            Level::Upper => {
-                Crew { seats: 1, quorum: 1, has_quorum: false, tellers: 1, share: 0.1, is_tiny: false }
-            }
-            _ => self.crew(&self.watch.duties[nth], level),
-        }
-    }
-
-    /// Sends the next probe of the audit at that desk, if one is due.
-    pub(super) fn take_audit_turn(&mut self, level: Level, nth: usize, site: usize) -> bool {
-        let (now, at) = (self.now, (nth, site));
-        if now < self.desk(level, at).lane.free_at() {
-            return false;
-        }
-        let Some(next) = self.next_audit(level, at) else { return false };
-        let (crew, jitter, dice) =
-            (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
-        let desk = self.desk(level, at);
-        let open = &mut desk.open[next];
-        let (query, member, serial) = (open.audit.take_turn(dice), open.member, open.serial);
-        open.probes += 1;
-        desk.lane.take(now, crew, jitter);
-        let Some(((nth, site), _)) = self.find_ward(member) else {
-            self.desk(level, at).open.remove(next);
-            return false;
-        };
-        let site = &self.watch.duties[nth].sites[site];
-        let patience =
-            site.look.gateway.get().map_or(PATIENCE, |rtt| (rtt.whole() + SPARE_WAIT).min(PATIENCE));
-        self.prober.send(
-            now,
-            query,
-            patience,
-            Task::Watch(Errand { site: site.key, job: Job::Audit(level, serial) }),
-        );
-        true
-    }
-
-    pub(super) fn handle_audit(
-        &mut self,
-        level: Level,
-        serial: u16,
-        at: (usize, usize),
-        query: Query,
-        heard: Option<Heard>,
-    ) {
-        let (now, crew) = (self.now, self.audit_crew(level, at.0));
-        let desk = self.desk(level, at);
-        let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
-        let has_leaked = open.audit.handle(query, heard);
-        match heard {
-            Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
-            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences.count(crew),
-            None => {}
-        }
-        // Both sides are tried, and the member's may take longer than a look would.
-        let used = desk.lane.patience_used(now, crew, open.audit.silences / 3, open.before);
-        let is_spent = open.audit.is_pressing()
-            && (used >= 1.0 || (!desk.lane.is_flooded(now) && open.audit.silences > 200));
-        let ruling = open.audit.ruling().or(is_spent.then_some((Ruling::Unknown, true)));
-        let (member, depth, parting, has_pressed) =
-            (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
-        let is_hushed = open.audit.has_shown_silence();
-        if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
-            self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
-        }
-        let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
-        hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
-        if let Some((ruling, is_over)) = ruling {
-            self.take_ruling(member, level, (depth, parting), ruling);
-            if is_over {
-                self.end_audit(level, at, member, Some((depth, ruling, has_pressed)));
-            }
-        }
-        let sites = self.watch.duties.iter().flat_map(|duty| &duty.sites).map(|site| &site.desk);
-        let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
-        let mut open = desks.flat_map(|desk| &desk.open);
-        let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
-        self.watch.has_a_lead =
-            open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
-                || wards.any(|it| it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray);
-        self.watch.has_grave_audit = self.pace.is_small()
-            && open.any(|it| it.audit.is_grave() && self.peers[it.member.index()].astray.is_none());
     }
 
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
@@ -540,24 +373,6 @@ impl Listed {
         }
     }
 
-    /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
-    pub(super) fn heed_accusers(&mut self, id: NodeId) {
-        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let duty = &mut self.watch.duties[nth];
-        if self.now >= duty.doubted.1 && duty.doubted.0 != 0 {
-            duty.doubted.0 = 0;
-            duty.sites.iter_mut().flat_map(|site| &mut site.wards).for_each(|ward| ward.heeded = 0);
-        }
-        let tally = &self.watch.lots[&duty.lot].tally;
-        let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
-        let ward = &mut duty.sites[site].wards[ward];
-        let fresh = tally.accusers(id, Parting::AtLastRouter) & !own & !duty.doubted.0 & !ward.heeded;
-        ward.heeded |= fresh;
-        if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
-            ward.suspect();
-        }
-    }
-
     /// What this node has proved of the member, if a third of the watchers agree. A host can forge its route for the rest.
     pub(super) fn proven_parting(&self, id: NodeId) -> Option<Parting> {
         let ((nth, site), ward) = self.find_ward(id)?;
@@ -565,15 +380,5 @@ impl Listed {
         let (tally, astray) = (&self.watch.lots[&duty.lot].tally, duty.sites[site].wards[ward].astray?);
         let accusers = tally.accusers(id, astray.parting).count_ones() as usize;
         (astray.is_proven && accusers * 3 >= tally.watchers.len()).then_some(astray.parting)
-    }
-
-    /// Another watcher has had an answer through a flood.
-    pub(in crate::listed) fn handle_leak(&mut self, from: NodeId, id: NodeId, is_last: bool) {
-        let Some((at, _)) = self.find_ward(id) else { return };
-        if self.watch.lots[&self.watch.duties[at.0].lot].tally.seat_of(from).is_some() {
-            let now = self.now;
-            self.desk(if is_last { Level::Last } else { Level::Before }, at).lane.hear_of_leak(now, from);
-            self.share_leak(from, self.watch.duties[at.0].presses_past().filter(|_| !is_last));
-        }
     }
 }

@@ -7,8 +7,9 @@ use rand::Rng;
 
 use super::auditing::DOUBT_LASTS;
 use super::finding::Sight;
+use super::ground::Ground;
 use super::lane::LEAK_AFTER;
-use super::look::{Ground, Look, Role};
+use super::look::{Look, Role};
 use super::tally::Seats;
 use super::word::{Left, Shown};
 use super::{Duty, Errand, Job, Level, Site};

@@ -7,6 +7,7 @@
 mod audit;
 mod auditing;
 mod finding;
+mod ground;
 mod lane;
 mod look;
 mod looking;

@@ -1,0 +1,64 @@
+//! Which members are audited first. Nothing here is evidence against one.
+
+use evencast_types::{Instant, NodeId};
+
+use super::Ward;
+use crate::listed::Listed;
+use crate::listed::scouts::NEWS;
+use crate::listed::watch::tally::Seats;
+use crate::listed::watch::word::Parting;
+use crate::listed::watch::{Duty, Level};
+use crate::probe::Heard;
+
+impl Listed {
+    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
+    /// that it accuses, so accusing everyone hides nobody.
+    pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
+        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
+        (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+    }
+
+    pub(in crate::listed) fn count_accusations(&mut self, nth: usize) {
+        let duty = &mut self.watch.duties[nth];
+        duty.accusations = Default::default();
+        for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
+            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+            duty.accusations
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
+        }
+    }
+
+    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
+    /// brings its audits forward.
+    pub(in crate::listed) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let site = &mut self.watch.duties[nth].sites[site];
+        let Some(gateway) = site.look.gateway.get() else { return };
+        let ward = &mut site.wards[ward];
+        let is_late = heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway));
+        if is_late && !std::mem::replace(&mut ward.is_late, true) {
+            ward.due[Level::Before as usize] = Instant::ZERO;
+        }
+    }
+
+    /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
+    pub(in crate::listed) fn heed_accusers(&mut self, id: NodeId) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let duty = &mut self.watch.duties[nth];
+        if self.now >= duty.doubted.1 && duty.doubted.0 != 0 {
+            duty.doubted.0 = 0;
+            duty.sites.iter_mut().flat_map(|site| &mut site.wards).for_each(|ward| ward.heeded = 0);
+        }
+        let tally = &self.watch.lots[&duty.lot].tally;
+        let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
+        let ward = &mut duty.sites[site].wards[ward];
+        let fresh = tally.accusers(id, Parting::AtLastRouter) & !own & !duty.doubted.0 & !ward.heeded;
+        ward.heeded |= fresh;
+        if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
+            ward.suspect();
+        }
+    }
+}
