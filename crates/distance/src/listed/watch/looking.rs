@@ -77,8 +77,10 @@ impl Listed {
         let branches = station.map_or(Micros::ZERO, |it| it.flows.width());
         let rtt = distance.unwrap_or_default();
         let (lane, look) = (&duty.desk.lane, &site.look);
-        let used =
-            |before| lane.patience_used(self.now, self.crew(duty, Level::Before), look.silences, before);
+        let silences = look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own));
+        // Until this watcher has had a leak itself, decoys and false word of one buy no site a lease of its own.
+        let tries = if lane.has_leaked(self.now) { look.silences } else { silences };
+        let used = |before| lane.patience_used(self.now, self.crew(duty, Level::Before), tries, before);
         let is_urgent = station
             .is_some_and(|it| it.echoes.is_some() && !it.by_expiry && matches!(it.misses, 1..=URGENT_MISSES));
         Some(Ground {
@@ -108,7 +110,7 @@ impl Listed {
             may_be_cut: place.fall.may_be_cut(),
             is_flooded: lane.is_flooded(self.now),
             is_mute: lane.is_flooded(self.now) || duty.is_pressing(),
-            silences: look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own)),
+            silences,
             patience_used: look.silent_from.map_or(0.0, used),
             rest: self.rest(site.key),
         })

@@ -19,7 +19,7 @@ impl Listed {
         (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
     }
 
-    pub(in crate::listed) fn count_accusations(&mut self, nth: usize) {
+    pub(in crate::listed::watch) fn count_accusations(&mut self, nth: usize) {
         let duty = &mut self.watch.duties[nth];
         duty.accusations = Default::default();
         for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
@@ -33,7 +33,7 @@ impl Listed {
 
     /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
     /// brings its audits forward.
-    pub(in crate::listed) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
+    pub(in crate::listed::watch) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let site = &mut self.watch.duties[nth].sites[site];
         let Some(gateway) = site.look.gateway.get() else { return };
@@ -45,7 +45,7 @@ impl Listed {
     }
 
     /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
-    pub(in crate::listed) fn heed_accusers(&mut self, id: NodeId) {
+    pub(in crate::listed::watch) fn heed_accusers(&mut self, id: NodeId) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let duty = &mut self.watch.duties[nth];
         if self.now >= duty.doubted.1 && duty.doubted.0 != 0 {

@@ -72,7 +72,12 @@ impl Listed {
     }
 
     /// Sends the next probe of the audit at that desk, if one is due.
-    pub(in crate::listed) fn take_audit_turn(&mut self, level: Level, nth: usize, site: usize) -> bool {
+    pub(in crate::listed::watch) fn take_audit_turn(
+        &mut self,
+        level: Level,
+        nth: usize,
+        site: usize,
+    ) -> bool {
         let (now, at) = (self.now, (nth, site));
         if now < self.desk(level, at).lane.free_at() {
             return false;
@@ -101,7 +106,7 @@ impl Listed {
         true
     }
 
-    pub(in crate::listed) fn handle_audit(
+    pub(in crate::listed::watch) fn handle_audit(
         &mut self,
         level: Level,
         serial: u16,
