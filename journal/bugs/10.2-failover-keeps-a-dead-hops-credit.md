@@ -29,5 +29,5 @@ exactly the replies of a flood. It does so too in a venue of 200 or more, whose 
 `a_dead_hop_loses_its_credit`, `a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings`, `a_way_that_fails_over_and_back_gets_its_credit_back`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.
 
 ## Since watchers
-[Watchers](../watchers.md) have replaced the inquest and the notes of routers. A dead hop now loses its credit in about 5 s in a venue of any size, or when the lease lapses if the new route shows no router.
-The test that allows 3 s is therefore expected to fail, and `a_member_that_answers_nothing_loses_a_dead_hops_credit_within_ten_seconds` holds the rest.
+[Watchers](../watchers.md) have replaced the inquest and the notes of routers. In a small venue a dead hop still loses its credit in 3 s, since a look waits for no probe once the hop has missed an echo.
+If the new route shows no router, the credit stays until the lease lapses. That was once for good. A cut draws the same replies, and a short cut must take no credit away, so `a_new_way_that_shows_no_router_loses_a_dead_hops_credit_as_soon` is still expected to fail.
