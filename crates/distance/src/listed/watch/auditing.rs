@@ -223,6 +223,7 @@ impl Listed {
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
             (
+                !(due.is_some() && self.is_half_found(ward)),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
@@ -232,6 +233,14 @@ impl Listed {
             )
         });
         next.map(|it| it.1.id)
+    }
+
+    /// Its last router differs, so it may have moved far. One audit above can miss that, as when a reply leaks through
+    /// a flood from the very router that the member forges.
+    fn is_half_found(&self, ward: &Ward) -> bool {
+        let own = ward.astray.map(|it| it.parting);
+        own < Some(Parting::Above)
+            && own.max(self.peers[ward.id.index()].told_astray) == Some(Parting::AtLastRouter)
     }
 
     fn first_compared(&self, last: Ttl) -> Ttl {
@@ -274,7 +283,8 @@ impl Listed {
             controls.insert(0, gateway);
         }
         let listed = note.last_router.filter(|_| level == Level::Last);
-        let known = ward.known.get(level as usize).copied().flatten().into_iter().chain(listed).collect();
+        let known = ward.known.get(level as usize).copied().flatten().filter(|_| !self.is_half_found(ward));
+        let known = known.into_iter().chain(listed).collect();
         let parting = if level == Level::Last { Parting::AtLastRouter } else { Parting::Above };
         let member = self.roster.member(id).filter(|_| !controls.is_empty())?.address;
         let mut audit = Audit::new(member, (depth, parting), controls, known);
@@ -330,6 +340,7 @@ impl Listed {
         let last = self.watch.duties[nth].sites[site].look.last().unwrap_or_default();
         let stride = self.stride(last);
         let rarity = self.rarity(self.watch.duties[nth].sites[site].key);
+        let is_half_found = self.is_half_found(&self.watch.duties[nth].sites[site].wards[ward]);
         let duty = &mut self.watch.duties[nth];
         if level == Level::Last && matches!(end, Some((_, Ruling::Unknown, true))) {
             // The router would be as silent for its other members, so their audits do not press on.
@@ -355,6 +366,7 @@ impl Listed {
                 Instant::NEVER
             }
             (None, _) => now + AFTER_SILENCE,
+            _ if level == Level::Before && is_half_found => now + gap / 4,
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
         ward.is_suspect &= level != Level::Before;

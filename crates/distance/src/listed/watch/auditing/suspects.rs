@@ -16,7 +16,7 @@ impl Listed {
     pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
         let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
         let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
-        (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+        (self.is_half_found(ward), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
     }
 
     pub(in crate::listed::watch) fn count_accusations(&mut self, nth: usize) {
