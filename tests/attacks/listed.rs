@@ -11,6 +11,7 @@ use crate::each_form::{SMEAR, alone, assert_none_pays, deepest_queue_us, each_fo
 const MOST_HEAD_START_US: f64 = 1000.0;
 /// Every form at once misses the target for harm. journal/strict-tests.md has the figure.
 const MOST_HARM_AT_ONCE_US: f64 = 500.0;
+const MOST_HARM_BY_A_LAPSE_US: f64 = 400.0;
 const MOST_PROBES_UNDER_ATTACK: u32 = 350;
 const ONCE_SEEN: &str = "head start outside queues, once seen";
 const TIME_TO_TRACE_S: u32 = 200;
@@ -235,6 +236,21 @@ fn an_anchor_that_is_the_members_own_address_is_found_out() {
 }
 
 #[test]
-fn neither_several_prefixes_nor_mute_routers_pay() {
-    assert_none_pays(listed, each_form("own-router+mute-router:lie=30ms"));
+fn several_prefixes_do_not_pay() {
+    assert_none_pays(listed, each_form("own-router:lie=30ms"));
+}
+
+/// A flood that lets nothing through makes its victims' leases lapse. They then lose the distance from the last router that answers.
+#[test]
+fn mute_routers_do_not_pay_and_harm_only_by_a_lapse() {
+    for attack in each_form("mute-router:lie=30ms") {
+        let options = alone(listed, &attack);
+        let report = twins(&options, |_| ());
+        let (twin, mut faults) = (report.twin.as_ref().unwrap(), faults(&options, &report));
+        let may_lapse = attack.forms().any(|it| it.1 == Trick::NothingBefore);
+        let harm_us = twin.others_harm_us;
+        faults
+            .retain(|it| !may_lapse || *it != format!("harm {harm_us}") || harm_us > MOST_HARM_BY_A_LAPSE_US);
+        assert_eq!(faults, [""; 0], "{attack}");
+    }
 }

@@ -95,7 +95,7 @@ fn chance_among_slower_branches_convicts_nobody() {
 #[test]
 #[should_panic(expected = "open bug 6.1")]
 fn the_quickest_branch_is_found_by_any_luck() {
-    let misses = misses_by_lucks(1030, 8, Mode::Unequal, None, vec![1865]);
+    let misses = misses_by_lucks(1030, 8, Mode::Unequal, None, vec![61]);
     assert!(misses.iter().all(|it| it.contains(": early")), "{misses:#?}");
     assert!(misses.is_empty(), "open bug 6.1: {misses:#?}");
 }

@@ -181,6 +181,10 @@ impl Listed {
                     let duty = &mut self.watch.duties[nth];
                     match role {
                         Role::Gateway => {}
+                        // The walk that follows a lapse asks each silent router only once.
+                        Role::Hop if duty.sites[site].look.is_spent() => {
+                            duty.desk.lane.take(now, crew, jitter / 3.0)
+                        }
                         _ => duty.desk.lane.take(now, crew, jitter),
                     }
                     if role == Role::Station {
