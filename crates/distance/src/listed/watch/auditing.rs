@@ -66,6 +66,14 @@ struct Open {
     /// The lane's count of silences when it began.
     before: Silences,
     probes: u32,
+    /// This node has grounds of its own for it.
+    is_keen: bool,
+}
+
+impl Open {
+    fn is_keen(&self) -> bool {
+        (self.is_keen && !self.audit.is_pressing()) || self.audit.has_a_lead()
+    }
 }
 
 /// A member of a site that this node watches.
@@ -81,8 +89,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
-    /// It has answered later than its gateway, or not at all.
-    is_late: bool,
+    /// It has answered later than its gateway or not at all, or its router has answered promptly through a flood.
+    is_odd: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -113,10 +121,6 @@ impl Desk {
         quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
     }
 
-    pub fn has_a_lead(&self) -> bool {
-        self.open.iter().any(|it| it.audit.has_a_lead())
-    }
-
     fn begins(&self, level: Level, ward: &Ward) -> Instant {
         if self.open.iter().any(|it| it.member == ward.id) {
             return Instant::NEVER;
@@ -134,6 +138,12 @@ impl Site {
 }
 
 impl Ward {
+    fn find_odd(&mut self) {
+        if !std::mem::replace(&mut self.is_odd, true) {
+            self.due[Level::Before as usize] = Instant::ZERO;
+        }
+    }
+
     fn suspect(&mut self) {
         if self.astray.is_none_or(|it| it.parting < Parting::Above) {
             (self.due, self.known, self.climb, self.is_suspect) = ([Instant::ZERO; 3], [None; 2], None, true);
@@ -161,7 +171,7 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
-                is_late: false,
+                is_odd: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
@@ -223,12 +233,12 @@ impl Listed {
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
             (
-                !(due.is_some() && self.is_half_found(ward)),
+                !(due.is_some() && self.is_keen_on(ward)),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
-                ward.screenings / if ward.is_late { 4 } else { 1 },
-                !ward.is_late,
+                ward.screenings / if ward.is_odd { 4 } else { 1 },
+                !ward.is_odd,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
@@ -301,7 +311,12 @@ impl Listed {
 
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let ward = &mut self.watch.duties[nth].sites[site].wards[ward];
+        let site = &mut self.watch.duties[nth].sites[site];
+        let is_hidden = site.hushed[0].0 == depth && self.now < site.hushed[0].1;
+        let ward = &mut site.wards[ward];
+        if level == Level::Last && is_hidden && matches!(ruling, Ruling::InPlace(Some(_))) {
+            ward.find_odd();
+        }
         match (ruling, &mut ward.astray) {
             (Ruling::Astray { .. }, Some(astray)) if astray.parting > parting => {}
             (Ruling::Astray { is_proven }, astray) => {

@@ -93,6 +93,15 @@ impl Lane {
             self.free_at.max(now) + Duration::from_secs_f64(crew.seats as f64 / pool / crew.share * jitter);
     }
 
+    /// Books one at the full pace of a flood, for a question that needs only a few dozen.
+    pub fn take_in_haste(&mut self, now: Instant, crew: Crew, jitter: f64) {
+        self.take(
+            now,
+            crew,
+            jitter * self.pool(now, crew, &self.nearby) / FLOOD_POOLS[usize::from(crew.is_tiny)],
+        );
+    }
+
     /// The last probe went past the router.
     pub fn refund(&mut self, now: Instant) {
         self.free_at = now;

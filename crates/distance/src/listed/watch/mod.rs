@@ -266,8 +266,8 @@ impl Listed {
         for nth in 0..self.watch.duties.len() {
             let duty = &self.watch.duties[nth];
             if self.now >= duty.desk.lane.free_at() {
-                // Audits get a quarter of the turns that both want, and half once they have seen a difference.
-                let audits_first = duty.turns % 4 >= 3 - u8::from(duty.desk.has_a_lead());
+                // Audits get a quarter of the turns that both want.
+                let audits_first = duty.turns % 4 == 3 || self.has_keen_audit(duty);
                 let free_at = duty.desk.lane.free_at();
                 _ = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
                     || self.take_look_turn(nth)

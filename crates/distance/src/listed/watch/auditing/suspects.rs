@@ -16,7 +16,19 @@ impl Listed {
     pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
         let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
         let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
-        (self.is_half_found(ward), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+        (self.is_half_found(ward), ward.is_odd, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+    }
+
+    /// Whether an audit at the lot's desk goes before its looks. Through a flood those would take every turn for minutes.
+    pub(in crate::listed::watch) fn has_keen_audit(&self, duty: &Duty) -> bool {
+        let is_due = |ward: &Ward| duty.desk.begins(Level::Before, ward) <= self.now && self.is_keen_on(ward);
+        duty.desk.lane.is_flooded(self.now)
+            && (duty.desk.open.iter().any(|it| it.is_keen() && it.audit.is_ready())
+                || (duty.desk.has_room(self.now) && duty.sites.iter().flat_map(|it| &it.wards).any(is_due)))
+    }
+
+    pub(super) fn is_keen_on(&self, ward: &Ward) -> bool {
+        self.is_half_found(ward) || (ward.is_odd && ward.astray.is_none())
     }
 
     pub(in crate::listed::watch) fn count_accusations(&mut self, nth: usize) {
@@ -38,9 +50,8 @@ impl Listed {
         let site = &mut self.watch.duties[nth].sites[site];
         let Some(gateway) = site.look.gateway.get() else { return };
         let ward = &mut site.wards[ward];
-        let is_late = heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway));
-        if is_late && !std::mem::replace(&mut ward.is_late, true) {
-            ward.due[Level::Before as usize] = Instant::ZERO;
+        if heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway)) {
+            ward.find_odd();
         }
     }
 

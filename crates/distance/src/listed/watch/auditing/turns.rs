@@ -30,6 +30,8 @@ impl Listed {
                 let echo = Query::echo(*self.roster.member(member)?.address.ip());
                 self.send(echo, Task::Watch(Errand { site, job: Job::Member(member) }));
             }
+            let ((nth, index), ward) = self.find_ward(member)?;
+            let is_keen = self.is_keen_on(&self.watch.duties[nth].sites[index].wards[ward]);
             let desk = self.desk(level, at);
             desk.serial = desk.serial.wrapping_add(1);
             desk.open.push(Open {
@@ -39,6 +41,7 @@ impl Listed {
                 audit,
                 before: desk.lane.silences,
                 probes: 0,
+                is_keen,
             });
             return Some(desk.open.len() - 1);
         }
@@ -89,7 +92,10 @@ impl Listed {
         let open = &mut desk.open[next];
         let (query, member, serial) = (open.audit.take_turn(dice), open.member, open.serial);
         open.probes += 1;
-        desk.lane.take(now, crew, jitter);
+        match level == Level::Before && open.is_keen() && desk.lane.is_flooded(now) {
+            true => desk.lane.take_in_haste(now, crew, jitter),
+            false => desk.lane.take(now, crew, jitter),
+        }
         let Some(((nth, site), _)) = self.find_ward(member) else {
             self.desk(level, at).open.remove(next);
             return false;
