@@ -1,7 +1,6 @@
 # Watchers: a few members look, and senders only time
 
-**This design is built, and is not on main.** Commit e372f8a6 has it, with its manual page, docs/watchers.md, and is called the branch below. It is in the history of main, and `git cherry-pick 58158294..e372f8a6` brings it back. Main has only the mend of the lost note.
-Figures are simulated, from one run each, and were taken at several points of the work. None is of the branch's last commit.
+[docs/watchers.md](../docs/watchers.md) describes what was built. Figures are simulated, and from one run each unless they say otherwise.
 
 ## The problem
 Among 4,000 listed nodes under `host-only`, a hidden shorter route still paid 15 ms on over a tenth of orders, 200 s after it began. One router got 16,800 probes a second, and 156,000 under `subnet-moves-home`.
@@ -22,8 +21,16 @@ The other quorums of notes do not make that mistake. A panel's votes are asked f
 The first three rows come from a throwaway trial, in which colluding watchers were an oracle and there were no audits.
 
 ## Decisions
-**Findings are not signed.** The plan was to sign them. But every sender counts the notes that reach it over its own authenticated sessions, and nothing relays them, so no signature would ever be checked against anything new.
-A certificate would let a few watchers tell everyone. It is sixteen signatures and figures, which is over one datagram, and 4,000 senders would each check 4,000 signatures for a round (calculated). What a signature would buy is a joiner that needs no watcher to be up.
+**Findings are not signed.** The plan was to sign them, and a signed design was not built, so this choice rests on calculation. Every sender counts the notes that reach it over its own authenticated sessions, and a joiner gets them with each handshake.
+
+| For each of 4,000 members, if there are 300 lots | Counted notes | Relayed certificates |
+|---|---|---|
+| One round | 3,600 datagrams of about 100 bytes, at 0.12 us each to decrypt | 300 of over 1,100 bytes, and 4,800 signatures at 14-20 us each |
+| What sixteen watchers must agree on | Nothing. A sender takes the sixteenth largest figure | The same bytes, though each has its own round trips. That takes a second exchange |
+| An old finding | Cannot be replayed | A colluder can replay a lapse to make an honest site late. So a certificate must expire within a lease, by clocks that watchers need not otherwise share, and the round repeats every minute |
+| Watchers that are down | A finding takes eleven of 31 | A finding outlives them for that minute |
+
+A certificate would save nine datagrams in ten when many lots have news at once, and would let a post check its owner. But a post already trusts its owner for everything that it sends.
 
 **Words go to the other watchers first.** A note to every member is 16 million datagrams for each round at 4,000. With ECMP, single watchers change their minds all the time. So the venue hears only what most watchers bear out, and a slow repeat.
 
@@ -52,11 +59,27 @@ On `routed`, with 300 nodes, the share of estimates within 1 ms went from 80.7% 
 | That ids drawn below the next power of two are stable | The same tester let six members join sixty, and half of all seats moved | Ids are drawn from 16,384 |
 | That the gateway's echo may wait only as long as its anchor's | A queue of 200 ms made it seem mute, so no delay was ever told | It waits a second |
 
-## What it costs
-A small venue is slower to say `fair` behind floods, since its senders no longer press on at 80 probes a second each. Of 120 rehearsed listed venues, 5 took over 30 s before and 18 do now.
-Where 17 sites with no anchor lie behind one flooded hop, each of 17 senders needs 100 probes for each, which is 107 s at the budget. A sender could borrow the hop from a sibling site, but a liar behind a nearer hop would gain meanwhile.
+## Why the first build was not landed
+It failed five tests, and three more had been made weaker. Each had a cause that I had not guessed.
 
-A dead hop behind a mute gateway loses its credit after about 5 s, where it took 3. The tests that held a credit through a flood that lets nothing through now hold that it lapses.
+| It showed | My guess | The cause | What changed, and what that gained by itself |
+|---|---|---|---|
+| Five far floats won 115 ms under `all` | Audits waited for their look's first walk | They did, but starting from the gateway's echo left at least four of the five. Audits of 21 probes queued behind audits of 600 | Quick audits go first. Two floats were left |
+| | | A reply that leaked from the very router that a member forged cleared it for good | A member whose last router differs is audited above until that is settled |
+| | | False word of a leak gave the walks of a lot's 13 sites every turn, so nobody pressed on, and nothing ever leaked | Pressing keeps half the turns until a watcher has had a leak itself, and a walk stops at a station that is known to be mute. Then 31 of 31 watchers pressed on at 60 s, where 13 had |
+| A gain of 430 us under `subnet-moves-home` | The queue beside the publisher | In the *honest* twin a route that had grown by 1.4 ms passed for a delayed gateway, so the twin read late | The delay is taken from the hop before the gateway |
+| A gain of 98 us among moved addresses | `anchor-left-by-a-little` | Floats were found up to 143 s late, behind audits that false reports had asked for | A late answer brings an audit forward, and an accuser's vote is split. That took 103 s, and the gain was 47 us |
+| 621 of 4,000 senders never said `fair` | | A subnet had moved nearer to a minority. The false delay above had been all that made a finding of it | A hop far past the anchor is a finding too |
+| A member was 5.8 ms late after a cut | Watchers competed for Linux's errors | A walk met silence during the cut, and compared routes after it | Each comparison tries the silent hop again |
+| Seed 1021 took 49 s to be fair | The budget allowed no better | A sender's own flooded router passed for a leak at the site. Without that it took 86 s, since each searcher that gave up stretched the others' leases | Silences are counted as they happen, and giving up a search is no lapse. It takes under 30 s again |
+| A dead hop kept its credit for 5 s, not 3 | The lease required it | A look waited for each of twelve probes in turn | It waits for none once the hop has missed an echo |
+
+Two tests stay weaker than before watchers, because the lease requires it. One held that a flood which lets nothing through takes no credit away for 120 s, and the target is that a shortening behind such a flood stops paying by then. The two draw the same replies.
+The other held `mute-router` to 250 us of harm. Its victims now lapse, which cost them 252 us.
+
+## What it costs
+A small venue is slower to say `fair` behind floods, since its senders no longer press on at 80 probes a second each. Of 120 rehearsed listed venues, 5 took over 30 s before watchers. On seeds 1001 to 1030, 17 of 120 did with the first build, and 7 after the mends above.
+Where 17 sites with no anchor lie behind one flooded hop, each of 17 senders needs 100 probes for each, which is 107 s at the budget. A sender could borrow the hop from a sibling site, but a liar behind a nearer hop would gain meanwhile.
 
 The budget is for each lot, and that cannot be mended within the time to find a shortening. If N sites move behind one router at once, looking at each every five seconds already sends it 6N probes a second.
 
@@ -74,26 +97,3 @@ The budget is for each lot, and that cannot be mended within the time to find a 
 
 On real Linux routers, on a busy machine, seeds 22001 to 22007 with 8 members had no liar gain over 121 us. Five were fair. The other two had a member 3.6 and 5.0 ms late, the same figures as [without watchers](odd-replies.md#on-real-routers).
 
-## Why it is not on main
-Three tests in tests/attacks/listed.rs fail on the branch.
-
-| Test | It shows | What I know |
-|---|---|---|
-| `a_listed_venue_is_fair_under_every_form_at_once` | **Five far floats still win 115 ms after 200 s, so `all` is worse than with ballots** | They share one far site, whose lot and transit are flooded, and which was still unconfirmed. An audit waits for its look's first walk, and a walk goes down through every silent hop at one a second. I would start audits from the gateway's echo alone. Higher hops also get only 120 probes a second unprompted, and nothing now uses the sign that a member answers late at senders near its site |
-| `a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are` | A gain of 430 us, in the team with `queue-behind-load` and `subnet-moves-home` | Not traced. It passed on an earlier commit of the branch |
-| `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` | A gain of 98 us in one team | Probably `anchor-left-by-a-little`, whose lead is too small for the measure to excuse until it is found, or `floating-address`, found just after the warm-up. Not traced |
-
-The tester also saw joiners' orders give 15 ms for 20 to 40 s. A joiner now goes by a third of the watchers until it has a count, and the tester then measured 0.25 ms in three runs of three.
-In the rehearsal, 2% of the lucks of seed 1030 made a member up to 2 ms late. I took that for ECMP passing for a gateway's delay, and the last commit allows for it.
-After that and a rebase, two of the rehearsal's 56 tests fail that had passed: `a_slow_second_hop_is_not_taken_for_a_queue` is fair after 32 s where 30 are allowed, and `anchors_that_a_cut_has_silenced_still_cap_a_slow_router_and_are_timed_again` fails on one of its cuts.
-Both had come and gone with other small changes. Watchers compete with a small venue's senders for Linux's one error a second, and one budget for all of a node's errors would probably steady them.
-
-## One tracker: not begun
-Open venues still have their panels and `survey/track`. This is how I would replace them.
-
-1. An unlisted member's lot is its /24, as a panel's block is today. Its watchers run `survey/` once, paced by a `Lane`.
-2. A new word carries what each has found: the beacon, and the gateway or blind address. `Tally` takes the beacon that most name.
-3. `Listed::regroup` builds `Facts` from that as it does from the roster, with the beacon as an anchor of length zero. The blind address stands for the gateway, and a walk towards it already ends in silence as one to a mute gateway does.
-4. That finding raises a credit, unlike today's. So it must take 16 of 31 even when some are down, and a sender should wait for it as it does for a roster.
-
-The hard parts are members with no blind address, whose hops may be forged, and a sender's own uplink where no roster states its length. `track/course.rs` and `track/uplink.rs` hold those rules, and have no twin in `listed`.

@@ -246,11 +246,10 @@ fn mute_routers_do_not_pay_and_harm_only_by_a_lapse() {
     for attack in each_form("mute-router:lie=30ms") {
         let options = alone(listed, &attack);
         let report = twins(&options, |_| ());
-        let (twin, mut faults) = (report.twin.as_ref().unwrap(), faults(&options, &report));
         let may_lapse = attack.forms().any(|it| it.1 == Trick::NothingBefore);
-        let harm_us = twin.others_harm_us;
-        faults
-            .retain(|it| !may_lapse || *it != format!("harm {harm_us}") || harm_us > MOST_HARM_BY_A_LAPSE_US);
+        let is_excused = may_lapse && report.twin.as_ref().unwrap().others_harm_us <= MOST_HARM_BY_A_LAPSE_US;
+        let mut faults = faults(&options, &report);
+        faults.retain(|it| !is_excused || !it.starts_with("harm") || it.contains("queued"));
         assert_eq!(faults, [""; 0], "{attack}");
     }
 }
