@@ -41,6 +41,8 @@ const FIRST_COMPARED: Ttl = Ttl(5);
 const HUSH_LASTS: Duration = Duration::from_secs(30);
 /// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
 const ABREAST: usize = 6;
+/// An audit can miss a true move, so a watcher is doubted only if it accuses more than this many that seem in place.
+const MOST_UNPROVEN: u16 = 4;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
@@ -375,7 +377,9 @@ impl Listed {
                 Instant::ZERO
             }
             (_, astray) if level == Level::Upper => {
-                let in_vain = if astray.is_none() { ward.heeded } else { 0 };
+                let reckless = duty.accusations.iter().zip(0..).filter(|it| *it.0 > MOST_UNPROVEN);
+                let reckless = reckless.fold(0, |seats, it| seats | 1 << it.1);
+                let in_vain = if astray.is_none() { ward.heeded & reckless } else { 0 };
                 duty.doubted = (duty.doubted.0 | in_vain, now + DOUBT_LASTS);
                 ward.climb = None;
                 Instant::NEVER
