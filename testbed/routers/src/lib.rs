@@ -7,6 +7,7 @@
 
 mod admission;
 mod chosen;
+mod cores;
 mod daemons;
 mod draw;
 mod judge;

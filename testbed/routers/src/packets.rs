@@ -3,7 +3,10 @@
 use std::net::Ipv4Addr;
 
 use etherparse::{Icmpv4Type, IpNumber, Ipv4HeaderSlice, PacketBuilder};
+use evencast_netmodel::packet::set_ttl;
 use evencast_netns::{ETHERNET_HEADER_BYTES, Mac};
+
+use crate::PORT;
 
 const IPV4: [u8; 2] = [0x08, 0x00];
 const ARP: [u8; 2] = [0x08, 0x06];
@@ -14,8 +17,28 @@ pub const NOBODY: Mac = [0x02, 0, 0, 0, 0, 0];
 const ECHO_REPLY: u8 = 0;
 const ECHO_REQUEST: u8 = 8;
 
+/// Both addresses and both ports.
+pub type NodeFlow = [u8; 12];
+
 pub fn frame(to: Mac, from: Mac, packet: &[u8]) -> Vec<u8> {
     [&to[..], &from, &IPV4, packet].concat()
+}
+
+/// The frame in which a router sends `packet` on.
+pub fn forwarded(to: Mac, from: Mac, packet: &[u8]) -> Vec<u8> {
+    let mut frame = frame(to, from, packet);
+    set_ttl(&mut frame[ETHERNET_HEADER_BYTES..], packet[8] - 1);
+    frame
+}
+
+pub fn addressee(frame: &[u8]) -> Mac {
+    *frame.first_chunk().expect("a frame has a header")
+}
+
+/// The flow of a datagram to a node, unless it is about to expire.
+pub fn node_flow(frame: &[u8]) -> Option<NodeFlow> {
+    let packet = packet_in(frame).filter(|it| IpNumber(it[9]) == IpNumber::UDP && it[8] > 1)?;
+    packet[12..].first_chunk().copied().filter(|flow: &NodeFlow| flow.ends_with(&PORT.to_be_bytes()))
 }
 
 /// Whether a port with this address takes the frame.

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::admission::admit;
+use crate::cores::Cores;
 use crate::daemons::Daemons;
 use crate::draw::Recipe;
 use crate::judge::{self, Figures, Pair, Reading};
@@ -95,6 +96,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         }
     };
 
+    let _cores = Cores::take(world.members.len());
     let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
     daemons.luck = trial.luck;
     world.post.iter().try_for_each(|post| post.start(&world, &rig, &mut daemons))?;
@@ -153,6 +155,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
 
 /// What the first honest member's node suggests, in a venue that vouches for nothing.
 fn suggest(trial: &Trial, world: &World, rig: &Rig, honest: &[usize]) -> anyhow::Result<Value> {
+    let _cores = Cores::take(world.members.len());
     let mut daemons = Daemons::prepare(&trial.daemon, world, rig, &[])?;
     start(&mut daemons, world, honest, trial.patience)?;
     let printed = daemons.output(honest[0], &["venue", "suggest", "--json"]);

@@ -3,6 +3,9 @@
 //! A router's kernel forwards or answers a frame within the call that hands it over. So what comes out
 //! inherits the time at which its cause was due, and a packet crosses all its routers at once. It waits only
 //! before its last host, whose [`Inlet`] gives it that time. This thread's lateness is thus in no stamp.
+//!
+//! Routes never change, so a router's kernel is asked only once where each flow between two nodes goes next. Their
+//! clerks send more than one thread could hand to every router. Probes and their replies always pass through the kernels.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
@@ -16,8 +19,9 @@ use evencast_netns::{FrameRing, FrameSender, Inlet, LinkIndex, Mac};
 use evencast_sys::host::clock;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 
-use crate::packets;
+use crate::packets::{self, NodeFlow};
 use crate::plan::{Flood, MachineId, Plan, Port, Segment};
 
 const OVERDUE_NS: u64 = 50_000_000;
@@ -72,6 +76,8 @@ pub struct Carrier {
     floods_ns: Vec<u64>,
     /// For each router, the latest time at which a frame that it was handed was due.
     latest_due_ns: HashMap<MachineId, u64>,
+    /// By which port each router's kernel has sent each flow between nodes on, and to whom.
+    next_hops: FxHashMap<(MachineId, NodeFlow), (Jack, Mac)>,
     lots: ChaCha8Rng,
     toll: Toll,
 }
@@ -139,6 +145,7 @@ impl Carrier {
             jacks: links.iter().map(|(&jack, &link)| (link, jack)).collect(),
             floods_ns: vec![0; plan.floods.len()],
             latest_due_ns: HashMap::new(),
+            next_hops: FxHashMap::default(),
             sent: VecDeque::new(),
             waiting: BinaryHeap::new(),
             lots: ChaCha8Rng::seed_from_u64(0),
@@ -180,6 +187,9 @@ impl Carrier {
             let machine = &self.plan[id];
             if is_answer && machine.is_silent {
                 continue;
+            }
+            if let Some(flow) = packets::node_flow(&frame).filter(|_| machine.is_router) {
+                self.next_hops.insert((id, flow), (from, packets::addressee(&frame)));
             }
             let making_ns = if is_answer { nanos(machine.icmp_delay) } else { 0 };
             // A host's programs send in their own time.
@@ -240,7 +250,13 @@ impl Carrier {
         let (source, port) = (self.port(from), self.port(to));
         let due_ns = left_ns + nanos(source.queue_at(left_ns) + source.delay + port.delay);
         if self.plan[port.machine].is_router {
-            return self.hand_over(to, due_ns, frame);
+            return match packets::node_flow(frame).and_then(|it| self.next_hops.get(&(port.machine, it))) {
+                Some(&(from, next)) => {
+                    let frame = packets::forwarded(next, from.mac(), packet);
+                    self.sent.push_front(Sent { from, wall_ns: due_ns, frame })
+                }
+                None => self.hand_over(to, due_ns, frame),
+            };
         }
         match port.liar.as_ref().map_or(Response::Pass, |liar| liar.respond(packet)) {
             Response::Pass => self.waiting.push(Reverse((due_ns, port.machine, packet.to_vec()))),
