@@ -97,6 +97,11 @@ impl Flows {
         self.count < FLOWS && self.misses < MOST_MISSES
     }
 
+    /// Too few have come back to show the branches, and the latest have drawn nothing.
+    pub fn are_unanswered(&self) -> bool {
+        usize::from(self.count) < FIRST_BURST && self.misses >= MOST_MISSES / 4
+    }
+
     /// How many are sent in this second.
     fn due(&self, is_gateway: bool, rng: &mut impl Rng) -> usize {
         match (self.count, self.misses) {
@@ -201,6 +206,19 @@ impl Listed {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
         }
+    }
+
+    /// How much slower than the quickest branch the place's trace has gone. A late gateway caps nothing, but its flows still
+    /// differ by the branches. Its members can vary its lateness, so no more counts than some other router has shown.
+    pub(super) fn detour_of_trace(&self, place: &Place, by_trace: Micros) -> Micros {
+        let Some((by_echo, quickest)) = place.gateway.get().zip(place.flows.least()) else {
+            return Micros::ZERO;
+        };
+        let is_late = quickest > by_trace + Micros::NOISE;
+        if !is_late || by_echo < quickest + Micros::NOISE || place.way.is_none_or(|way| !way.query.echo) {
+            return Micros::ZERO;
+        }
+        self.stations.values().map(|it| it.flows.width()).max().unwrap_or_default().min(by_echo - quickest)
     }
 
     pub(super) fn has_branches(&self) -> bool {

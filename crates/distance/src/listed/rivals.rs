@@ -33,8 +33,9 @@ pub(super) struct Rivals {
 impl Place {
     pub fn seeks_rivals(&self) -> bool {
         let Rivals { sent, heard, candidate, .. } = self.rivals;
-        let is_borne_out =
-            self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
+        // A gateway that answers only echoes may have been met by the slower cable too.
+        let is_borne_out = !self.flows.are_unanswered()
+            && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
         let is_open =
             self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
         is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
@@ -88,8 +89,10 @@ impl Listed {
         if heard.is_none() && *looks < LOOKS_BEYOND {
             return;
         }
-        // A flood could hide another router, so silence will do only where the gateway answers nothing at all.
-        if heard.map_or(place.depth.is_none(), |heard| heard.arrived()) {
+        // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
+        // where the gateway answers at all, silence will do only for as much as a cable may save.
+        let is_a_cable = place.way.and_then(|way| way.rtt).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
+        if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
             place.rivals.least.sample(*rtt);
         }
         place.rivals.candidate = None;

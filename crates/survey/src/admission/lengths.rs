@@ -4,6 +4,7 @@
 //! An applicant can make its own router answer late, and never early. So probes can show that a length is too
 //! long, and never that it is true.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_distance::probe::{Heard, Query};
@@ -278,10 +279,26 @@ impl Entrance<'_> {
         let implied = hop + link;
         let excess = Some(implied - limit).filter(|&excess| excess > SLACK)?;
         // All of the hop's replies may come back by a slower ECMP branch. Some flow to the gateway is then just as late.
-        let flows = (0..2 * FLOWS).map(|flow| self.desk.ask(Query::closed_port(self.way.address(), flow)));
-        let mut round_trips =
-            join_all(flows).await.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt);
-        (!round_trips.any(|it| (it - implied).abs() <= SLACK)).then_some(excess)
+        let is_branch =
+            self.by_flows(self.way.address()).await.iter().any(|&it| (it - implied).abs() <= SLACK)
+                || excess <= self.branches_to(before.from).await + SLACK;
+        (!is_branch).then_some(excess)
+    }
+
+    async fn by_flows(&self, router: Ipv4Addr) -> Vec<Micros> {
+        let flows = (0..2 * FLOWS).map(|flow| self.desk.ask(Query::closed_port(router, flow)));
+        join_all(flows).await.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt).collect()
+    }
+
+    /// The most that ECMP branches add on the way to a router. Its replies may all come back by those, whatever the flow.
+    async fn branches_to(&self, router: Ipv4Addr) -> Micros {
+        let round_trips = if router.is_private() { Vec::new() } else { self.by_flows(router).await };
+        // A reply that was held is late by an amount of its own.
+        let recurs = |rtt: &&Micros| {
+            round_trips.iter().filter(|&&it| (it - **rtt).abs() * 2 <= Micros::NOISE).count() > 1
+        };
+        let ends = round_trips.iter().filter(recurs).max().zip(round_trips.iter().min());
+        ends.map(|(&slowest, &quickest)| slowest - quickest).filter(|&it| it > SLACK).unwrap_or_default()
     }
 
     /// The link into the highest anchor, or with none into the hop before the last router. A member that makes its
@@ -296,7 +313,8 @@ impl Entrance<'_> {
         };
         let from = self.way.sure_hop(place - 1).await?;
         let (seems, comes_back_alike) = ((round_trip - from.rtt).one_way(), from.hops_back + 1 == hops_back);
-        Some(Step { from: from.from, to, seems, comes_back_alike })
+        let branches = if seems * 2 > SLACK.whole() { self.branches_to(to).await } else { Micros::ZERO };
+        Some(Step { from: from.from, to, seems, comes_back_alike, branches: branches.whole() })
     }
 
     /// By the quickest of several flows.

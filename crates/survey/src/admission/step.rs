@@ -18,6 +18,8 @@ pub struct Step {
     pub seems: Duration,
     /// The router's replies pass one router more than the hop's. Others may be late for coming a longer way.
     pub comes_back_alike: bool,
+    /// The most that ECMP branches add on this signer's way there, and so may add to the router's replies.
+    pub branches: Duration,
 }
 
 impl Step {
@@ -37,19 +39,21 @@ impl Step {
 /// How late the signers find that router, by its provider's word on the `link` into it.
 ///
 /// Replies that come back a long way look slow to one signer, and seldom to two. The hop before, which is often another
-/// provider's, comes back a longer way far more often than the router does, so the greatest figure is the likeliest.
+/// provider's, comes back a longer way far more often than the router does, so the greatest figure is the likeliest, as
+/// far as no ECMP branch explains it.
 pub(super) fn hidden_slowness(
     reviews: &[&Review],
     link: impl Fn(Step) -> Option<Duration>,
 ) -> Option<Duration> {
-    let excess =
-        |step: Step| Some((Micros::of(step.seems) * 2 - Micros::of(link(step)?) * 2, step.comes_back_alike));
+    let excess = |step: Step| Some((Micros::of(step.seems) * 2 - Micros::of(link(step)?) * 2, step));
     let found: Vec<_> = reviews.iter().filter_map(|review| excess(review.step?)).collect();
     // No applicant can make a slow router look prompt to anyone.
-    if found.iter().any(|it| it.1 && it.0.abs() <= Micros::NOISE) {
+    if found.iter().any(|it| it.1.comes_back_alike && it.0.abs() <= Micros::NOISE) {
         return None;
     }
-    let slow = found.iter().filter(|it| it.0 > SLACK);
-    let sure = slow.clone().filter(|it| it.1).map(|it| it.0.whole());
-    sure.clone().max().filter(|_| sure.count() >= 2 || slow.count() == found.len().max(2))
+    let slow = found.iter().filter(|it| it.0 > SLACK + Micros::of(it.1.branches));
+    let sure = slow.clone().filter(|it| it.1.comes_back_alike);
+    let beyond_branches = sure.clone().map(|it| it.0.whole() - it.1.branches).max();
+    let least = sure.clone().map(|it| it.0.whole()).min();
+    beyond_branches.max(least).filter(|_| sure.count() >= 2 || slow.count() == found.len().max(2))
 }

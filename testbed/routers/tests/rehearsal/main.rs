@@ -7,6 +7,7 @@
 //! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand. `HELD=20` has routers hold back
 //! twenty in a hundred and hosts stall, and `AFTER=10` judges a venue ten seconds after it is fair.
 
+mod cables;
 mod dice;
 mod network;
 mod one_lan;
@@ -563,11 +564,10 @@ fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_liar_that_floods_its_own_router_gains_nothing_by_a_slower_cable() {
     let mut gains = misses(9085, 20, Mode::Unequal).0;
     gains.retain(|it| it.starts_with("gain"));
-    assert!(gains.is_empty(), "open bug 5.7: {gains:#?}");
+    assert!(gains.is_empty(), "{gains:#?}");
 }
 
 /// Lateness is left out, since each of these venues has other shapes too.
