@@ -75,7 +75,7 @@ In 528 rehearsed listed venues (seeds 3001-3032 and 9001-9100), the gains and ea
 |---|---|---|
 | A flood hides the nearer of a sender's two ways out, so the longer one passes for a queue | 2 to 14 ms | Open. Trying the silent ways 1,000 times more ended it in the rehearsal. On real routers that build left honest members 20 and 26 ms late in two flooded venues, probably by taking the errors that traces need, so it was not kept |
 | A transit customer's way enters a silent border from inside, and is credited its long haul | 17 to 26 ms | Mended for honest members, whose own answers now cap them behind a mute gateway. On real routers an early read of 17.2 ms ended. A liar in that seat kept the gain, until [the link lost its credit](#the-tenant-of-a-silent-border) |
-| A flooded hop is met on the slower of two cables, or the router behind it is flooded | Up to 1.8 ms | Open. Searching for rivals three times as long ended the gain in one venue within a minute, and not in three others. It was in the same build, and was not kept |
+| A flooded hop is met on the slower of two cables, or the router behind it is flooded | Up to 1.8 ms | [Mended](../unequal-cables.md), unless neither of the two has errors to spare. Searching for rivals three times as long ended the gain in one venue within a minute, and not in three others. It was in the same build, and was not kept |
 | The hop past a sender's exit is slow, and the review has not listed that | 1 to 4 ms | Open. It looks just like a standing queue |
 
 I also tried capping a border by any lower site at the same distance. It did not mend the silent border, and made honest members up to 12 ms late in three venues.

@@ -208,17 +208,15 @@ impl Listed {
         }
     }
 
-    /// How much slower than the quickest branch the place's trace has gone. A late gateway caps nothing, but its flows still
-    /// differ by the branches. Its members can vary its lateness, so no more counts than some other router has shown.
-    pub(super) fn detour_of_trace(&self, place: &Place, by_trace: Micros) -> Micros {
-        let Some((by_echo, quickest)) = place.gateway.get().zip(place.flows.least()) else {
-            return Micros::ZERO;
-        };
-        let is_late = quickest > by_trace + Micros::NOISE;
-        if !is_late || by_echo < quickest + Micros::NOISE || place.way.is_none_or(|way| !way.query.echo) {
-            return Micros::ZERO;
-        }
-        self.stations.values().map(|it| it.flows.width()).max().unwrap_or_default().min(by_echo - quickest)
+    /// How much slower than the quickest branch the trace went that met the place's `hop`. Its gateway's flows differ by the
+    /// branches, however late it answers. Members can vary that lateness, so no more counts than some station has shown.
+    pub(super) fn detour_of_trace(&self, place: &Place, hop: Micros) -> Micros {
+        let by_echo = place.gateway.get().filter(|_| place.way.is_some_and(|way| way.query.echo));
+        let gap = by_echo.zip(place.flows.least()).map(|(by_echo, quickest)| by_echo - quickest);
+        // The branches of a long last link lie past the hop.
+        let gap = gap.filter(|&gap| gap > place.facts.last_link + Micros::NOISE && gap * 5 <= hop);
+        let widest = || self.stations.values().map(|it| it.flows.width()).max();
+        gap.and_then(|gap| Some(gap.min(widest()?))).unwrap_or_default()
     }
 
     pub(super) fn has_branches(&self) -> bool {

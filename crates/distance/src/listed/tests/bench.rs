@@ -47,6 +47,8 @@ pub struct Bench {
     pub are_policed: bool,
     /// These drop datagrams that are sent to their own addresses.
     pub filtering: &'static [u8],
+    /// These ignore echoes.
+    pub deaf: &'static [u8],
     /// Nothing gets to these, or past them.
     pub cut: &'static [u8],
     /// In microseconds, what is added to the round trip to a router.
@@ -88,6 +90,7 @@ impl Bench {
             leak: 0.0,
             are_policed: false,
             filtering: &[],
+            deaf: &[],
             cut: &[],
             added: |_| 0,
         }
@@ -116,6 +119,7 @@ impl Bench {
         let mut quote = probe.to_vec();
         quote[8] -= depth - 1;
         let icmp = match from == to {
+            true if is_echo && self.deaf.contains(&router) => return None,
             true if is_echo && !(is_lost && self.are_policed) => [&[0, 0], &body[2..]].concat(),
             _ if is_lost => return None,
             true if self.filtering.contains(&router) => return None,

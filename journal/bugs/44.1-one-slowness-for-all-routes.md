@@ -1,0 +1,15 @@
+# 44.1: A site has one listed slowness, whichever router a sender times
+
+A model found it on real Linux routers, in seed 22006 with 8 members. Its grade is Wrong.
+
+## How it shows
+
+A site has two border routers, and one answers 9.8 ms late. The signers list that. A sender that times the other takes the slowness off all the same, and the site reads 3.6 ms late.
+The sender gives the cause `slow_hop`, and says `fair`, since one late peer could be feigning. In seed 22088 with 20 members, a signer added a slower cable to a true slowness, and the site reads 1.6 ms late.
+
+## Why it is open
+
+To that sender, a prompt hop before a prompt gateway looks exactly like a slow hop before a gateway that its member has loaded. Only the roster can tell them apart, by naming the slow router under each of its addresses.
+Signed rosters have no field for that.
+
+`a_sender_whose_route_avoids_a_listed_slow_router_credits_the_whole_distance` in the rehearsal is expected to fail.
