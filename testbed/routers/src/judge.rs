@@ -45,6 +45,13 @@ pub struct Pair {
     pub verdict: serde_json::Value,
 }
 
+impl Pair {
+    /// Whether it is a fault if the reader is late.
+    pub(crate) fn is_judged(&self) -> bool {
+        !self.lies && self.routers_answer && !self.shares_queue
+    }
+}
+
 /// Each is the worst over all honest publishers.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Figures {
@@ -164,8 +171,7 @@ fn pairs(
 impl Figures {
     fn of(world: &World, pairs: &[Pair], readings: &[Reading], is_told: impl Fn(usize) -> bool) -> Self {
         let ahead = |pair: &Pair| pair.due_us - pair.late_us;
-        let answering =
-            || pairs.iter().filter(|pair| !pair.lies && pair.routers_answer && !pair.shares_queue);
+        let answering = || pairs.iter().filter(|pair| pair.is_judged());
         let spread = |pair: &Pair| {
             let others = answering().filter(|other| other.publisher == pair.publisher);
             others.map(|other| pair.late_us - other.late_us - other.asymmetry_us).max()

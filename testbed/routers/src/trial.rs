@@ -66,6 +66,8 @@ pub struct Outcome {
     pub fair_s: Option<f64>,
     #[serde(flatten)]
     pub figures: Figures,
+    /// As `late_us`, but only from senders that say `fair` at the end.
+    pub late_under_fair_us: i64,
     /// The most by which a round trip across the rig differed from the plan's.
     pub rig_error_us: u64,
     pub rig_frames: Toll,
@@ -128,6 +130,10 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     if pairs.len() < owing * (world.members.len() - 1) {
         faults.insert(0, "some members read nothing from some publishers".into());
     }
+    let says_fair =
+        |name: &str| statuses.iter().any(|it| it["name"] == name && it["health"]["fairness"] == "fair");
+    let under_fair = pairs.iter().filter(|it| it.is_judged() && says_fair(&it.publisher));
+    let late_under_fair_us = under_fair.map(|it| it.late_us - it.due_us).max().unwrap_or(0);
     drop(daemons);
     let rig_frames = rig.finish();
     let overdue_percent = rig_frames.overdue * 100 / rig_frames.delivered.max(1);
@@ -143,6 +149,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         start_s: start.map(|span| span.as_secs_f64()),
         fair_s: fair.map(|span| span.as_secs_f64()),
         figures,
+        late_under_fair_us,
         rig_error_us: rig_error.as_micros() as u64,
         rig_frames,
         suggestions,

@@ -19,6 +19,7 @@ pub struct Step {
     /// The router's replies pass one router more than the hop's. Others may be late for coming a longer way.
     pub comes_back_alike: bool,
     /// The most that ECMP branches add on this signer's way there, and so may add to the router's replies.
+    #[serde(default)]
     pub branches: Duration,
 }
 
