@@ -26,8 +26,9 @@ pub struct Step {
 impl Step {
     /// What to ask the provider, if the link looks long.
     pub fn question(self) -> Option<String> {
-        let (from, to, us) = (self.from, self.to, self.seems.as_micros());
-        (self.seems * 2 > SLACK.whole()).then(|| {
+        let unexplained = self.seems.saturating_sub(self.branches / 2);
+        let (from, to, us) = (self.from, self.to, unexplained.as_micros());
+        (unexplained * 2 > SLACK.whole()).then(|| {
             format!(
                 "If {to} is yours, how long is the link from {from} to it, one way? (If it is well under {us} us, and \
                  other signers find the same, {to} is slow. The site must then be listed with twice the difference \
