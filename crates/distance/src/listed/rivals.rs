@@ -45,7 +45,8 @@ impl Place {
 impl Listed {
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
-        let volley = if self.is_flooded(key) { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
+        let is_flooded = self.is_flooded(key) && self.places[&key].hidden.is_none();
+        let volley = if is_flooded { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
         let place = self.place(key);
         let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
         if let Some((query, ..)) = rivals.candidate {
@@ -76,7 +77,12 @@ impl Listed {
     /// At the depth where the trace's own flow reaches the gateway, which is past any silent hops.
     fn look_beyond(&mut self, key: Key, query: Query) {
         let place = &self.places[&key];
-        let gateway = place.depth.filter(|_| place.way.is_some_and(|way| !way.is_last));
+        // The gateway's replies may come back past more routers than that flow does.
+        let gateway = place
+            .hidden
+            .map(|it| it + 1)
+            .or(place.depth)
+            .filter(|_| place.way.is_some_and(|way| !way.is_last));
         self.send(query.at(gateway.unwrap_or_default().max(query.ttl + 1)), Task::BeyondRival(key));
     }
 

@@ -21,6 +21,16 @@ fn signers_list_no_slowness_for_a_router_that_answers_by_the_slower_cable() {
 }
 
 #[test]
+fn a_branch_with_a_router_more_is_not_taken_for_a_quicker_one_behind_a_flood() {
+    assert_eq!(errors(22013, 8), [""; 0]);
+}
+
+#[test]
+fn watchers_take_no_cable_for_a_gateways_delay() {
+    assert_eq!(errors(22067, 20), [""; 0]);
+}
+
+#[test]
 fn a_flooded_gateway_that_answers_by_the_slower_cable_does_not_end_the_search_for_the_quicker() {
     assert_eq!(gains(22088), [""; 0]);
 }
