@@ -2,17 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use evencast_types::{Clerk, Committee, MAX_CLERKS, Member, NodeId, Roster, USUAL_CLERKS};
+use evencast_types::{
+    Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, Member, NodeId, Roster, TapeEnd, USUAL_CLERKS,
+};
 
 use crate::change::Change;
 
 /// The clerks are those that the signers last named or, if they never have, the founders. One that leaves is a clerk
-/// no more, and nobody becomes one by joining. If the last founder leaves, the members of that day are the founders.
+/// no more, and joiners only fill a small default committee up. If the last founder leaves, the members of that day are the founders.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Clerks {
     named: Option<BTreeSet<NodeId>>,
     founders: BTreeSet<NodeId>,
     committees: Vec<Committee>,
+    /// Of the roster that is not yet settled.
+    restart: Option<TapeEnd>,
 }
 
 impl Clerks {
@@ -21,6 +25,7 @@ impl Clerks {
             named: roster.names_clerks().then(|| roster.clerks().iter().copied().collect()),
             founders: roster.ids().iter().copied().collect(),
             committees: roster.committees().to_vec(),
+            restart: None,
         }
     }
 
@@ -39,6 +44,16 @@ impl Clerks {
         }
         self.named = Some(named);
         Ok(())
+    }
+
+    pub fn restart(&mut self, end: TapeEnd) {
+        self.restart = Some(end);
+    }
+
+    /// None unless the last roster of `target` restarts the tape, and these terms lack that.
+    pub fn restart_to(&self, target: &Self) -> Option<Change> {
+        let last = target.committees.last().filter(|it| !self.committees.contains(it))?;
+        last.restart.map(|TapeEnd { next, parent }| Change::RestartTape { next, parent })
     }
 
     /// None if `target` names no clerks, or only those of these that stay.
@@ -60,15 +75,22 @@ impl Clerks {
             self.founders = members.clone().map(|it| it.id).collect();
         }
         let (pool, most) = self.named.as_ref().map_or((&self.founders, USUAL_CLERKS), |it| (it, MAX_CLERKS));
-        let clerks: Vec<_> = members.filter(|it| pool.contains(&it.id)).take(most).map(Clerk::from).collect();
+        let chosen = members.clone().filter(|it| pool.contains(&it.id)).take(most);
+        let lacking =
+            if self.named.is_some() { 0 } else { ENOUGH_CLERKS.saturating_sub(chosen.clone().count()) };
+        let joiners = members.filter(|it| !pool.contains(&it.id)).take(lacking);
+        let mut clerks: Vec<_> = chosen.chain(joiners).map(Clerk::from).collect();
+        clerks.sort_by_key(|it| it.id);
         if let Some(named) = &mut self.named {
             *named = clerks.iter().map(|it| it.id).collect();
             if named.is_empty() {
                 return Err("it removes the last clerk; name others in the same roster".into());
             }
         }
-        if !clerks.is_empty() && self.committees.last().is_none_or(|it| it.clerks != clerks) {
-            self.committees.push(Committee { from: number, clerks });
+        let restart = self.restart.take();
+        let is_new = restart.is_some() || self.committees.last().is_none_or(|it| it.clerks != clerks);
+        if is_new && !clerks.is_empty() {
+            self.committees.push(Committee { from: number, clerks, restart });
         }
         Ok(())
     }

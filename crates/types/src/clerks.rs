@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::{Member, NodeId, PublicKey};
+use crate::{Member, NodeId, PublicKey, WallTime};
 
 /// A roster that names no clerks has its founders for them, up to this many, the lowest ids first.
 pub const USUAL_CLERKS: usize = 31;
+/// If they are fewer than this, which can bear one fault, the earliest joiners make up the number.
+pub const ENOUGH_CLERKS: usize = 4;
 /// The most that a roster may name. Each clerk sends its votes to every other.
 pub const MAX_CLERKS: usize = 128;
 
@@ -24,13 +26,23 @@ impl From<&Member> for Clerk {
     }
 }
 
-/// The clerks and their keys, from one roster until the next that changes either.
+/// The clerks and their keys, from one roster until the next that changes either, or restarts the tape.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
     /// The number of the first roster that has them.
     pub from: u32,
     /// In order of id. It is never empty.
     pub clerks: Vec<Clerk>,
+    /// Present if the signers put these clerks in office there, without the last ones' certificate.
+    pub restart: Option<TapeEnd>,
+}
+
+/// Where a tape ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TapeEnd {
+    /// The number of the next block, and the hash that it names as its parent.
+    pub next: u64,
+    pub parent: [u8; 32],
 }
 
 /// The terms of the tape, which hold for the whole venue.
@@ -47,6 +59,14 @@ pub struct TapeRules {
 impl TapeRules {
     /// No term is longer, so that a slip of the unit cannot stop a venue for hours.
     pub const LONGEST_MS: u32 = 5000;
+    /// A longer auction would make no race fairer, since no hold on Earth comes near it.
+    pub const LONGEST_AUCTION_MS: u32 = 1000;
+
+    /// The first instant from `time` on that lies on the grid, which counts from the Unix epoch.
+    pub fn next_auction(&self, time: WallTime) -> WallTime {
+        let step = (self.auction.as_nanos() as u64).max(1);
+        WallTime::from_nanos(time.as_nanos().checked_next_multiple_of(step).unwrap_or(u64::MAX))
+    }
 }
 
 impl Default for TapeRules {

@@ -23,6 +23,8 @@ use evencast_tape::{Ballot, Bench, Certificate, Hash, Signature, Vote};
 use evencast_types::MAX_CLERKS;
 use rand_core::CryptoRng;
 
+use super::inner_epoch;
+
 /// What a stand-in signs with.
 pub const BLANK: [u8; 64] = [0; 64];
 
@@ -83,7 +85,7 @@ fn bytes_of(digest: &impl Digest) -> Hash {
     digest.as_ref().try_into().expect("the engine's digests are 32 bytes")
 }
 
-/// With the epoch that it is for.
+/// With the inner epoch that it is for.
 pub fn vote_of<D: Digest>(subject: Subject<'_, D>) -> (u64, Vote) {
     let parts = |it: &Proposal<D>| (it.round.view().get(), it.parent.get(), bytes_of(&it.payload));
     match subject {
@@ -114,16 +116,16 @@ impl<S: Suite> Scheme<S> {
         self.0.labels[seat].clone()
     }
 
-    /// The engine's quorum is fixed for an epoch. When clerks have left the venue, and a quorum of the rest is smaller,
+    /// The engine's quorum is fixed for an epoch. When clerks have left the venue, and the rest are fewer,
     /// these of their seats make up the difference by echoing this clerk's votes. No certificate counts them.
     pub fn stand_ins(&self) -> impl Iterator<Item = usize> {
         let bench = self.bench();
-        let left = bench.seats().iter().enumerate().filter(|it| it.1.has_left).map(|it| it.0);
+        let left = bench.seats().iter().enumerate().filter(|it| it.1.has_left()).map(|it| it.0);
         left.take(bench.full_quorum() - bench.quorum())
     }
 
     pub fn finalization(certificate: &Certificate) -> Finalization<Self, blake3::Digest> {
-        let round = Round::new(Epoch::new(certificate.tip().epoch), View::new(certificate.view));
+        let round = Round::new(Epoch::new(inner_epoch(certificate.tip().epoch)), View::new(certificate.view));
         let (parent, payload) =
             (View::new(certificate.parent_view), blake3::Digest(certificate.ballot.digest()));
         let signatures = Signatures(certificate.signatures.clone());
@@ -141,8 +143,8 @@ impl<S: Suite> Scheme<S> {
     }
 
     fn digest<D: Digest>(&self, subject: Subject<'_, D>) -> Hash {
-        let (epoch, vote) = vote_of(subject);
-        vote.digest(self.bench(), epoch)
+        let (inner, vote) = vote_of(subject);
+        vote.digest(self.bench(), if inner == inner_epoch(self.0.epoch) { self.0.epoch } else { u64::MAX })
     }
 }
 

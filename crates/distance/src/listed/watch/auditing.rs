@@ -3,6 +3,7 @@
 //! It compares the last two hops of each in turn. A host that has moved nearer can forge those, so it also tries a
 //! higher hop now and then, and all of them once it or another watcher has seen a difference.
 
+use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -15,10 +16,11 @@ use super::lane::{Crew, Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
 use super::word::Parting;
-use super::{Errand, Job, Level, Site};
+use super::{Duty, Errand, Job, Level, Site, Watch};
 use crate::Ttl;
 use crate::listed::note::Note;
 use crate::listed::places::Key;
+use crate::listed::scouts::NEWS;
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -35,16 +37,20 @@ const UPPER_POOLS: [f64; 2] = [120.0, 480.0];
 const UPPER_GAPS: [Duration; 2] = [Duration::from_millis(800), Duration::from_millis(400)];
 /// The routes to two cities have mostly parted by this hop, and a large venue's watchers share those before it.
 const FIRST_COMPARED: Ttl = Ttl(5);
+/// A subnet's silence at one hop stands for this long in the audits of its other members.
+const HUSH_LASTS: Duration = Duration::from_secs(30);
+/// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
+const ABREAST: usize = 6;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
 
-/// One budget, and the audit that is using it.
+/// One budget, and the audits that are using it.
 #[derive(Default)]
 pub(super) struct Desk {
     pub lane: Lane,
-    open: Option<Open>,
-    serial: u8,
+    open: Vec<Open>,
+    serial: u16,
     presses_at: Instant,
     /// The most unprompted audits that any member has had at it.
     screenings: u32,
@@ -54,6 +60,8 @@ pub(super) struct Desk {
 
 struct Open {
     member: NodeId,
+    site: Key,
+    serial: u16,
     audit: Audit,
     /// The lane's count of silences when it began.
     before: Silences,
@@ -73,6 +81,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
+    /// It has answered later than its gateway, or not at all.
+    is_late: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -89,19 +99,28 @@ pub(super) struct Astray {
 
 impl Desk {
     /// When it can next send a probe for an audit of one of these sites.
-    pub fn due<'a>(&self, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
-        let next = match &self.open {
-            Some(open) if open.audit.is_ready() => Some(Instant::ZERO),
-            Some(_) => None,
-            None => {
-                let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
-                wards.map(|ward| self.begins(level, ward)).min()
-            }
+    pub fn due<'a>(&self, now: Instant, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
+        let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
+        let next = match self.open.iter().any(|it| it.audit.is_ready()) {
+            true => Some(Instant::ZERO),
+            false => self.has_room(now).then(|| wards.map(|ward| self.begins(level, ward)).min()).flatten(),
         };
         next.map_or(Instant::NEVER, |next| next.max(self.lane.free_at()))
     }
 
+    fn has_room(&self, now: Instant) -> bool {
+        let quick = self.open.iter().filter(|it| !it.audit.is_pressing()).count();
+        quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
+    }
+
+    pub fn has_a_lead(&self) -> bool {
+        self.open.iter().any(|it| it.audit.has_a_lead())
+    }
+
     fn begins(&self, level: Level, ward: &Ward) -> Instant {
+        if self.open.iter().any(|it| it.member == ward.id) {
+            return Instant::NEVER;
+        }
         let due = ward.due[level as usize];
         if level == Level::Upper { due.max(self.begin_at[1]).min(self.begin_at[0]) } else { due }
     }
@@ -142,10 +161,25 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
+                is_late: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
         }
+    }
+
+    /// A whole venue may start at once, and its first audits of the higher hops must not.
+    pub(super) fn stagger_audits(&mut self) {
+        let share = 2.0 * self.pace.members as f64 * self.rng.random::<f64>();
+        self.watch.upper.begin_at = UPPER_POOLS.map(|pool| self.now + Duration::from_secs_f64(share / pool));
+    }
+
+    /// An audit ends with its member's place among this node's duties.
+    pub(super) fn drop_stale_audits(&mut self) {
+        let Watch { duties, upper, .. } = &mut self.watch;
+        let is_among = |open: &Open, sites: &[Site]| sites.iter().any(|it| it.key == open.site);
+        upper.open.retain(|open| duties.iter().any(|duty| is_among(open, &duty.sites)));
+        duties.iter_mut().for_each(|duty| duty.desk.open.retain(|open| is_among(open, &duty.sites)));
     }
 
     /// How many audits at the last router there are to one at the hop before, which more members share.
@@ -173,7 +207,7 @@ impl Listed {
         Some(((nth, site), self.watch.duties[nth].sites[site].wards.iter().position(|it| it.id == id)?))
     }
 
-    /// The member whose audit may begin at this desk: the most overdue, and of those the most accused.
+    /// The member whose audit may begin at this desk: the most overdue, and of those the most suspect.
     fn next_ward(&mut self, level: Level, at: (usize, usize)) -> Option<NodeId> {
         let (dice, watch) = (self.rng.random::<u16>(), &self.watch);
         let (desk, duties, sites) = match level {
@@ -187,19 +221,98 @@ impl Listed {
             sites.flat_map(|site| &site.wards).map(move |ward| (duty, ward))
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
-            let accusers =
-                watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter) & !duty.doubted.0;
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
-            let accusers = if due.is_some() { accusers.count_zeros() } else { 0 };
             (
                 due.unwrap_or(Instant::NEVER),
-                accusers,
+                due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
-                ward.screenings,
+                ward.screenings / if ward.is_late { 4 } else { 1 },
+                !ward.is_late,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
         next.map(|it| it.1.id)
+    }
+
+    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
+    /// that it accuses, so accusing everyone hides nobody.
+    fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
+        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
+        (ward.astray.is_some(), ward.is_late, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+    }
+
+    pub(super) fn count_accusations(&mut self, nth: usize) {
+        let duty = &mut self.watch.duties[nth];
+        duty.accusations = Default::default();
+        for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
+            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+            duty.accusations
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
+        }
+    }
+
+    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
+    /// brings its audits forward.
+    pub(super) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let site = &mut self.watch.duties[nth].sites[site];
+        let Some(gateway) = site.look.gateway.get() else { return };
+        let ward = &mut site.wards[ward];
+        let is_late = heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway));
+        if is_late && !std::mem::replace(&mut ward.is_late, true) {
+            ward.due[Level::Before as usize] = Instant::ZERO;
+        }
+    }
+
+    /// The open audit whose turn it is. One that needs a few probes never waits for one that needs hundreds.
+    fn next_audit(&mut self, level: Level, at: (usize, usize)) -> Option<usize> {
+        let (now, desk) = (self.now, self.desk(level, at));
+        if let Some(nth) = desk.open.iter().position(|it| it.audit.is_ready() && !it.audit.is_pressing()) {
+            return Some(nth);
+        }
+        if let Some(member) = desk.has_room(now).then(|| self.next_ward(level, at)).flatten() {
+            let Some(audit) = self.begin_audit(level, member) else {
+                self.end_audit(level, at, member, None);
+                return None;
+            };
+            let site = self.peers[member.index()].place?;
+            if level == Level::Last {
+                let echo = Query::echo(*self.roster.member(member)?.address.ip());
+                self.send(echo, Task::Watch(Errand { site, job: Job::Member(member) }));
+            }
+            let desk = self.desk(level, at);
+            desk.serial = desk.serial.wrapping_add(1);
+            desk.open.push(Open {
+                member,
+                site,
+                serial: desk.serial,
+                audit,
+                before: desk.lane.silences,
+                probes: 0,
+            });
+            return Some(desk.open.len() - 1);
+        }
+        // Until something leaks, the looks need every turn to tell a flood from a router that is mute.
+        let duty = self.watch.duties.get(at.0).filter(|_| level == Level::Before);
+        if duty.is_some_and(|it| {
+            it.is_pressing()
+                && !it.desk.lane.is_flooded(now)
+                && it.sites.iter().any(|it| it.look.next_at() <= now)
+        }) {
+            return None;
+        }
+        let open = self.desk(level, at).open.iter().enumerate();
+        let pressing: Vec<_> =
+            open.filter(|it| it.1.audit.is_pressing()).map(|it| (it.0, it.1.member)).collect();
+        let suspicion = |id| {
+            let ((nth, site), ward) = self.find_ward(id)?;
+            let duty = &self.watch.duties[nth];
+            Some(self.suspicion(duty, &duty.sites[site].wards[ward]))
+        };
+        pressing.into_iter().min_by_key(|it| Reverse(suspicion(it.1))).map(|it| it.0)
     }
 
     fn first_compared(&self, last: Ttl) -> Ttl {
@@ -251,6 +364,9 @@ impl Listed {
             && level != Level::Upper
             && (ward.is_suspect
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
+        if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
+            audit.assume_silence();
+        }
         Some(audit)
     }
 
@@ -269,25 +385,16 @@ impl Listed {
         if now < self.desk(level, at).lane.free_at() {
             return false;
         }
-        if self.desk(level, at).open.is_none() {
-            let Some(member) = self.next_ward(level, at) else { return false };
-            let Some(audit) = self.begin_audit(level, member) else {
-                self.end_audit(level, at, member, None);
-                return false;
-            };
-            let desk = self.desk(level, at);
-            desk.serial = desk.serial.wrapping_add(1);
-            desk.open = Some(Open { member, audit, before: desk.lane.silences, probes: 0 });
-        }
+        let Some(next) = self.next_audit(level, at) else { return false };
         let (crew, jitter, dice) =
             (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
         let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|it| it.audit.is_ready()) else { return false };
-        let (query, member, serial) = (open.audit.take_turn(dice), open.member, desk.serial);
+        let open = &mut desk.open[next];
+        let (query, member, serial) = (open.audit.take_turn(dice), open.member, open.serial);
         open.probes += 1;
-        desk.lane.take(now, crew, open.audit.is_pressing(), jitter);
+        desk.lane.take(now, crew, jitter);
         let Some(((nth, site), _)) = self.find_ward(member) else {
-            self.desk(level, at).open = None;
+            self.desk(level, at).open.remove(next);
             return false;
         };
         let site = &self.watch.duties[nth].sites[site];
@@ -305,21 +412,14 @@ impl Listed {
     pub(super) fn handle_audit(
         &mut self,
         level: Level,
-        serial: u8,
-        at: Option<(usize, usize)>,
+        serial: u16,
+        at: (usize, usize),
         query: Query,
         heard: Option<Heard>,
     ) {
-        let Some(at) = at else {
-            // The site has gone from the roster, and its audit with it.
-            let is_its = |desk: &&mut Desk| desk.serial == serial && level != Level::Last;
-            let desks =
-                self.watch.duties.iter_mut().map(|duty| &mut duty.desk).chain([&mut self.watch.upper]);
-            return desks.filter(is_its).for_each(|desk| desk.open = None);
-        };
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
         let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|_| desk.serial == serial) else { return };
+        let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
         let has_leaked = open.audit.handle(query, heard);
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
@@ -333,9 +433,12 @@ impl Listed {
         let ruling = open.audit.ruling().or(is_spent.then_some((Ruling::Unknown, true)));
         let (member, depth, parting, has_pressed) =
             (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
+        let is_hushed = open.audit.has_shown_silence();
         if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
             self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
         }
+        let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
+        hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
         if let Some((ruling, is_over)) = ruling {
             self.take_ruling(member, level, (depth, parting), ruling);
             if is_over {
@@ -344,7 +447,7 @@ impl Listed {
         }
         let sites = self.watch.duties.iter().flat_map(|duty| &duty.sites).map(|site| &site.desk);
         let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
-        let mut open = desks.filter_map(|desk| desk.open.as_ref());
+        let mut open = desks.flat_map(|desk| &desk.open);
         let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
         self.watch.has_a_lead =
             open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
@@ -382,7 +485,7 @@ impl Listed {
         let (now, members) = (self.now, self.pace.members as f64);
         let gap = GAPS[usize::from(!self.pace.is_small())].mul_f64(self.rng.random_range(0.5..1.5));
         let desk = self.desk(level, at);
-        let probes = desk.open.take().map_or(1, |open| open.probes);
+        let probes = desk.open.extract_if(.., |it| it.member == id).next().map_or(1, |open| open.probes);
         // What a finding cost is not owed, so that it keeps no other audit waiting. No colluder can make it cheap.
         let owed = if matches!(end, Some((_, Ruling::Astray { .. }, _))) { 2 } else { probes };
         // In a tiny venue every member is watched by all, and the higher hops are short of errors.
