@@ -90,7 +90,12 @@ impl Flows {
 
     /// How far apart its branches lie, if it has shown any.
     pub fn width(&self) -> Micros {
-        self.least().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
+        if self.deviant >= 2 { self.spread() } else { Micros::ZERO }
+    }
+
+    /// From its quickest round trip to its slowest.
+    pub fn spread(&self) -> Micros {
+        self.least().map_or(Micros::ZERO, |least| self.most - least)
     }
 
     pub fn are_wanted(&self) -> bool {

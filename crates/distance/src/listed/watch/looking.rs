@@ -305,6 +305,9 @@ impl Listed {
         let listed = Some(latest?.max(before?) + place.length());
         let by_hop = site.look.last_hop().map(|rtt| rtt + place.facts.last_link);
         let due = if site.look.left.is_some() { by_hop.or(listed) } else { by_hop.max(listed) }?;
+        // Datagrams to an anchor at the end of one cable never take the other, which echoes to the gateway may.
+        let branches =
+            branches.max(Some(place.flows.spread()).filter(|&it| it * 5 <= due).unwrap_or_default());
         Some(site.look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS)
     }
 
