@@ -15,3 +15,4 @@ mod posts;
 mod protocol;
 mod routes;
 mod turnover;
+mod way_out;
