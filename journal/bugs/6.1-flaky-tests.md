@@ -66,7 +66,7 @@ The venue went from 6 unfair runs in 3,000 to 1, and to 6 if one reply in twenty
 
 ## What can still fail
 - That venue, about once in 3,000 starts. Its ways branch three times, a router makes one error a second, and the search for the quickest branch ends after 22 s, complete or not. A member then reads 1.4 ms early until a later flow finds it.
-  `the_quickest_branch_is_found_by_any_luck` is expected to fail.
+  `the_quickest_branch_is_found_by_any_luck` is expected to fail. It loses two replies in five, so that one start in ten shows the bug. With watchers and no loss, 4 starts of 6,000 did, by up to 1.8 ms.
 - On a machine with several times more work than cores, the rig loses replies, and the lab's tests of relays repair more orders than they allow.
   Of ten runs of the suite on real routers at 8dbe794, the seven that ended at a load of under 50 on 32 cores passed. The three at 55 to 100 failed, with gains of 0.6 to 1.7 ms or a late member. Four of its tests failed at e05f510 too, beside other work that took the load past 80. So CI runs that suite alone.
 - At a load of 400 on 32 cores, `a_borrower_names_the_lenders…` failed in one run of two. It waits for the honest lenders to be on time, which [they rightly are not](../unsure-tests.md#what-can-still-fail) on a starved machine. That is the likely cause, and it was not traced.

@@ -99,6 +99,8 @@ pub(super) struct Place {
     /// When its gateway, or a router that is known to be near it, last answered.
     pub heard_at: Instant,
     pub way: Option<Way>,
+    /// Where its last trace reached the gateway, whose replies may come back past more routers.
+    pub traced_depth: Option<Ttl>,
     /// The silent depth right before the gateway, if that way ends short of it.
     pub hidden: Option<Ttl>,
     /// The depth of a hop that the way has left, where the next trace starts, and whether that has yet to end.
@@ -348,6 +350,7 @@ impl Listed {
             misses: 0,
             heard_at: Instant::ZERO,
             way: None,
+            traced_depth: None,
             hidden: None,
             left_at: None,
             awaits_a_hop: false,

@@ -77,12 +77,8 @@ impl Listed {
     /// At the depth where the trace's own flow reaches the gateway, which is past any silent hops.
     fn look_beyond(&mut self, key: Key, query: Query) {
         let place = &self.places[&key];
-        // The gateway's replies may come back past more routers than that flow does.
-        let gateway = place
-            .hidden
-            .map(|it| it + 1)
-            .or(place.depth)
-            .filter(|_| place.way.is_some_and(|way| !way.is_last));
+        let gateway =
+            place.traced_depth.or(place.depth).filter(|_| place.way.is_some_and(|way| !way.is_last));
         self.send(query.at(gateway.unwrap_or_default().max(query.ttl + 1)), Task::BeyondRival(key));
     }
 

@@ -152,7 +152,7 @@ impl Listed {
         let tries_again = is_short && place.short_traces < MOST_SHORT_TRACES;
         (place.standing.is_traced, place.standing.is_beside) =
             (place.standing.is_traced || !tries_again, is_beside);
-        place.was_refused = trace.is_refused;
+        (place.was_refused, place.traced_depth) = (trace.is_refused, trace.arrives);
         let was_dropped = std::mem::take(&mut place.awaits_a_hop);
         if is_beside != was_beside {
             self.recount();

@@ -91,13 +91,19 @@ fn chance_among_slower_branches_convicts_nobody() {
     }
 }
 
-/// The way branches three times, and no datagram of one sender's first 26 s takes the quickest of all.
+/// The way branches three times, and no datagram of one sender's first 26 s takes the quickest of all. With no loss that
+/// comes in one start of a few thousand, and which one changes with every change to the estimator.
 #[test]
 #[should_panic(expected = "open bug 6.1")]
 fn the_quickest_branch_is_found_by_any_luck() {
-    let misses = misses_by_lucks(1030, 8, Mode::Unequal, None, vec![1865]);
-    assert!(misses.iter().all(|it| it.contains(": early")), "{misses:#?}");
-    assert!(misses.is_empty(), "open bug 6.1: {misses:#?}");
+    let world = Recipe { has_equal_ecmp: false, ..drawn(1030, 8) }.draw();
+    let roster = roster(&world, Mode::Unequal);
+    for luck in 0..200 {
+        let fortune = Fortune { loss_per_mille: 400, ..Fortune::asked(luck) };
+        let take = Take { fortune, after: ORDERS, ..Take::default() };
+        let misses = misses_by(&take, &world, &roster, Mode::Unequal).0;
+        assert!(!misses.iter().any(|it| it.starts_with("early")), "open bug 6.1: luck {luck}: {misses:#?}");
+    }
 }
 
 /// Five of its members lie just behind long links, which is the next test's matter.
