@@ -41,6 +41,8 @@ const FIRST_COMPARED: Ttl = Ttl(5);
 const HUSH_LASTS: Duration = Duration::from_secs(30);
 /// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
 const ABREAST: usize = 6;
+/// An audit can miss a true move, so a watcher is doubted only if it accuses more than this many that seem in place.
+const MOST_UNPROVEN: u16 = 4;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
@@ -66,6 +68,14 @@ struct Open {
     /// The lane's count of silences when it began.
     before: Silences,
     probes: u32,
+    /// This node has grounds of its own for it.
+    is_keen: bool,
+}
+
+impl Open {
+    fn is_keen(&self) -> bool {
+        (self.is_keen && !self.audit.is_pressing()) || self.audit.has_a_lead()
+    }
 }
 
 /// A member of a site that this node watches.
@@ -81,8 +91,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
-    /// It has answered later than its gateway, or not at all.
-    is_late: bool,
+    /// It has answered later than its gateway or not at all, or its router has answered promptly through a flood.
+    is_odd: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -113,10 +123,6 @@ impl Desk {
         quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
     }
 
-    pub fn has_a_lead(&self) -> bool {
-        self.open.iter().any(|it| it.audit.has_a_lead())
-    }
-
     fn begins(&self, level: Level, ward: &Ward) -> Instant {
         if self.open.iter().any(|it| it.member == ward.id) {
             return Instant::NEVER;
@@ -134,6 +140,12 @@ impl Site {
 }
 
 impl Ward {
+    fn find_odd(&mut self) {
+        if !std::mem::replace(&mut self.is_odd, true) {
+            self.due[Level::Before as usize] = Instant::ZERO;
+        }
+    }
+
     fn suspect(&mut self) {
         if self.astray.is_none_or(|it| it.parting < Parting::Above) {
             (self.due, self.known, self.climb, self.is_suspect) = ([Instant::ZERO; 3], [None; 2], None, true);
@@ -161,7 +173,7 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
-                is_late: false,
+                is_odd: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
@@ -223,12 +235,12 @@ impl Listed {
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
             (
-                !(due.is_some() && self.is_half_found(ward)),
+                !(due.is_some() && self.is_keen_on(ward)),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
-                ward.screenings / if ward.is_late { 4 } else { 1 },
-                !ward.is_late,
+                ward.screenings / if ward.is_odd { 4 } else { 1 },
+                !ward.is_odd,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
@@ -301,7 +313,12 @@ impl Listed {
 
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let ward = &mut self.watch.duties[nth].sites[site].wards[ward];
+        let site = &mut self.watch.duties[nth].sites[site];
+        let is_hidden = site.hushed[0].0 == depth && self.now < site.hushed[0].1;
+        let ward = &mut site.wards[ward];
+        if level == Level::Last && is_hidden && matches!(ruling, Ruling::InPlace(Some(_))) {
+            ward.find_odd();
+        }
         match (ruling, &mut ward.astray) {
             (Ruling::Astray { .. }, Some(astray)) if astray.parting > parting => {}
             (Ruling::Astray { is_proven }, astray) => {
@@ -360,7 +377,9 @@ impl Listed {
                 Instant::ZERO
             }
             (_, astray) if level == Level::Upper => {
-                let in_vain = if astray.is_none() { ward.heeded } else { 0 };
+                let reckless = duty.accusations.iter().zip(0..).filter(|it| *it.0 > MOST_UNPROVEN);
+                let reckless = reckless.fold(0, |seats, it| seats | 1 << it.1);
+                let in_vain = if astray.is_none() { ward.heeded & reckless } else { 0 };
                 duty.doubted = (duty.doubted.0 | in_vain, now + DOUBT_LASTS);
                 ward.climb = None;
                 Instant::NEVER
