@@ -93,6 +93,8 @@ pub(super) struct Ward {
     is_suspect: bool,
     /// It has answered later than its gateway or not at all, or its router has answered promptly through a flood.
     is_odd: bool,
+    /// Its last answer came from much farther away than its gateway's.
+    is_far: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -174,6 +176,7 @@ impl Listed {
                 climb,
                 is_suspect: false,
                 is_odd: false,
+                is_far: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
@@ -253,6 +256,14 @@ impl Listed {
         let own = ward.astray.map(|it| it.parting);
         own < Some(Parting::Above)
             && own.max(self.peers[ward.id.index()].told_astray) == Some(Parting::AtLastRouter)
+    }
+
+    /// What this node says of the member. One that has left its router, and answers from far past it, has not moved
+    /// next door. Floods can hide every hop that would show that to the watchers near its listed site.
+    pub(super) fn parting_to_tell(&self, ward: &Ward) -> Option<Parting> {
+        let own = ward.astray.map(|it| it.parting);
+        let has_left = own.or(self.peers[ward.id.index()].told_astray).is_some();
+        if has_left && ward.is_far { Some(Parting::Above) } else { own }
     }
 
     fn first_compared(&self, last: Ttl) -> Ttl {

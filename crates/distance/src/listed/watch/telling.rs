@@ -68,7 +68,9 @@ impl Listed {
             ];
             words.extend(of_site.into_iter().flatten().map(|word| (site.wards[0].id, word)));
             words.extend(
-                site.wards.iter().filter_map(|ward| Some((ward.id, Word::Astray(ward.astray?.parting)))),
+                site.wards
+                    .iter()
+                    .filter_map(|ward| Some((ward.id, Word::Astray(self.parting_to_tell(ward)?)))),
             );
         }
         for (id, word) in &mut words {

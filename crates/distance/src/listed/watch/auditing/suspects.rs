@@ -1,14 +1,18 @@
-//! Which members are audited first. Nothing here is evidence against one.
+//! Which members are audited first. Nothing here convicts one by itself.
 
 use evencast_types::{Instant, NodeId};
 
 use super::Ward;
+use crate::Micros;
 use crate::listed::Listed;
 use crate::listed::scouts::NEWS;
 use crate::listed::watch::tally::Seats;
 use crate::listed::watch::word::Parting;
 use crate::listed::watch::{Duty, Level};
 use crate::probe::Heard;
+
+/// No access link is this long, there and back.
+const FAR: Micros = Micros(10_000);
 
 impl Listed {
     /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
@@ -43,7 +47,7 @@ impl Listed {
         }
     }
 
-    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so that only
+    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so by itself that only
     /// brings its audits forward.
     pub(in crate::listed::watch) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
@@ -53,6 +57,8 @@ impl Listed {
         if heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway)) {
             ward.find_odd();
         }
+        ward.is_far = heard.is_some_and(|it| it.rtt > gateway + FAR + self.census.widest(gateway));
+        self.review_words(nth);
     }
 
     /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
