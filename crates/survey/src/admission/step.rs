@@ -18,13 +18,17 @@ pub struct Step {
     pub seems: Duration,
     /// The router's replies pass one router more than the hop's. Others may be late for coming a longer way.
     pub comes_back_alike: bool,
+    /// The most that ECMP branches add on this signer's way there, and so may add to the router's replies.
+    #[serde(default)]
+    pub branches: Duration,
 }
 
 impl Step {
     /// What to ask the provider, if the link looks long.
     pub fn question(self) -> Option<String> {
-        let (from, to, us) = (self.from, self.to, self.seems.as_micros());
-        (self.seems * 2 > SLACK.whole()).then(|| {
+        let unexplained = self.seems.saturating_sub(self.branches / 2);
+        let (from, to, us) = (self.from, self.to, unexplained.as_micros());
+        (unexplained * 2 > SLACK.whole()).then(|| {
             format!(
                 "If {to} is yours, how long is the link from {from} to it, one way? (If it is well under {us} us, and \
                  other signers find the same, {to} is slow. The site must then be listed with twice the difference \
@@ -37,19 +41,21 @@ impl Step {
 /// How late the signers find that router, by its provider's word on the `link` into it.
 ///
 /// Replies that come back a long way look slow to one signer, and seldom to two. The hop before, which is often another
-/// provider's, comes back a longer way far more often than the router does, so the greatest figure is the likeliest.
+/// provider's, comes back a longer way far more often than the router does, so the greatest figure is the likeliest, as
+/// far as no ECMP branch explains it.
 pub(super) fn hidden_slowness(
     reviews: &[&Review],
     link: impl Fn(Step) -> Option<Duration>,
 ) -> Option<Duration> {
-    let excess =
-        |step: Step| Some((Micros::of(step.seems) * 2 - Micros::of(link(step)?) * 2, step.comes_back_alike));
+    let excess = |step: Step| Some((Micros::of(step.seems) * 2 - Micros::of(link(step)?) * 2, step));
     let found: Vec<_> = reviews.iter().filter_map(|review| excess(review.step?)).collect();
     // No applicant can make a slow router look prompt to anyone.
-    if found.iter().any(|it| it.1 && it.0.abs() <= Micros::NOISE) {
+    if found.iter().any(|it| it.1.comes_back_alike && it.0.abs() <= Micros::NOISE) {
         return None;
     }
-    let slow = found.iter().filter(|it| it.0 > SLACK);
-    let sure = slow.clone().filter(|it| it.1).map(|it| it.0.whole());
-    sure.clone().max().filter(|_| sure.count() >= 2 || slow.count() == found.len().max(2))
+    let slow = found.iter().filter(|it| it.0 > SLACK + Micros::of(it.1.branches));
+    let sure = slow.clone().filter(|it| it.1.comes_back_alike);
+    let beyond_branches = sure.clone().map(|it| it.0.whole() - it.1.branches).max();
+    let least = sure.clone().map(|it| it.0.whole()).min();
+    beyond_branches.max(least).filter(|_| sure.count() >= 2 || slow.count() == found.len().max(2))
 }
