@@ -67,6 +67,9 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 | Five far floats won 115 ms under `all` | Audits waited for their look's first walk | They did, but starting from the gateway's echo left at least four of the five. Audits of 21 probes queued behind audits of 600 | Quick audits go first. Two floats were left |
 | | | A reply that leaked from the very router that a member forged cleared it for good | A member whose last router differs is audited above until that is settled |
 | | | False word of a leak gave the walks of a lot's 13 sites every turn, so nobody pressed on, and nothing ever leaked | Pressing keeps half the turns until a watcher has had a leak itself, and a walk stops at a station that is known to be mute. Then 31 of 31 watchers pressed on at 60 s, where 13 had |
+| | | Audits with grounds still got a quarter of one probe a second | They go before the looks, at a flood's pace. One float was left |
+| | | Near its listed site, floods hid both routes, so under sixteen watchers could see more than its last router differ | A member that has left its router, and answers from 10 ms past its gateway, has moved far |
+| `floats-with-a-control` came back at 40 nodes | | By reading, one vain audit had its true accusers ignored for ten minutes | Only a watcher that accuses over four in vain is ignored |
 | A gain of 430 us under `subnet-moves-home` | The queue beside the publisher | In the *honest* twin a route that had grown by 1.4 ms passed for a delayed gateway, so the twin read late | The delay is taken from the hop before the gateway |
 | A gain of 98 us among moved addresses | `anchor-left-by-a-little` | Floats were found up to 143 s late, behind audits that false reports had asked for | A late answer brings an audit forward, and an accuser's vote is split. That took 103 s, and the gain was 47 us |
 | 621 of 4,000 senders never said `fair` | | A subnet had moved nearer to a minority. The false delay above had been all that made a finding of it | A hop far past the anchor is a finding too |
@@ -84,16 +87,26 @@ Where 17 sites with no anchor lie behind one flooded hop, each of 17 senders nee
 The budget is for each lot, and that cannot be mended within the time to find a shortening. If N sites move behind one router at once, looking at each every five seconds already sends it 6N probes a second.
 
 ## What was measured
+The attack is `host-only` without `queue-at-sender`. Seeds 4301 to 4303 were new, and were run two small changes before the last. Seed 4242 was run halfway through the mends, and guided them.
+
 | Listed venue | Before | With watchers | Aim |
 |---|---|---|---|
-| Most probes a second at a router, with no attack, 1,000 nodes: `clean`, `crowded`, `internet`, `routed` | 25,355 on `routed`, at 300 nodes | 114, 134, 143, 149. The tester saw 225 on `internet` at 100 nodes | 150 |
-| The same under `host-only` without `queue-at-sender`: 300, 1,000 and 4,000 nodes | 970 at 300 | 330, 322, 557. The last was before the pace grew with the square | 350 |
-| The same with fifteen forms at 100 nodes, among them queues beside senders | | 440 | 350 |
-| All fair under that attack, 300 nodes | | 26 s. At 1,000 and 4,000 it was not by 120 and 150 s, before `fair` allowed for decoys | 60 s at 1,000 |
-| Head start at p99 under it, 300 nodes | 369 us | 341 us | 300 us at 4,000 |
-| The same at 4,000 | 15 ms | 105 ms, from the new `shorter-for-a-few`, before the gateway's echo waited a second. The late side was 123 us. Not run again | 300 us |
-| Until a shortening stops paying, 60 nodes with lying watchers: no flood; 1% gets through; nothing does | | 5.4; 71; 74 s, before the lease was cut by 7 s | 10; 70; 120 s |
-| The same among eight decoys; for a few senders | | 98 s; not within a run of 60 s, and by 77 s in one of 40 nodes | |
+| Most probes a second at a router, with no attack, 1,000 nodes, seed 4242: `clean`, `crowded`, `internet`, `routed` | 25,355 on `routed`, at 300 nodes | 129, 131, 126, **250** | 150 |
+| The same, at 30 and 100 nodes | | At most 144, but **164** on `internet` | 150 |
+| The same under attack, 1,000 nodes, three seeds | 970 at 300 | 337, **360**, 336 | 350 |
+| The same at 4,000, seed 4301 | 12,021 to 17,920 | **482** | 350 |
+| Head start at p99 under attack, 1,000 nodes, three seeds; its early side | | 264, 262, 277 us; at most 149 us | |
+| The same at 4,000, seed 4242 | 490 to 501 us | 295 us. One idle sender still gave `shorter-for-a-few` **65 ms**, and its mend was not measured at that size | 300 us |
+| All fair under attack, 1,000 nodes, three seeds | | **103 s, and twice not by 150 s.** The first build took 50 s on seed 1 | 60 s |
+| The same at 4,000, seed 4242 | 187 s or later | 104 s with the first build. The last was not measured | 120 s |
+| Until a shortening stops paying, 60 nodes with lying watchers, worst of three seeds: no flood; 1% gets through; nothing does | Never, for some senders | 4.7; 53; 53 s | 10; 70; 120 s |
+| The gain that is left after that | | 8; **75**; **70** us | 50 us |
+| The same time among eight decoys: 1% gets through; nothing does | | **80 s**; over 200 s, until sites that wait for their turn shared the lease | 70; 120 s |
 
-On real Linux routers, on a busy machine, seeds 22001 to 22007 with 8 members had no liar gain over 121 us. Five were fair. The other two had a member 3.6 and 5.0 ms late, the same figures as [without watchers](odd-replies.md#on-real-routers).
+Gain and harm were not measured for each attack at 500 nodes. The tests hold each to its target at 40.
+
+Where the start was slow, no honest member was late, and no colluder early. Senders said that over a twentieth of their peers were unconfirmed. Each flooded site takes 1,600 probes, so I take floods on the anchors of large lots for the cause.
+One leak could confirm a site for all only if its watcher were trusted. The 482 were half echoes, probably senders' second samples of a delayed gateway, and half audits. The 250 were at a last router that is probably also the hop before other sites.
+
+The rest is of the first build. On real Linux routers, on a busy machine, seeds 22001 to 22007 with 8 members had no liar gain over 121 us. Five were fair. The other two had a member 3.6 and 5.0 ms late, the same figures as [without watchers](odd-replies.md#on-real-routers).
 

@@ -1,4 +1,4 @@
-# 40.1: A silent anchor costs an honest site credit, and a small venue waits for its watchers
+# 40.1: A silent anchor costs an honest site credit, and a venue waits for its watchers
 
 The author of [watchers](../watchers.md), a model, found it. It is open. Figures are simulated.
 
@@ -7,6 +7,8 @@ The author of [watchers](../watchers.md), a model, found it. It is open. Figures
 A site whose anchor never reports an expired probe loses the distance from the last router that does. So does one behind a flood that lets nothing through. It is told `silent`. In 0.3.0 it kept its credit.
 
 In a venue of under 40, a node says `fair` only once it has found its own hop before each gateway that has no anchor, or has given up. With many such sites behind one silent or flooded router, that takes a minute or two.
+
+Among 1,000 members under `host-only`, many nodes were still `unknown` after 150 s in two runs of three. They took orders, and the head start was under 280 us.
 
 ## The cause
 
@@ -17,4 +19,4 @@ The signers could record at admission that an anchor is mute by nature. A liar b
 ## Tests
 
 `a_credit_lapses_behind_a_flood_that_lets_nothing_through_and_one_answer_brings_it_back` in crates/distance holds the lapse.
-`a_listed_venue_with_a_silent_hop_beside_a_flooded_one_is_fair_in_half_a_minute` in the rehearsal is expected to fail.
+`a_listed_venue_with_five_sites_behind_silent_hops_is_fair_in_half_a_minute` in the rehearsal is expected to fail.

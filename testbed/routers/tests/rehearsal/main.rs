@@ -489,6 +489,13 @@ fn listed_venues_with_slower_branches_are_fair() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 40.1")]
+fn a_listed_venue_with_five_sites_behind_silent_hops_is_fair_in_half_a_minute() {
+    let misses = misses(1030, 20, Mode::Listed).0;
+    assert!(!misses.iter().any(|it| it.starts_with("slow")), "open bug 40.1: {misses:#?}");
+}
+
+#[test]
 fn a_slow_second_hop_is_not_taken_for_a_queue() {
     assert_fair(&drawn(1024, 20));
     assert_fair(&drawn(1194, 8));
