@@ -74,7 +74,7 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 | A gain of 98 us among moved addresses | `anchor-left-by-a-little` | Floats were found up to 143 s late, behind audits that false reports had asked for | A late answer brings an audit forward, and an accuser's vote is split. That took 103 s, and the gain was 47 us |
 | 621 of 4,000 senders never said `fair` | | A subnet had moved nearer to a minority. The false delay above had been all that made a finding of it | A hop far past the anchor is a finding too |
 | A member was 5.8 ms late after a cut | Watchers competed for Linux's errors | A walk met silence during the cut, and compared routes after it | Each comparison tries the silent hop again |
-| Seed 1021 took 49 s to be fair | The budget allowed no better | A sender's own flooded router passed for a leak at the site. Without that it took 86 s, since each searcher that gave up stretched the others' leases | Silences are counted as they happen, and giving up a search is no lapse. It takes under 30 s again |
+| Seed 1021 took 49 s to be fair | The budget allowed no better | A sender's own flooded router passed for a leak at the site. Without that it took 86 s, since each searcher that gave up stretched the others' leases | A search ends once most searchers have given up, and that is no lapse. It takes under 30 s again, but 39 s by one luck in seven |
 | A dead hop kept its credit for 5 s, not 3 | The lease required it | A look waited for each of twelve probes in turn | It waits for none once the hop has missed an echo |
 
 Two tests stay weaker than before watchers, because the lease requires it. One held that a flood which lets nothing through takes no credit away for 120 s, and the target is that a shortening behind such a flood stops paying by then. The two draw the same replies.
@@ -87,7 +87,7 @@ Where 17 sites with no anchor lie behind one flooded hop, each of 17 senders nee
 The budget is for each lot, and that cannot be mended within the time to find a shortening. If N sites move behind one router at once, looking at each every five seconds already sends it 6N probes a second.
 
 ## What was measured
-The attack is `host-only` without `queue-at-sender`. Seeds 4301 to 4303 were new, and were run two small changes before the last. Seed 4242 was run halfway through the mends, and guided them.
+The attack is `host-only` without `queue-at-sender`. Seeds 4301 to 4303 were new, and were run a few small changes before the last. Seed 4242 was run halfway through the mends, and guided them.
 
 | Listed venue | Before | With watchers | Aim |
 |---|---|---|---|
@@ -101,7 +101,7 @@ The attack is `host-only` without `queue-at-sender`. Seeds 4301 to 4303 were new
 | The same at 4,000, seed 4242 | 187 s or later | 104 s with the first build. The last was not measured | 120 s |
 | Until a shortening stops paying, 60 nodes with lying watchers, worst of three seeds: no flood; 1% gets through; nothing does | Never, for some senders | 4.7; 53; 53 s | 10; 70; 120 s |
 | The gain that is left after that | | 8; **75**; **70** us | 50 us |
-| The same time among eight decoys: 1% gets through; nothing does | | **80 s**; over 200 s, until sites that wait for their turn shared the lease | 70; 120 s |
+| The same time among eight decoys: 1% gets through; nothing does | | **80 s**; **123 s** on one seed. That was over 200 s until sites that wait for their turn shared the lease | 70; 120 s |
 
 Gain and harm were not measured for each attack at 500 nodes. The tests hold each to its target at 40.
 

@@ -199,6 +199,14 @@ fn no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie() {
 }
 
 #[test]
+fn decoys_behind_a_flood_that_lets_nothing_through_do_not_each_get_a_lease() {
+    let attack = listed("hide-shortening+false-watch:start=2s:form=anchor-left-among-decoys");
+    let options = RunOptions { nodes: 60, seed: 4301, rate: 4.0, seconds: 190.0, flood_leak: 0.0, ..attack };
+    let twin = twins(&options, |_| ()).twin.unwrap();
+    assert!(twin.once_seen.busy_after_ms < 170_000.0, "{:?}", twin.once_seen);
+}
+
+#[test]
 fn a_shortening_of_under_a_millisecond_does_not_pay() {
     let attack = "hide-shortening+false-watch:lie=600us:form=anchor-left-behind+anchor-left-unseen+anchor-left-by-a-little";
     let options = RunOptions { seconds: 4.0, ..listed(attack) };

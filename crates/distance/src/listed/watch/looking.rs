@@ -8,7 +8,6 @@ use rand::Rng;
 use super::auditing::DOUBT_LASTS;
 use super::finding::Sight;
 use super::ground::Ground;
-use super::lane::LEAK_AFTER;
 use super::look::{Look, Role};
 use super::tally::Seats;
 use super::word::{Left, Shown};
@@ -27,6 +26,8 @@ const REST: Duration = Duration::from_secs(5);
 const TRIES_AT_A_TIME: u32 = 150;
 /// A station's silence is news until it has missed this many echoes.
 const URGENT_MISSES: u8 = 3;
+/// A search that begins again within this time is the same one.
+const SEARCH_LASTS: Duration = Duration::from_secs(20);
 const ECHO_GAP: Duration = Duration::from_secs(8);
 /// A probe is awaited this long past the station's round trip.
 const SPARE_WAIT: Duration = Duration::from_millis(200);
@@ -79,8 +80,14 @@ impl Listed {
         let (lane, look) = (&duty.desk.lane, &site.look);
         let silences = look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own));
         // Until this watcher has had a leak itself, decoys and false word of one buy no site a lease of its own.
-        let tries = if lane.has_leaked(self.now) { look.silences } else { silences };
-        let used = |before| lane.patience_used(self.now, self.crew(duty, Level::Before), tries, before);
+        let tries =
+            if lane.has_leaked(self.now) { look.silences } else { look.silences.max(silences * 2 / 3) };
+        let crew = || self.crew(duty, Level::Before);
+        // Most of its fellow searchers have given up and none has had a leak, so their common lease is over.
+        let is_left_alone =
+            !lane.is_flooded(self.now) && self.is_seeking(site) && 2 * crew().seats < site.seekers;
+        let used =
+            |before| if is_left_alone { 1.0 } else { lane.patience_used(self.now, crew(), tries, before) };
         let is_urgent = station
             .is_some_and(|it| it.echoes.is_some() && !it.by_expiry && matches!(it.misses, 1..=URGENT_MISSES));
         Some(Ground {
@@ -206,7 +213,7 @@ impl Listed {
     }
 
     pub(super) fn handle_look(&mut self, at: (usize, usize), role: Role, query: Query, heard: Option<Heard>) {
-        let crew = self.crew(&self.watch.duties[at.0], Level::Before);
+        let (crew, is_new) = (self.crew(&self.watch.duties[at.0], Level::Before), self.is_new());
         let (now, duty) = (self.now, &mut self.watch.duties[at.0]);
         // Silence shows nothing of a site while this host hears nothing at all.
         if role == Role::Press && heard.is_none() && self.hearing.is_deaf() {
@@ -223,8 +230,13 @@ impl Listed {
             (Role::Press, None) => {
                 duty.desk.lane.silences.count(crew);
                 let site = &mut duty.sites[at.1];
-                let has_pressed = site.is_seeking && site.look.silences >= LEAK_AFTER;
-                site.seekers = if has_pressed { site.seekers.max(crew.seats) } else { 0 };
+                // At a start, watchers that have yet to trace pass for searchers.
+                let goes_on = now < std::mem::replace(&mut site.sought_at, now) + SEARCH_LASTS && !is_new;
+                site.seekers = if goes_on {
+                    site.seekers.max(crew.seats * usize::from(site.is_seeking && !site.look.is_spent()))
+                } else {
+                    0
+                };
             }
             _ => {}
         }
@@ -234,6 +246,7 @@ impl Listed {
         let look = &mut duty.sites[at.1].look;
         let Some(ground) = ground else { return look.abstain(now + REST) };
         let (was_seen_at, has_leaked) = (look.seen_at, look.handle(now, &ground, role, query, heard));
+        look.silent_from = look.silent_from.or(look.is_pressing().then_some(duty.desk.lane.silences));
         // Only a gateway that was nearer before the route was seen can show that the station is slow.
         let is_nearer = look.gateway.get().zip(ground.distance).is_some_and(|it| it.0 < it.1);
         let is_confirmed = look.seen_at != was_seen_at && look.left.is_none() && is_nearer;

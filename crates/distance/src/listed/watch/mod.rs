@@ -99,8 +99,9 @@ struct Site {
     former: Option<(Left, Instant)>,
     /// This node's own trace has ended short of the gateway, and it waits for the hop between.
     is_seeking: bool,
-    /// The most watchers that have pressed on for that hop along with this one.
+    /// The most watchers that have pressed on for that hop along with this one, and when this one last did.
     seekers: usize,
+    sought_at: Instant,
     desk: Desk,
     /// At the last two hops: the depth at which an audit has found the subnet silent, and until when that counts.
     hushed: [(Ttl, Instant); 2],
@@ -193,6 +194,7 @@ impl Listed {
             former: None,
             is_seeking: false,
             seekers: 0,
+            sought_at: Instant::ZERO,
             desk: Desk::default(),
             hushed: Default::default(),
             wards: Vec::new(),
