@@ -198,6 +198,7 @@ fn no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie() {
     assert!(probes <= MOST_PROBES_UNDER_ATTACK, "{probes} a second");
 }
 
+/// This misses the aim of 120 s by a few seconds. The test holds only that the nine leases do not add up.
 #[test]
 fn decoys_behind_a_flood_that_lets_nothing_through_do_not_each_get_a_lease() {
     let attack = listed("hide-shortening+false-watch:start=2s:form=anchor-left-among-decoys");

@@ -20,7 +20,7 @@ const MOST_TACTICS: usize = 3;
 const LIES_US: std::ops::Range<f64> = 200.0..100_000.0;
 
 /// Tries up to `trials` attacks made of `tactics` on the venue of `base`, and returns them best first.
-/// Half of each generation is drawn afresh, and half varies one choice of a leader.
+/// Half of each generation is drawn afresh, and half varies one choice of a leader, once any attack pays.
 pub fn search(
     base: &RunOptions,
     tactics: &[Tactic],
@@ -32,7 +32,8 @@ pub fn search(
     let mut found = Table::new(base);
     let mut tried = HashSet::new();
     for begun in (0..trials).step_by(GENERATION) {
-        let leaders = &found.rows[..found.rows.len().min(PARENTS)];
+        let paying = found.rows.iter().take(PARENTS).filter(|it| it.worst(Score::excess) > 0.0);
+        let leaders: Vec<_> = paying.collect();
         let attacks =
             (0..GENERATION.min(trials - begun)).map(|index| match leaders.get(index % (2 * PARENTS)) {
                 Some(leader) => chooser.vary(leader.attack.clone()),

@@ -79,10 +79,11 @@ fn controls_that_have_moved_along_do_not_excuse_it() {
     assert!(is_astray(Parting::Above, 12, |host| Some(if [MEMBER, 3].contains(&host) { 8 } else { 7 })));
 }
 
-/// This one is a stated limit. One watcher cannot tell it from ECMP that goes by address.
+/// One watcher cannot tell this from ECMP that goes by address.
 #[test]
-fn half_of_the_controls_that_have_moved_along_do_excuse_it() {
-    assert!(!is_astray(Parting::Above, 12, |host| Some(7 + (host % 2 == 0) as u8)));
+#[should_panic(expected = "open bug 42.1")]
+fn half_of_the_controls_that_have_moved_along_do_not_excuse_it() {
+    assert!(is_astray(Parting::Above, 12, |host| Some(7 + (host % 2 == 0) as u8)), "open bug 42.1");
 }
 
 #[test]
