@@ -26,6 +26,9 @@ If no seat has been left it waits for every member, because then every node that
 A restart is a change in a roster, with a block's number and hash. It names an exact place, and not a floor, because new clerks that chose the longest tape among them would need a consensus of their own.
 Its epoch is the roster's number times 2^32, so no vote from before it can outrank a later one. No node deletes a block for it.
 
+**A wrong guess.** I took a tape with no blocks to have nothing to lose, and let any quorum begin it. A tester wiped three disks of four, and got a second tape (50.1). No node can tell that from a first start with one founder absent,
+and a timed wait would only move the fork. So block 0 needs every clerk, or the signers. Waiting for every member too would keep a large venue from ever starting.
+
 ## What is left
 
 - A block is made again if over two thirds of the clerks, and every member that had it, lose their disks together. In a venue with one clerk that can be one disk.

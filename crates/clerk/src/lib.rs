@@ -93,6 +93,7 @@ pub enum Standing {
     AwaitingEpoch,
     AwaitingQuorum,
     AwaitingEveryone,
+    AwaitingFounders,
     AwaitingMembers,
     AwaitingSigners,
     Failed(String),
@@ -110,6 +111,7 @@ impl fmt::Display for Standing {
             Self::AwaitingEveryone => {
                 "a clerk has lost votes from its disk, so this one waits to hear from every clerk"
             }
+            Self::AwaitingFounders => "the first block needs every clerk, so start the others or remove them",
             Self::AwaitingMembers => {
                 "too many clerks have lost their disks, so it waits to hear from every member"
             }

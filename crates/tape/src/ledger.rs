@@ -93,7 +93,9 @@ impl Ledger {
         if !tip.ends(&certified.blocks)
             || !bench.is_some_and(|it| certified.certificate.is_signed_by::<S>(&it))
         {
-            return Err(Rejection::Uncertified);
+            let is_other =
+                self.unseen(certified)?[0].parent != self.tip.hash && certified.is_genuine::<S>(roster);
+            return Err(if is_other { Rejection::Fork } else { Rejection::Uncertified });
         }
         self.replay(certified)
     }

@@ -137,6 +137,9 @@ pub fn run(options: &Options) -> Figures {
     let mut shuffled: Vec<_> = (0..clerks).collect();
     shuffled.shuffle(&mut rng);
     let faulty = &shuffled[..((clerks as f64 * FALSE_SHARE).ceil() as usize).min((clerks - 1) / 3)];
+    if options.scenario == Scenario::Silent {
+        venue.begin_without_some();
+    }
     if options.scenario == Scenario::Hostile {
         venue.backdaters.clone_from(&backdaters);
         let conducts = [Conduct::Twin(0), Conduct::Mute, Conduct::Slow(300)];

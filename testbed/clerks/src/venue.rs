@@ -138,6 +138,12 @@ impl Venue {
         self.post(at, now + 2 * self.plan.hold_ms + 100, Event::Input(Input::CaughtUp(true)));
     }
 
+    /// The signers let the tape begin although some clerks are absent.
+    pub fn begin_without_some(&mut self) {
+        self.signers.restart = Some(self.hosts[0].ledger.tip().place());
+        self.sign_roster();
+    }
+
     pub fn start_all(&mut self) {
         (0..self.hosts.len()).for_each(|at| self.start(at));
     }

@@ -88,6 +88,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             Wait::NewEpoch => Standing::AwaitingEpoch,
             Wait::Quorum => Standing::AwaitingQuorum,
             Wait::Everyone => Standing::AwaitingEveryone,
+            Wait::Founders => Standing::AwaitingFounders,
             Wait::Members => Standing::AwaitingMembers,
             Wait::Signers => Standing::AwaitingSigners,
         })?;

@@ -58,6 +58,7 @@ pub enum Wait {
     NewEpoch,
     Quorum,
     Everyone,
+    Founders,
     Members,
     Signers,
 }
@@ -231,6 +232,10 @@ impl Recall {
             return Err(Wait::NewEpoch);
         }
         let is_everyone = answers.len() == others().count() && is_level;
+        // A quorum that has lost its disks looks just like one that has never run. Any other clerk may have a tape.
+        if ledger.blocks() == 0 && office.committee == ledger.tip().committee && !is_everyone {
+            return Err(Wait::Founders);
+        }
         if self.own.health == Health::Forgetful {
             if self.spared_since.is_some_and(|it| idle.min(now - it) < LAST_RESORT) {
                 return Err(Wait::NewEpoch);

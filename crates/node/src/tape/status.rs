@@ -57,7 +57,7 @@ impl TapeStatus {
                 );
             }
             format!(
-                "it needs {} of its {} clerks, running and in touch, and all of them if one has lost its disk",
+                "it needs {} of its {} clerks, running and in touch, and all of them for the first block or if one has lost its disk",
                 self.quorum, self.clerks
             )
         };

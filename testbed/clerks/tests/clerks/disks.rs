@@ -107,11 +107,24 @@ fn a_lone_clerk_whose_node_has_lost_blocks_goes_on_after_them() {
 }
 
 #[test]
+fn a_quorum_of_empty_disks_begins_no_second_tape() {
+    let mut venue = running(18, 4, 4);
+    spoil(&mut venue, 0..4, 1..4, Loss::Wiped);
+    (1..4).for_each(|at| venue.start(at));
+    venue.run(20_000);
+    assert_eq!(venue.status(1).unwrap().standing, Standing::AwaitingFounders);
+    venue.start(0);
+    assert_live(&mut venue, 6000);
+}
+
+#[test]
 fn a_clerk_that_has_never_run_can_make_up_a_quorum() {
     let mut venue = venue(25, 4, 4);
+    venue.begin_without_some();
     (0..3).for_each(|at| venue.start(at));
     venue.orders_per_s = 100.0;
     venue.run(4000);
+    assert!(!venue.record.blocks.is_empty());
     venue.kill(0);
     venue.run(1000);
     venue.start(3);
