@@ -38,6 +38,33 @@ We first chained notices, so that a cheat could not send thousands and reveal on
 
 So a node that is behind does without, and its orders are late. Whoever can flood a publisher until it is behind can thus cost it its place, by up to a slot and the grace.
 
+### Why 31 real clerks marked so many orders late
+
+It was that rule. We counted the reason at each desk, for one batch in 32, with all daemons on one machine of 32 cores, for 4 s each:
+
+| Nodes | Orders/s | Added to the hold | Late | Seen without a timely notice | Notices that came late | Bodies that came late |
+|---|---|---|---|---|---|---|
+| 31 | 20,000 | 0 | 44%, 56% | 33%, 48% | 0.7%, 1.5% | 1.6%, 4.5% |
+| 31 | 20,000 | 10 ms | 73%, 53% | 71%, 53% | 0.3%, 0.3% | 3.6%, 2.1% |
+| 16 | 20,000 | 0 | 1.4% | 3.1% | 2.3% | 0.9% |
+| 31 | 400 | 0 | 1.0% | 1.0% | 0.4% | 0 |
+
+So nearly all missing notices were never sent. A node is behind once its datagrams wait 5 ms, and a core thread that waits for a core is so most of the time, though it used only a quarter of one.
+I had guessed that the notice's 2 ms of slack was too little, and more did not help.
+
+I also guessed that notices could always be sent once the tape has replaced acknowledgements, and tried the rest of this on that branch. Seven of the ten tests of overload failed with that, so the rule stays.
+Milder changes gave this, on tests that sit at the venue's capacity:
+
+| Notices are given up | Tests of overload that fail, of 10 |
+|---|---|
+| At a wait of 5 ms, as now | 1 |
+| At 10, 15 or 25 ms | 0, 2 and 4 |
+| At 5 ms, once that has lasted 50 or 100 ms | 0 and 1 |
+| At 10 ms, likewise | 1 and 3 |
+
+With 31 real clerks, always sending notices gave 1.3% late against 19%, in one run of each. The run with notices had the quieter host.
+One failure more or less is within those tests' noise. The next thing to try is one notice datagram for several batches.
+
 ## The clock
 
 Taking the median of the clerks' times, with half of each round trip, would put each route's asymmetry into the clock: up to tens of milliseconds on `routed`, where NTP had it right. An answer does bound the clerk's clock, by the round trip.
