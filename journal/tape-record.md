@@ -2,8 +2,9 @@
 
 The tape may replace the witnesses only once it has passed `evencast check` under every fault, and a record of 30 minutes by someone who did not write it. A model that wrote none of it made that record.
 
-**The tape did not pass.** The records found seven bugs in it. Five were mended meanwhile, and [49.6](bugs/49.6-lone-clerks-disk-takes-final-orders.md) and [49.7](bugs/49.7-lagging-tape-stops-when-a-clerks-key-ends.md) are open.
-Tapes differed only where there was a single clerk. No build with all five mends has had 30 minutes.
+**The tape did not pass.** The last three records ran for 30 minutes each, with the tape alone deciding. Through 1,073 faults, every node had the same 1,231,270 orders, and each confirmed order was in a block once.
+But subscribers were twice told to abandon confirmed orders ([49.11](bugs/49.11-restart-abandons-a-leavers-whole-chain.md)), and ten waits for a node's tape were over the limit of 60 s ([49.10](bugs/49.10-new-disk-waits-for-the-whole-tape.md)).
+The earlier runs found 49.1 to 49.9. In them, tapes differed only where there was a single clerk.
 
 ## Method
 
@@ -62,6 +63,9 @@ In each of those five long waits, a joiner or a node on another disk had not cau
 | 62b3d230 | 49303 | 5 | 173 of 600 | 28 | 13,398 | Stalled: 49.7 |
 | | 49304 twice, 49305 | 4, 5 | 20 to 130 | 25 | 20,217 | Held. They aimed at 49.7 |
 | 6751c37e | 49303 | 5 | 150 | 48 | 20,712 | Held |
+| 8dd40545 | 49201 | 7 | **1,800** | 361 | 309,011 | 49.11, and five long waits. A node exited, with a clear error, when its disk failed during its start |
+| | 49202 | 4 | **1,800** | 288 | 501,141 | 49.11, and five long waits |
+| | 49203 | 5 | **1,800** | 424 | 421,118 | Held. Its tapes wrap, so a new disk has little to fetch |
 
 ## `evencast check`
 
@@ -71,11 +75,13 @@ In each of those five long waits, a joiner or a node on another disk had not cau
 | Lab, at the same | 10 of 3 minutes | 363,294 | 319 | One CutOff of 1,235 ms, at a load of about 200 |
 | Simulator, at 4e74c1fa | 30 seeds | 252,232 | 239 | Seed 4940019 never recovered. It passed on a build of ten minutes later |
 | Simulator, at 62b3d230 | 100 seeds | | | Seeds 4952013 and 4954012 never recovered. Both pass with the fix of 49.7 |
+| Simulator, at 8dd40545 | 200 seeds: plain, `--rosters`, `--rolling` and `--damage` | | | None |
+| Lab, at 8dd40545 | 5 of 3 minutes | | | None |
 
-The simulator ran with each of its options, and with `withhold` as its one attack. Under 41.1 it excused 1,464 confirmed orders that were in no block, and 2,559 that were in two.
+With witnesses, the simulator ran with each of its options, and with `withhold` as its one attack. Under 41.1 it excused 1,464 confirmed orders that were in no block, and 2,559 that were in two.
 The lab ran with rosters and signers, rolling restarts, small logs, relays, posts and all three clients. `check absence` and `check reroute` were not run.
 
-**`evencast check` found none of the seven bugs.** The simulator has an ideal engine in place of the clerks, and the lab's runs are short.
+**Of the bugs that the records found, `evencast check` met only 49.7.** The simulator has an ideal engine in place of the clerks, and the lab's runs are short.
 
 ## What was wrong with the test
 
@@ -83,7 +89,9 @@ The lab ran with rosters and signers, rolling restarts, small logs, relays, post
 - It blamed `evencast tape` for not retrying its first connection, which no client does.
 - The signers at first obeyed any node that asked for a restart. They now obey only one that has the most blocks, and the other advice is a breach.
 
-No second reader has checked those three changes.
+A second model read those three changes, and accepted them with two doubts. The second also excuses a node that was running, and NoOperator accepts a restart after any removal, however small.
+
+Two faults of the judge remain. It called one `too_old` a breach, though that node's disk had been full, as the manual allows. And `check_tape.py` reads no joiner's subscriber, so only `check.py` saw 49.11 in one of its two records.
 
 ## Not tried
 

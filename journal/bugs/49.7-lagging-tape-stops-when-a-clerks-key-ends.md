@@ -1,6 +1,6 @@
 # 49.7: A tape that is behind stops, with all clerks voting, after a clerk's key has ended
 
-[The tape's long record](../tape-record.md), by a model, found it in two builds in which the tape alone confirms orders. Its grade is Stall, and it is open.
+[The tape's long record](../tape-record.md), by a model, found it in two builds in which the tape alone confirms orders. Its grade is Stall, and it is fixed in 8dd40545.
 
 **How it shows.** Five clerks are short of cores, and their tape is 15 s behind. The signers revoke one clerk's key. The other four all say that they vote, and make no further block in four minutes.
 No order is confirmed, and a node that starts stays `catching_up`.
@@ -11,4 +11,4 @@ In a second record, one of four clerks got a new disk and another rotated its ke
 **Cause.** The tape's author takes it for bug 48.1, in which a clerk drops an opening that undecided reports still name. That needs a restarted publisher, and no change of key. The simulated seed passes with that fix.
 The first case seemed to outlive a restart from its saved files, but only because they were replayed on a build with another numbering of epochs.
 
-**Test.** No script shows it on real daemons. Three short records that aimed at it held. It can be closed once the long records hold with that fix.
+**Test.** No script shows it on real daemons. Three short records that aimed at it held. With that fix, it did not show in three records of 30 minutes.
