@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
+use evencast_proto::{Closure, Suite};
+use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{digest, most_rows, rows_hash};
 use crate::slot::Slot;
-use crate::{Bench, Report, RosterMark, Row, Signature, Stance};
+use crate::{Bench, Cut, Report, RosterMark, Row, Signature, Stance};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Rows {
@@ -65,7 +66,14 @@ impl Bundle {
                 Rows::Later(rows_hash(&sighting.on_time, &sighting.late))
             };
             let (since, slot) = (sighting.since, sighting.slot);
-            Packed { seat: seat as u8, since, slot, stance: *stance, rows: named, signature: *signature }
+            Packed {
+                seat: seat as u8,
+                since,
+                slot,
+                stance: stance.clone(),
+                rows: named,
+                signature: *signature,
+            }
         });
         Self { reports: packed.collect(), rows }
     }
@@ -97,7 +105,9 @@ impl Bundle {
                 _ => return false,
             };
             let digest = digest(bench, (report.since, report.slot), &report.stance, rows);
-            report.since <= first && bench.is_signed::<S>(report.seat.into(), &digest, report.signature)
+            report.since <= first
+                && report.stance.is_sound()
+                && bench.is_signed::<S>(report.seat.into(), &digest, report.signature)
         };
         slot >= first
             && self.rows.is_sorted_by(|a, b| a < b)
@@ -126,22 +136,42 @@ impl Bundle {
         counted.map(|(&row, (on_time, _))| Counted { row, on_time: on_time >= third }).collect()
     }
 
-    /// The highest of the values that a third of the reports give.
-    fn agreed<T: Ord>(&self, bench: &Bench, value: impl Fn(&Stance) -> Option<T>) -> Option<T> {
+    /// The values that a third of the reports give, in rising order.
+    fn agreed<T: Ord, I: IntoIterator<Item = T>>(
+        &self,
+        bench: &Bench,
+        values: impl Fn(&Stance) -> I,
+    ) -> Vec<T> {
         let mut votes = BTreeMap::new();
-        for value in self.reports.iter().filter_map(|it| value(&it.stance)) {
+        for value in self.reports.iter().flat_map(|it| values(&it.stance)) {
             *votes.entry(value).or_insert(0) += 1;
         }
-        votes.into_iter().rfind(|it| it.1 >= self.third(bench)).map(|it| it.0)
+        votes.into_iter().filter(|it| it.1 >= self.third(bench)).map(|it| it.0).collect()
+    }
+
+    /// The heads that its block inherits after `cut`. Numbers rise from epoch to epoch, so the highest is no stray.
+    pub(crate) fn inherited(&self, bench: &Bench, cut: &Cut) -> Vec<Row> {
+        let agreed = self.agreed(bench, |it| it.inherited.clone());
+        let highest = agreed.chunk_by(|a, b| a.publisher == b.publisher).filter_map(<[_]>::last).copied();
+        highest.filter(|it| !cut.has_begun(it.publisher) && it.end > cut.end(it.publisher)).collect()
+    }
+
+    /// The chains that its block closes after `cut`.
+    pub(crate) fn closed(&self, bench: &Bench, cut: &Cut) -> Vec<(NodeId, Closure)> {
+        let gravest = BTreeMap::from_iter(self.agreed(bench, |it| it.closing.clone()));
+        gravest.into_iter().filter(|&(id, _)| cut.closure(id).is_none()).collect()
     }
 
     pub(crate) fn roster(&self, bench: &Bench, before: RosterMark) -> RosterMark {
-        self.agreed(bench, |it| Some(it.roster).filter(|it| it.number > before.number)).unwrap_or(before)
+        self.agreed(bench, |it| Some(it.roster).filter(|it| it.number > before.number))
+            .pop()
+            .unwrap_or(before)
     }
 
     /// The committee to which a third wish to hand over.
     pub(crate) fn successor(&self, bench: &Bench, epoch: u64) -> Option<u32> {
-        let wished = self.agreed(bench, |it| it.wish.filter(|it| it.epoch == epoch).map(|it| it.committee));
+        let wished =
+            self.agreed(bench, |it| it.wish.filter(|it| it.epoch == epoch).map(|it| it.committee)).pop();
         wished.filter(|&committee| committee >= bench.committee())
     }
 

@@ -1,6 +1,6 @@
 //! How far one node's tape has got. Every certificate commits to the cut, so every ledger is also a checkpoint.
 
-use evencast_proto::Suite;
+use evencast_proto::{Final, Link, Suite};
 use evencast_types::{Roster, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,17 @@ impl Ledger {
 
     pub fn cut(&self) -> &Cut {
         &self.cut
+    }
+
+    /// What a core is told that goes on from here.
+    pub fn as_final(&self) -> Final {
+        let links = self.cut.heads().map(|(publisher, place)| Link { publisher, place, batch: None });
+        Final {
+            roster: self.tip.roster.number,
+            links: links.collect(),
+            closed: self.cut.closed().collect(),
+            seams: self.cut.seams().collect(),
+        }
     }
 
     /// None before the first block.

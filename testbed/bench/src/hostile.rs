@@ -45,13 +45,12 @@ enum Move {
     Receipt,
     Ping,
     Note,
-    FalseHead,
     Follow,
     Statuses,
 }
 
 /// How often all the colluders together make each move in a second.
-const REPERTOIRE: [(Move, u32); 15] = [
+const REPERTOIRE: [(Move, u32); 14] = [
     (Move::Handshake, 100),
     (Move::ForgedHello, 200),
     (Move::FalseSignature, 100),
@@ -64,7 +63,6 @@ const REPERTOIRE: [(Move, u32); 15] = [
     (Move::Receipt, 500),
     (Move::Ping, 1000),
     (Move::Note, 1000),
-    (Move::FalseHead, 500),
     (Move::Follow, 500),
     (Move::Statuses, 200),
 ];
@@ -166,7 +164,6 @@ impl Coalition<'_> {
                 },
             },
             Move::Note => Frame::Note { note: &junk },
-            Move::FalseHead => Frame::Solicit { end: Sequence(FAR_END) },
             Move::Follow => Frame::Follow { rest_ms: 0 },
         };
         seal(Lane::Control, frame)

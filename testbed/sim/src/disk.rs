@@ -14,9 +14,14 @@ use crate::damage::{Damage, ReadFault, name};
 
 /// The kernel writes back by itself once this many records are waiting.
 const MOST_UNSYNCED: usize = 4096;
+/// A log commits by itself after this long.
+const LAZY_SYNC_NS: u64 = 2_000_000_000;
 const MOST_DAMAGED: usize = 8;
 /// In records: the longest stretch that a copy lacks, and how far before the log's end that may lie.
 const MOST_UNCOPIED: usize = 2048;
+
+/// The end and the size of each own batch that is not confirmed.
+type Unconfirmed = VecDeque<(Sequence, u64)>;
 
 /// How to take one record back.
 enum Undo {
@@ -30,6 +35,13 @@ enum Undo {
         publisher: NodeId,
         tip: Option<BatchId>,
         start: Sequence,
+    },
+    /// As `Afresh`. For the node's own chain it also has what was signed, and what was unconfirmed.
+    Rewind {
+        publisher: NodeId,
+        tip: Option<BatchId>,
+        start: Sequence,
+        own: Option<Box<(Vec<BatchId>, Unconfirmed)>>,
     },
     Fork,
     /// With the word that it replaced.
@@ -51,8 +63,7 @@ pub struct Disk {
     /// Where a chain starts, if not at the beginning.
     starts: FxHashMap<NodeId, Sequence>,
     signed: Vec<BatchId>,
-    /// The end and the size of each own batch that is not confirmed.
-    unconfirmed: VecDeque<(Sequence, u64)>,
+    unconfirmed: Unconfirmed,
     unconfirmed_bytes: u64,
     /// When own orders were confirmed, and up to where. Their retention counts from then.
     confirmations: VecDeque<(u64, Sequence)>,
@@ -66,6 +77,8 @@ pub struct Disk {
     damage: Damage,
     pub(crate) full: bool,
     pub(crate) handed: Vec<Handed>,
+    /// What has been handed over since the node's clerk last looked, if it has.
+    pub(crate) for_clerk: Option<Vec<(Batch, WallTime)>>,
     /// Orders that were handed over again with no crash or fork to explain it.
     pub(crate) duplicates: u64,
 }
@@ -92,6 +105,7 @@ impl Disk {
             damage: Damage::default(),
             full: false,
             handed: Vec::new(),
+            for_clerk: None,
             duplicates: 0,
         }
     }
@@ -162,7 +176,10 @@ impl Disk {
 
     /// A power cut: `luck` picks how many of the unsynced records are lost.
     pub(crate) fn crash(&mut self, luck: u64) {
-        let unsynced = self.unsynced();
+        let now_ns = self.desk.archive.now_ns();
+        let is_pending = |(at_ns, _): &&(u64, Undo)| self.full || now_ns < at_ns + LAZY_SYNC_NS;
+        let unsynced = self.undo.iter().rev().take(self.unsynced()).take_while(is_pending).count();
+        self.for_clerk = None;
         let lost = if luck.is_multiple_of(2) { unsynced } else { (luck / 2) as usize % (unsynced + 1) };
         (0..lost).for_each(|_| self.take_back());
         self.sync(self.appended);
@@ -201,6 +218,14 @@ impl Disk {
             Undo::Batch { publisher, tip } => {
                 self.tips[publisher.index()] = tip;
                 self.damage.forget_after(publisher, self.end(publisher) - 1);
+            }
+            Undo::Rewind { publisher, tip, start, own } => {
+                self.tips[publisher.index()] = tip;
+                self.starts.insert(publisher, start);
+                if let Some(own) = own {
+                    (self.signed, self.unconfirmed) = *own;
+                    self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
+                }
             }
             Undo::Afresh { publisher, tip, start } => {
                 self.tips[publisher.index()] = tip;
@@ -282,6 +307,23 @@ impl Disk {
         undo
     }
 
+    fn rewind(&mut self, publisher: NodeId, to: Place) -> Undo {
+        let (tip, start) = (self.tip(publisher), self.start(publisher));
+        self.tips.resize(self.tips.len().max(publisher.index() + 1), None);
+        self.tips[publisher.index()] = self.desk.archive.shelves().find(&to.hash);
+        self.starts.entry(publisher).and_modify(|start| *start = to.end.min(*start));
+        self.damage.forget_after(publisher, to.end - 1);
+        let mut own = None;
+        if publisher == self.me {
+            own = Some(Box::new((self.signed.clone(), self.unconfirmed.clone())));
+            let shelves = self.desk.archive.shelves();
+            self.signed.retain(|&id| shelves.get(id).batch.header().end() <= to.end);
+            self.unconfirmed.retain(|it| it.0 <= to.end);
+            self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
+        }
+        Undo::Rewind { publisher, tip, start, own }
+    }
+
     /// A disk that keeps no records knows of none.
     fn all_jumps(&self) -> Jumps {
         let mut jumps = Jumps::default();
@@ -299,11 +341,15 @@ impl Store for Disk {
                 self.unconfirmed_bytes += batch.bytes().len() as u64;
                 Undo::Signed
             }
-            Record::Batch { batch, .. } => self.extend_chain(batch),
+            Record::Batch { batch, arrived, .. } => {
+                self.for_clerk.iter_mut().for_each(|it| it.push((batch.clone(), *arrived)));
+                self.extend_chain(batch)
+            }
             Record::Fork { fork, .. } => {
                 self.forks.push(Fork::clone(fork));
                 Undo::Fork
             }
+            &Record::Rewind { publisher, to, .. } => self.rewind(publisher, to),
             Record::Word(word) => {
                 let none = Word { publisher: word.publisher, ..Word::default() };
                 Undo::Word(self.words.insert(word.publisher, *word).unwrap_or(none))
@@ -314,7 +360,7 @@ impl Store for Disk {
         if let Some(records) = &mut self.records {
             records.push(record);
         }
-        if self.unsynced() > MOST_UNSYNCED && !self.full {
+        if self.unsynced() >= MOST_UNSYNCED && !self.full {
             self.sync(Mark(self.appended.0 - MOST_UNSYNCED as u64 / 2));
         }
     }

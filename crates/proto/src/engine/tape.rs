@@ -1,17 +1,23 @@
-//! The core's part in the tape. It sends notices ahead and holds its batches for them. The rest it only carries,
-//! since clerking and checking certificates are slow work, for other threads.
+//! The core's part in the tape. It sends notices and offers to the clerks, and holds its chains to what is final. The
+//! rest it only carries, since clerking and checking certificates are slow work, for other threads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{NodeId, Now};
 
 use super::Core;
+use crate::admission::cost;
 use crate::crypto::Suite;
+use crate::finality::{Closure, Final, Link};
+use crate::publish::offers;
 use crate::store::Store;
-use crate::wire::Frame;
+use crate::stream::Checked;
+use crate::stream::ceiling::is_under_ceiling;
+use crate::wire::batch::Batch;
 use crate::wire::notice::Notice;
+use crate::wire::{Frame, Piece};
 
 /// More than one turn of a driver can bring.
 const MOST_WAITING: usize = 4096;
@@ -20,6 +26,8 @@ const MOST_WAITING: usize = 4096;
 pub enum TapeNews {
     /// It comes only to a clerk, and only from its own publisher.
     Notice(Box<Notice>),
+    /// A well-signed batch that is not final, from its publisher to a clerk. The clerk's log may never have it.
+    Offer(Batch),
     /// What a peer has sent with [`Core::send_tape_note`].
     Note { from: NodeId, note: Bytes },
     /// What another clerk has sent with [`Core::send_clerk_note`].
@@ -27,12 +35,17 @@ pub enum TapeNews {
 }
 
 #[derive(Default)]
-pub(super) struct Carried(VecDeque<(Now, TapeNews)>);
+pub(super) struct Carried {
+    news: VecDeque<(Now, TapeNews)>,
+    /// The last that the tape has said of each chain, while that waits for a roster.
+    deferred: BTreeMap<NodeId, Link>,
+    closed: BTreeMap<NodeId, Closure>,
+}
 
 impl Carried {
     fn push(&mut self, arrived: Now, news: TapeNews) {
-        if self.0.len() < MOST_WAITING {
-            self.0.push_back((arrived, news));
+        if self.news.len() < MOST_WAITING {
+            self.news.push_back((arrived, news));
         }
     }
 }
@@ -42,6 +55,45 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// first call on, the node sends notices, and holds every batch for that long and for the notice's lead.
     pub fn set_tape_terms(&mut self, clerks: Vec<NodeId>, reach: Duration) {
         (self.publisher.hold.clerks, self.publisher.hold.venue_reach) = (clerks, Some(reach));
+    }
+
+    /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
+    pub fn handle_final(&mut self, now: Now, news: &Final) {
+        self.offers.handle_blocks(now.mono);
+        // Subscribers are told of a new holder before its first order, and only the roster knows of one.
+        let lacks_roster = news.roster > self.context.roster.number();
+        while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
+            self.streams.settle::<S>(now, &mut self.context, &link);
+        }
+        news.seams.iter().for_each(|&(publisher, seam)| self.streams.add_seam(publisher, seam));
+        for link in &news.links {
+            if link.publisher == self.context.me {
+                self.settle_own(now, link);
+            } else if lacks_roster {
+                self.tape.deferred.insert(link.publisher, link.clone());
+            } else {
+                self.streams.settle::<S>(now, &mut self.context, link);
+            }
+        }
+        self.tape.closed.extend(news.closed.iter().copied());
+        while !lacks_roster && let Some((publisher, closure)) = self.tape.closed.pop_first() {
+            self.streams.close(publisher, closure);
+        }
+        self.streams.review::<S>(now, &mut self.context);
+        self.follow_changes(now.mono);
+        self.tend_own_chain(now);
+    }
+
+    /// Since its start, the node has compared its chains and its roster with its peers'.
+    pub fn has_met_peers(&self) -> bool {
+        !self.anti_entropy.is_sweeping()
+    }
+
+    /// The members of whose equivocation this node holds proof, under a key that its roster lists.
+    pub fn accused(&self) -> Vec<NodeId> {
+        let is_accused =
+            |id: &NodeId| self.has_started && self.context.has_chain(*id) && self.streams.is_barred(*id);
+        self.streams.forks().keys().copied().filter(is_accused).collect()
     }
 
     /// The part of the venue's reach that this node needs for its own copies.
@@ -69,7 +121,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if let Some((now, notice)) = self.publisher.hold.own_notices.pop_front() {
             return Some((now, TapeNews::Notice(notice)));
         }
-        self.tape.0.pop_front()
+        self.tape.news.pop_front()
     }
 
     pub fn send_tape_note(&mut self, to: NodeId, note: &[u8]) {
@@ -80,8 +132,46 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.send(to, &Frame::Clerk { note });
     }
 
+    pub(super) fn clerks(&self) -> &[NodeId] {
+        let hold = &self.publisher.hold;
+        if hold.venue_reach.is_some() { &hold.clerks } else { self.context.roster.clerks() }
+    }
+
     fn is_clerk(&self, id: NodeId) -> bool {
-        self.publisher.hold.clerks.contains(&id)
+        self.clerks().contains(&id)
+    }
+
+    pub(super) fn send_offer(&mut self, now: Now, batches: Vec<Batch>) {
+        let clerks = self.clerks().to_vec();
+        for frames in offers::pack(&batches) {
+            self.context.send_frames(clerks.iter().copied(), &frames);
+        }
+        if clerks.contains(&self.context.me) {
+            batches.into_iter().for_each(|batch| self.tape.push(now, TapeNews::Offer(batch)));
+        }
+    }
+
+    /// An offer counts against its publisher's rate, as a timed copy does.
+    pub(super) fn handle_offer(&mut self, arrived: Now, piece: &Piece<'_>) {
+        let (now, from) = (arrived.mono, piece.publisher);
+        let fine = cost::of_bad_signature(true, piece.batch_bytes.into());
+        if !self.is_clerk(self.context.me) || self.streams.is_barred(from) {
+            return self.context.counters.dropped_unasked += 1;
+        }
+        if !(self.allows(now, from, fine.account) && self.streams.is_within_rate(now, from)) {
+            return self.context.counters.dropped_over_rate += 1;
+        }
+        let last = self.streams.final_head(from).end;
+        let batch = self.assembly.handle_piece(now, from, piece);
+        let Some(batch) = batch.filter(|it| it.header().previous.end >= last) else { return };
+        let (receipt, roster) = (batch.receipt(), &self.context.roster);
+        if !(receipt.is_signed::<S>(roster) && is_under_ceiling(roster, from, piece.end)) {
+            self.context.counters.dropped_bad_signature += 1;
+            return self.charge(now, from, fine);
+        }
+        let checked = Checked { hash: receipt.hash(), batch, timed: true, is_final: false };
+        self.streams.charge(arrived, &self.context, &checked);
+        self.tape.push(arrived, TapeNews::Offer(checked.batch));
     }
 
     pub(super) fn handle_clerk_note(&mut self, arrived: Now, from: NodeId, note: &[u8]) {

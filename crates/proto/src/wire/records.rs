@@ -2,8 +2,7 @@
 
 use evencast_types::{NodeId, Sequence};
 
-use crate::crypto::Signature;
-use crate::wire::batch::{MAX_BATCH_BYTES, Place};
+use crate::wire::batch::MAX_BATCH_BYTES;
 use crate::wire::{Field, PIECE_BYTES};
 
 /// Declares a struct whose encoding is its fields, in order.
@@ -110,8 +109,6 @@ record! {
         floor: Sequence,
         /// A hole is given up only on the word of peers that hold the same roster.
         roster: RosterPrint,
-        /// A `Jumps` has gone before it, and may be lost.
-        has_jumps: bool,
     }
 }
 
@@ -149,22 +146,6 @@ record! {
         forks: u64,
         /// The sender's own, in a pong too.
         roster: RosterPrint,
-    }
-}
-
-record! {
-    /// A witness's answer to a publisher that has just started.
-    Recovered {
-        proposal: Sequence,
-        /// The end of the publisher's chain here.
-        head: Sequence,
-        /// The highest proposal that this witness has agreed to.
-        promised: Sequence,
-        /// The head that the publisher named, and the end of the batch that follows it here, or zero if none is kept.
-        after: Sequence,
-        next: Sequence,
-        /// The number that this witness's clock suggests. It binds nobody.
-        guess: Sequence,
     }
 }
 
@@ -208,55 +189,4 @@ record! {
 record! {
     /// One lender's part of the key to one of `publisher`'s bodies.
     Share { publisher: NodeId, share: u128 }
-}
-
-record! {
-    /// A witness's word on the opening of `publisher` that ends at `end`.
-    Stance {
-        publisher: NodeId,
-        end: Sequence,
-        objects: bool,
-        /// The witness holds the opening, and has found that a decisive number of the others do.
-        is_settled: bool,
-    }
-}
-
-record! {
-    /// The last batch of `publisher`'s that a witness has acknowledged, of those that it was asked about.
-    Canvassed {
-        publisher: NodeId,
-        place: Place,
-        /// It has given the publisher neither an acknowledgement nor a promise.
-        is_new: bool,
-    }
-}
-
-record! {
-    /// Asks a witness for the last batch under an ended key, of those that end after `after` and by `until`.
-    Question {
-        publisher: NodeId,
-        after: Sequence,
-        until: Sequence,
-        /// A print of the keys that the asker's roster lists for the publisher.
-        keys: u64,
-    }
-}
-
-record! {
-    /// A witness's answer to a question.
-    Closing {
-        publisher: NodeId,
-        until: Sequence,
-        /// The default place if it has no such batch.
-        place: Place,
-        signature: Signature,
-        /// The number of its roster.
-        roster: u32,
-        /// The publisher has left, and the witness holds nothing after the asker's head and will take no more by signature.
-        is_final: bool,
-        /// Past the asker's head, a listed key has built on the chain.
-        goes_on: bool,
-        /// The witness has never run with the publisher, nor found its chain final. It may have fetched some of that chain.
-        is_new: bool,
-    }
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use evencast_proto::{Record, RoutePolicy};
-use evencast_types::{Arrival, Refusal, Rules, Sequence};
+use evencast_types::{Arrival, Refusal, Rules};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
@@ -37,7 +37,7 @@ fn a_neighbour_repairs_the_last_batch_of_a_publisher_that_died() {
     net.run(ms(100));
     net.assert_everyone_has(3, &orders);
     assert!(net.lags(0)[0] < ms(12));
-    assert!(matches!(net.records(0), [Record::Batch { arrival: Arrival::Repaired, .. }]));
+    assert!(matches!(net.records(0), [.., Record::Batch { arrival: Arrival::Repaired, .. }]));
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn a_cut_off_node_says_so_within_a_second_and_confirms_nothing() {
         net.passes = Box::new(passes);
         let orders = net.publish(0, 1, 100, ms(1000));
         assert_eq!(net.submit(0, 1, b"more"), Err(Refusal::CutOff));
-        assert_eq!(net.core(0).confirmed(), Sequence::ZERO);
+        assert_eq!(net.core(0).confirmed(), orders[0].0);
         net.passes = Box::new(|_, _| true);
         net.run(ms(4000));
         assert_eq!(net.core(0).health().refusal, None);
@@ -104,11 +104,11 @@ fn refusals_name_their_cause() {
 }
 
 #[test]
-fn witnesses_with_full_disks_confirm_nothing_until_they_have_room() {
+fn clerks_with_full_disks_confirm_nothing_until_they_have_room() {
     let mut net = Net::new(7, 6).started();
     (1..4).for_each(|node| net.core(node).store_mut().full = true);
     let orders = net.publish(0, 1, 100, ms(2500));
-    assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (Sequence::ZERO, false));
+    assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (orders[0].0, false));
     (1..4).for_each(|node| net.core(node).store_mut().full = false);
     net.run(ms(1500));
     assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (orders[0].0 + 1, true));
@@ -122,7 +122,7 @@ fn a_joiner_gets_what_is_retained_and_goes_on_from_there() {
     net.wait_until_open();
     let before = net.publish(0, 10, 100, ms(10));
     net.run(ms(500));
-    (0..7).for_each(|node| net.core(node).store_mut().retain_last(4));
+    net.wrap_logs(0..7, 4);
     net.set_roster(roster((0..8).map(member).collect(), Rules::default()));
     net.start(7);
     net.wait_until_open();
@@ -172,7 +172,7 @@ fn a_node_that_was_away_catches_up_at_many_times_the_rate() {
 }
 
 #[test]
-fn the_last_batch_of_a_member_that_leaves_reaches_all() {
+fn the_last_batch_of_a_member_that_leaves_is_abandoned_if_too_few_clerks_have_it() {
     let mut net = Net::new(14, 10).started();
     net.passes = Box::new(|from, to| from != 13 || to == 3);
     let orders = net.publish(13, 1, 100, ms(77));
@@ -180,7 +180,8 @@ fn the_last_batch_of_a_member_that_leaves_reaches_all() {
     net.kill(13);
     net.set_roster(roster((0..13).map(member).collect(), Rules::default()));
     net.run(ms(5000));
-    net.assert_everyone_has(13, &orders);
+    assert_eq!(net.records(3).last().and_then(Record::rewinds_to), Some(orders[0].0));
+    assert!((0..13).all(|node| node == 3 || net.handed_over(node, 13).is_empty()));
 }
 
 #[test]
@@ -199,11 +200,13 @@ fn a_remote_node_catches_up_over_a_lossy_path_while_the_flow_goes_on() {
 
 #[test]
 fn a_hole_that_half_the_venue_lacks_and_the_rest_has_retired_becomes_a_gap() {
-    let mut net = Net::new(9, 12).started();
+    let mut net = Net::new(9, 12);
+    net.roster = evencast_types::Roster::clone(&net.roster).with_clerks(&[0, 1, 2, 3, 4].map(id)).into();
+    let mut net = net.started();
     net.passes = Box::new(|from, to| (from < 5) == (to < 5));
     let orders = net.publish(0, 4, 100, ms(100));
     net.run(ms(500));
-    (0..5).for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.wrap_logs(0..5, 2);
     net.passes = Box::new(|_, _| true);
     net.run(ms(6000));
     assert!((5..9).all(|node| net.handed_over(node, 0) == orders[2..]));

@@ -1,5 +1,8 @@
 //! Forks, openings, and batches that only a successor proves.
 
+use evencast_proto::Closure;
+use evencast_types::Sequence;
+
 use super::*;
 
 #[test]
@@ -14,31 +17,58 @@ fn the_first_version_to_be_final_wins_and_the_other_branch_is_passed_over() {
 }
 
 #[test]
-fn an_opening_attaches_although_it_passes_over_a_final_batch() {
+fn an_opening_that_passes_over_a_final_batch_is_passed_over_itself() {
     let root = first(50, 1);
     let (kept, unseen) = (after(&root, 2, "final"), after(&root, 2, "another version"));
     for previous in [&root, &unseen, &after(&unseen, 3, "")] {
         let opening = sign(50, previous.receipt().place(), 1000, 70, "");
-        let (mut tape, held) = (Tape::new(4), Held::of([&root, &kept, previous, &opening]));
+        let inheriting = inheriting(previous);
+        let (mut tape, held) = (Tape::new(4), Held::of([&root, &kept, previous, &opening, &inheriting]));
         tape.decide(&[&root, &kept], &[], &held);
-        assert_eq!(entries(&tape.decide(&[&opening], &[], &held).blocks[0]), [(row(&opening), at(70))]);
+        assert!(tape.decide(&[&opening], &[&inheriting], &held).blocks[0].entries.is_empty());
+    }
+}
+
+fn inheriting(previous: &Batch) -> Batch {
+    let (previous, first) = (previous.receipt().place(), Sequence(1 << 20));
+    let header = Header { publisher: NodeId(50), previous, first, count: 0, instant: WallTime::ZERO };
+    Draft::default().sign::<Production>(header, &key(50), "test")
+}
+
+#[test]
+fn a_third_of_the_clerks_close_a_chain_and_nothing_is_added_to_it_afterwards() {
+    for (backers, closure) in [(1, None), (2, Some(Closure::Barred))] {
+        let (mut tape, root) = (Tape::new(4), first(50, 60));
+        let (sighting, held) = (Sighting { slot: tape.slot, ..Sighting::default() }, Held::of([&root]));
+        let reports = [0, 1, 2].map(|seat| {
+            let closing = Vec::from_iter((seat < backers).then_some((NodeId(50), Closure::Barred)));
+            Report::sign::<Production>(
+                sighting.clone(),
+                Stance { closing, ..Stance::default() },
+                &tape.bench,
+                &key(seat),
+            )
+        });
+        let proposal = tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &held).unwrap();
+        tape.ledger.append::<Production>(&tape.certify(&proposal, 0..3), &tape.roster).unwrap();
+        tape.slot += 1;
+        assert_eq!(tape.ledger.cut().closure(NodeId(50)), closure);
+        assert_eq!(tape.decide(&[&root], &[], &held).blocks[0].entries.is_empty(), closure.is_some());
     }
 }
 
 #[test]
-fn an_opening_closes_the_epoch_before_and_needs_none_of_its_batches() {
+fn an_opening_closes_the_epoch_before() {
     let root = first(50, 1);
-    let (abandoned, ghost) = (after(&root, 2, ""), after(&root, 2, "nobody has this"));
-    let opening = sign(50, ghost.receipt().place(), 1000, 7, "");
+    let abandoned = after(&root, 2, "");
+    let opening = sign(50, root.receipt().place(), 1000, 7, "");
     let (mut tape, held) = (Tape::new(4), Held::of([&root, &abandoned, &opening]));
     let block = &tape.decide(&[&root, &opening], &[], &held).blocks[0];
     assert_eq!(entries(block), [(row(&root), at(1)), (row(&opening), at(7))]);
     assert!(tape.decide(&[], &[&abandoned], &held).blocks[0].entries.is_empty());
 }
 
-/// The desks have given up waiting for `kept` to be final.
 #[test]
-#[should_panic(expected = "open bug 41.1")]
 fn an_opening_brings_the_batches_that_it_builds_on() {
     let root = first(50, 1);
     let kept = after(&root, 2, "");
@@ -46,14 +76,26 @@ fn an_opening_brings_the_batches_that_it_builds_on() {
     let (mut tape, held) = (Tape::new(4), Held::of([&root, &kept, &opening]));
     tape.decide(&[&root], &[], &held);
     let second = tape.decide(&[&opening], &[], &held);
-    assert_eq!(entries(&second.blocks[0]), [(row(&kept), at(70)), (row(&opening), at(70))], "open bug 41.1");
+    assert_eq!(entries(&second.blocks[0]), [(row(&kept), at(70)), (row(&opening), at(70))]);
 }
 
 #[test]
-fn a_publisher_with_older_history_starts_at_its_opening() {
-    let opening = sign(50, first(50, -99_000).receipt().place(), 1000, 5, "");
-    let block = &Tape::new(4).decide(&[&opening], &[], &Held::of([&opening])).blocks[0];
-    assert_eq!(entries(block), [(row(&opening), at(5))]);
+fn a_publisher_with_older_history_goes_on_from_the_head_that_a_third_of_the_clerks_hold() {
+    let (mut tape, old) = (Tape::new(4), first(50, -99_000));
+    let reports = [0, 1, 2].map(|seat| {
+        let stance = Stance { inherited: rows(&[&old][..seat.min(1)]), ..Stance::default() };
+        Report::sign::<Production>(
+            Sighting { slot: SLOT - 1, ..Sighting::default() },
+            stance,
+            &tape.bench,
+            &key(seat),
+        )
+    });
+    let proposal = tape.propose(Bundle::of(&Vec::from_iter(reports.iter().enumerate())), &Held::default());
+    tape.ledger.replay(&tape.certify(&proposal.unwrap(), 0..3)).unwrap();
+    let opening = inheriting(&old);
+    let block = &tape.decide(&[], &[&opening], &Held::of([&opening])).blocks[0];
+    assert_eq!(entries(block), [(row(&opening), at(50))]);
 }
 
 #[test]

@@ -131,25 +131,25 @@ fn play(tape: &mut Tape, desk: &mut Desk, all: &[&Batch], slots: u64) -> Vec<(Ro
 }
 
 #[test]
-fn an_opening_waits_for_the_batches_that_it_builds_on() {
+fn an_opening_comes_after_the_batches_that_it_builds_on() {
     let mut tape = Tape::new(1);
     let (mut desk, root) = (desk(&mut tape), first(50, -300));
     let tail = after(&root, -200, "");
     let opening = sign(50, tail.receipt().place(), 1000, 20, "");
     let all = [&root, &tail, &opening];
     all.iter().for_each(|it| see(&mut desk, it, 0));
-    assert_eq!(play(&mut tape, &mut desk, &all, 5), [(row(&root), 0), (row(&tail), 1), (row(&opening), 2)]);
+    assert_eq!(play(&mut tape, &mut desk, &all, 5), [(row(&root), 0), (row(&tail), 0), (row(&opening), 0)]);
 }
 
 #[test]
-fn a_publisher_goes_on_from_an_opening_after_ten_seconds_if_what_it_builds_on_is_lost() {
+fn an_opening_that_builds_on_a_lost_batch_is_never_taped_and_stops_nothing() {
     let mut tape = Tape::new(1);
     let (mut desk, root) = (desk(&mut tape), first(50, -300));
     let orphan = after(&after(&root, -200, "lost"), -100, "");
     let opening = sign(50, orphan.receipt().place(), 1000, 20, "");
     let all = [&root, &orphan, &opening];
     all.iter().for_each(|it| see(&mut desk, it, 0));
-    assert_eq!(play(&mut tape, &mut desk, &all, 210), [(row(&root), 0), (row(&opening), 201)]);
+    assert_eq!(play(&mut tape, &mut desk, &all, 210), [(row(&root), 0)]);
 }
 
 #[test]
@@ -166,4 +166,29 @@ fn a_fork_that_lost_is_dropped_and_never_while_a_report_names_it() {
         assert_eq!((sighting.rows(), desk.lacks(&row(&last))), (usize::from(turn <= 100), turn == 200));
         desk.advance(&tape.decide(&[], &[], &Held::default()).blocks[0]);
     }
+}
+
+#[test]
+fn a_report_that_names_an_opening_can_be_decided_after_that_has_lost() {
+    let mut tape = Tape::new(1);
+    let mut desk = desk(&mut tape);
+    let [won, lost] = [1000, 2000].map(|jump| sign(50, Place::default(), jump, 0, ""));
+    [&won, &lost].iter().for_each(|&it| desk.offer(it.clone(), row(it).hash, at(0)));
+    // The second is made before the first is decided.
+    let reports = sightings(&mut desk, SLOT..=SLOT + 1);
+    assert_eq!(reports[1].late, rows(&[&won, &lost]));
+    desk.advance(&tape.decide(&[], &[&won, &lost], &Held::of([&won, &lost])).blocks[0]);
+    let held = Held::of(desk.shown(&row(&lost)));
+    assert!(tape.decide(&[], &[&won, &lost], &held).blocks[0].entries.is_empty());
+    play(&mut tape, &mut desk, &[], 50);
+    assert!(desk.lacks(&row(&lost)));
+}
+
+#[test]
+fn one_report_replaces_those_that_a_desk_retracts() {
+    let (mut desk, batch) = (desk(&mut Tape::new(1)), first(50, 20));
+    see(&mut desk, &batch, 0);
+    assert!(!sightings(&mut desk, SLOT..=SLOT + 200).last().unwrap().covers(SLOT));
+    desk.retract();
+    assert!(sightings(&mut desk, SLOT + 201..=SLOT + 220)[0].covers(SLOT));
 }
