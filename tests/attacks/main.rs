@@ -14,4 +14,5 @@ mod open_bugs;
 mod posts;
 mod protocol;
 mod routes;
+mod turnover;
 mod way_out;

@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use evencast_distance::packet::parse_reply;
-use evencast_distance::{Estimator, Output, Readiness};
+use evencast_distance::{Cause, Estimator, Output, Readiness};
 use evencast_routers::{
     Layout, MachineId, PORT, Plan, Reading, Recipe, World, asymmetry, path, signers, stated_link,
 };
@@ -350,8 +350,15 @@ fn misses_by(
         let honest = roster.ids().iter().filter(|id| world.members[id.index()].trick.is_none());
         let troubles: BTreeSet<_> = honest.filter_map(|id| nodes[id.index()].trouble()).collect();
         let pairs = nodes.iter().enumerate().flat_map(|from| roster.ids().iter().map(move |&to| (from, to)));
+        let is_untimed = |node: &Distances, to| {
+            node.one_way(to).is_none()
+                || matches!(
+                    node.verdict(to).cause,
+                    Some(Cause::Waiting | Cause::AnchorSilent | Cause::Silent)
+                )
+        };
         let mut untimed = pairs.filter(|((from, node), to)| {
-            *from != to.index() && world.members[*from].trick.is_none() && node.one_way(*to).is_none()
+            *from != to.index() && world.members[*from].trick.is_none() && is_untimed(node, *to)
         });
         let untimed = untimed.next().map(|((from, node), to)| {
             let way = sketch(plan, world.members[from].host, world.members[to.index()].host);
