@@ -90,11 +90,21 @@ impl Flows {
 
     /// How far apart its branches lie, if it has shown any.
     pub fn width(&self) -> Micros {
-        self.least().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
+        if self.deviant >= 2 { self.spread() } else { Micros::ZERO }
+    }
+
+    /// From its quickest round trip to its slowest.
+    pub fn spread(&self) -> Micros {
+        self.least().map_or(Micros::ZERO, |least| self.most - least)
     }
 
     pub fn are_wanted(&self) -> bool {
         self.count < FLOWS && self.misses < MOST_MISSES
+    }
+
+    /// Too few have come back to show the branches, and the latest have drawn nothing.
+    pub fn are_unanswered(&self) -> bool {
+        usize::from(self.count) < FIRST_BURST && self.misses >= MOST_MISSES / 4
     }
 
     /// How many are sent in this second.
@@ -201,6 +211,17 @@ impl Listed {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
         }
+    }
+
+    /// How much slower than the quickest branch the trace went that met the place's `hop`. Its gateway's flows differ by the
+    /// branches, however late it answers. Members can vary that lateness, so no more counts than some station has shown.
+    pub(super) fn detour_of_trace(&self, place: &Place, hop: Micros) -> Micros {
+        let by_echo = place.gateway.get().filter(|_| place.way.is_some_and(|way| way.query.echo));
+        let gap = by_echo.zip(place.flows.least()).map(|(by_echo, quickest)| by_echo - quickest);
+        // The branches of a long last link lie past the hop.
+        let gap = gap.filter(|&gap| gap > place.facts.last_link + Micros::NOISE && gap * 5 <= hop);
+        let widest = || self.stations.values().map(|it| it.flows.width()).max();
+        gap.and_then(|gap| Some(gap.min(widest()?))).unwrap_or_default()
     }
 
     pub(super) fn has_branches(&self) -> bool {

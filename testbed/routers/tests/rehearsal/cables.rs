@@ -1,0 +1,59 @@
+//! Cables of unequal length side by side, and slow routers, which draw much the same replies.
+
+use super::*;
+
+fn errors(seed: u64, members: usize) -> Vec<String> {
+    let mut misses = misses(seed, members, Mode::Unequal).0;
+    misses.retain(|it| !it.starts_with("slow") && !it.starts_with("load"));
+    misses
+}
+
+fn gains(seed: u64) -> Vec<String> {
+    errors(seed, 20).into_iter().filter(|it| it.starts_with("gain")).collect()
+}
+
+/// In the first the provider's word on a link seems to prove it. In the second the gateway is flooded.
+#[test]
+fn signers_list_no_slowness_for_a_router_that_answers_by_the_slower_cable() {
+    for seed in [22067, 22048] {
+        assert_eq!(errors(seed, 8), [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_branch_with_a_router_more_is_not_taken_for_a_quicker_one_behind_a_flood() {
+    assert_eq!(errors(22013, 8), [""; 0]);
+}
+
+#[test]
+fn watchers_take_no_cable_for_a_gateways_delay() {
+    assert_eq!(errors(22067, 20), [""; 0]);
+}
+
+#[test]
+fn a_flooded_gateway_that_answers_by_the_slower_cable_does_not_end_the_search_for_the_quicker() {
+    assert_eq!(gains(22088), [""; 0]);
+}
+
+/// The hop before it has tenants, and one sender's probes of their gateways take all its errors.
+#[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable() {
+    assert_eq!(gains(22096), [""; 0], "open bug 5.7");
+}
+
+/// The hop before it is flooded in the first, and short of errors in the second.
+#[test]
+fn a_liar_that_slows_its_gateway_gains_nothing_by_a_slower_cable() {
+    for seed in [22025, 22060] {
+        assert_eq!(gains(seed), [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 44.1")]
+fn a_sender_whose_route_avoids_a_listed_slow_router_credits_the_whole_distance() {
+    let errors = errors(22006, 8);
+    assert!(errors.iter().all(|it| it.starts_with("late") && it.contains("SlowHop")), "{errors:#?}");
+    assert!(errors.is_empty(), "open bug 44.1: {errors:#?}");
+}
