@@ -146,9 +146,8 @@ impl<S: Suite> Simulation<S> {
             for &id in &honest {
                 // One that would be fair but for a neighbour's queue has nothing left to wait for.
                 let is_queued = |core: &&Core<S, _>| core.reasons().eq([Reason::Uplink]);
-                if self.core(id).filter(is_queued).is_some_and(|core| core.health().refusal.is_none()) {
-                    ready_ns[id.index()].get_or_insert(self.now_ns() - began_ns);
-                }
+                is_timed[id.index()] |=
+                    self.core(id).filter(is_queued).is_some_and(|core| core.health().refusal.is_none());
                 is_timed[id.index()] |= self
                     .core(id)
                     .is_some_and(|core| core.serves_peers_late() && core.health().refusal.is_none());
