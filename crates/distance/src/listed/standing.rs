@@ -361,6 +361,9 @@ impl Listed {
         let (now, tally) = (self.now, &mut self.tally);
         let sweep = self.sweeps.stations.period.max(SHORTEST_SWEEP);
         tally.sweeps = (tally.sweeps.0 + (now - tally.sweeps.1).div_duration_f64(sweep), now);
+        if !self.has_started && self.surveys.are_awaited && self.pace.is_small() {
+            (tally.sweeps.0, tally.began) = (0.0, now);
+        }
         let stragglers = STRAGGLERS.iter().rfind(|it| tally.sweeps.0 >= it.0).map_or(0.0, |it| it.1);
         let [waiting, unproven, doubted, done] =
             [Progress::Waiting, Progress::Unproven, Progress::Doubted, Progress::Done]
@@ -368,7 +371,12 @@ impl Listed {
         let deaf_to = if self.hearing.is_deaf() { waiting + unproven + doubted + done } else { 0.0 };
         let is_unsettled = now < tally.moved.1 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
         let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
-        if !self.has_started && waiting <= stragglers && unproven < BLIND_SHARE && has_access {
+        if !self.has_started
+            && !self.surveys.are_awaited
+            && waiting <= stragglers
+            && unproven < BLIND_SHARE
+            && has_access
+        {
             self.has_started = true;
 
             self.pace.budget.fair = true;

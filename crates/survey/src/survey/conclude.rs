@@ -7,8 +7,8 @@ use evencast_distance::{Micros, Ttl};
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
-use super::{HUNTING_TIME, Inquiry, OnGap, Outcome, WITNESSES};
-use crate::{Blind, Claim, Door, Hints, Proof, Shortfall};
+use super::{Inquiry, Outcome, WITNESSES};
+use crate::{Blind, Claim, Door, Gap, Hints, Proof, Shortfall};
 
 /// A sender that comes by another way than the surveyor's is credited at most this much too much, by a
 /// beacon that is close. The second holds where only the last router lies unproven in between.
@@ -17,51 +17,36 @@ const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
 const FLOWS: u8 = 8;
 /// How many hops before the anchor are tried for a beacon, and after the cut for one that answers.
 const REACH: u8 = 4;
-/// A gap is tested in this many rounds, by repeats from this one on.
-const TESTS: (u8, u8) = (6, 32);
-/// The probes in each round. Some 22 voters see the gap, and miss a flood that leaks one probe in a hundred once in
-/// 2,800 times. A thorough survey has fewer errors to spare, and is made again soon.
-const IN_A_ROUND: [u8; 2] = [6, 3];
 
 impl Inquiry {
-    pub fn probes_sent(&self) -> u32 {
-        self.evidence.probes_sent()
-    }
-
-    /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey hunts.
+    /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey presses on.
     pub(super) fn survey(&mut self) -> Known<Outcome> {
-        if self.on_gap == OnGap::Hunt && self.evidence.hunts_to == Ttl::ZERO {
+        if self.gap.is_some_and(|it| it.hides_anchor) && self.evidence.hunts_to == Ttl::ZERO {
             self.start_hunt()?;
         }
-        let (mut outcome, flow) = (self.conclude()?, self.flow());
+        let concluded = self.concluded.map_or_else(|| self.conclude(), Ok)?;
+        let (mut outcome, flow) = (*self.concluded.insert(concluded), self.flow());
         let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
         let place = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
         let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
-        let hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
-        let mut gap: Vec<_> = hops.filter(|&hop| self.evidence.is_silent(hop)).take(2).collect();
+        let mut hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
+        let hides_anchor = hops.any(|hop| self.evidence.is_silent(hop));
         // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
-        let has_gateway = matches!(outcome.claim.proof, Proof::Blind(it) if it.door != Door::Swallowed);
-        outcome.claim.is_close &= gap.is_empty() || has_gateway;
-        // The target may have overstated its depth, and the claim covers its neighbours too.
-        self.evidence.hunts_from = self.evidence.hunts_from.min(outcome.anchor - WITNESSES);
+        let has_gateway = outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
+        outcome.claim.is_close &= !hides_anchor || has_gateway;
+        if self.gap.is_some() {
+            // The target may have overstated its depth, and the claim covers its neighbours too.
+            self.evidence.hunts_from = outcome.anchor - WITNESSES;
+            self.evidence.hunts_to = self.evidence.hunts_to.max(outcome.anchor);
+        }
         let (rise, passed_over) = self.rise(&outcome)?;
         outcome.claim.rise = rise;
-        gap.extend(passed_over.into_iter().map(|depth| flow.at(depth)).take(2 - gap.len()));
-        match self.on_gap {
-            _ if gap.is_empty() => return Ok(outcome),
-            OnGap::Hunt => return Ok(outcome),
-            OnGap::Stop => {}
-            OnGap::Test => {
-                let width = IN_A_ROUND[usize::from(self.plan.is_thorough)];
-                for first in (0..TESTS.0).map(|round| TESTS.1 + round * width).filter(|_| !self.is_hurried) {
-                    let tests =
-                        (first..first + width).map(|it| gap[usize::from(it) % gap.len()].repeated(it));
-                    let replies = all(tests.map(|it| self.evidence.get(it)))?;
-                    outcome.claim.hints.is_flooded |= replies.iter().flatten().any(Heard::expired);
-                }
-            }
-        }
-        outcome.claim.hints.has_gap = true;
+        let silent = if hides_anchor { Some(outcome.anchor + 1) } else { passed_over };
+        outcome.claim.gap = silent.filter(|_| self.gap.is_none()).map(|silent| Gap {
+            after: Ttl::FIRST.to(silent - 1).rev().find_map(|depth| self.evidence.known_hop(depth)),
+            hides_anchor,
+            has_leaked: false,
+        });
         Ok(outcome)
     }
 
@@ -75,7 +60,6 @@ impl Inquiry {
         self.evidence.hunts_from = last - 1 - WITNESSES;
         // A pin needs no proof of the last router.
         self.evidence.hunts_to = (last - u8::from(self.plan.pinned.is_some())).max(Ttl::FIRST);
-        (self.deadline, self.is_hurried) = (self.deadline + HUNTING_TIME, false);
         Ok(())
     }
 
@@ -159,9 +143,8 @@ impl Inquiry {
         let far_end = if goes_on { own.or(last) } else { last.into_iter().chain(own).min() };
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
-        let hints =
-            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on, ..Hints::default() };
-        let claim = Claim { proof, beacon: beacon.map(|it| it.0), is_close, hints, rest, rise: Micros::ZERO };
+        let hints = Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on };
+        let claim = Claim { beacon: beacon.map(|it| it.0), is_close, hints, rest, ..Claim::bare(proof) };
         Ok(Outcome { claim, last, cut: end, real, anchor: depth })
     }
 

@@ -21,18 +21,19 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
 use ipnet::Ipv4Net;
 
+pub(crate) use evidence::Pressure;
 use evidence::{Evidence, Known};
 pub(crate) use limits::Limits;
-pub(crate) use rise::{WITNESSES, rise};
+use rise::WITNESSES;
 pub use standalone::{HopReport, Report, Standing, Survey};
 
 use crate::defence::Defences;
-use crate::{Claim, Proof};
+use crate::{Claim, Gap, Proof};
 
 /// A node's surveys wait for each other at the routers that they share.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// For one that hunts for replies in a flood.
-pub(crate) const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
+const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
@@ -79,23 +80,16 @@ pub(crate) fn could_share_a_link(a: Ipv4Addr, b: Ipv4Addr) -> bool {
     cut::around(a, 16).contains(&b)
 }
 
-/// What a survey does about silent hops that cut it short.
-#[derive(PartialEq, Eq)]
-pub(crate) enum OnGap {
-    Stop,
-    /// Tries them a few more times, to tell a flood from a router that never answers.
-    Test,
-    /// Keeps trying until each probe gets through.
-    Hunt,
-}
-
 pub(crate) struct Inquiry {
     plan: Plan,
     evidence: Evidence,
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
-    pub on_gap: OnGap,
+    /// It presses on through this gap, which an earlier survey has met.
+    gap: Option<Gap>,
+    /// All but the rise, once that is known.
+    concluded: Option<Outcome>,
 }
 
 impl Inquiry {
@@ -105,8 +99,26 @@ impl Inquiry {
             plan,
             deadline: now + TIME_LIMIT,
             is_hurried: false,
-            on_gap: OnGap::Stop,
+            gap: None,
+            concluded: None,
         }
+    }
+
+    /// One that repeats its probes until they get through `gap`, at the pace of [`Self::set_pressure`].
+    pub fn through(gap: Gap, plan: Plan, now: Instant) -> Self {
+        Self { gap: Some(gap), deadline: now + HUNTING_TIME, ..Self::new(plan, now) }
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.evidence.pressure = pressure;
+    }
+
+    pub fn is_pressing(&self) -> bool {
+        self.gap.is_some()
+    }
+
+    pub fn has_leaked(&self) -> bool {
+        self.evidence.has_leaked
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -130,12 +142,7 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        outcome.or((now >= self.deadline).then(|| {
-            // Floods leave all of a node's surveys waiting at the few routers that answer, so this vote is not final.
-            let mut outcome = Outcome::bare(Proof::Nothing, self.plan.target);
-            outcome.claim.hints.has_gap = self.on_gap == OnGap::Test;
-            outcome
-        }))
+        outcome.or((now >= self.deadline).then(|| Outcome::bare(Proof::Nothing, self.plan.target)))
     }
 
     fn reason<T>(

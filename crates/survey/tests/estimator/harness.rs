@@ -194,7 +194,7 @@ impl Venue {
                 Output::Note { to, bytes } => {
                     assert!(bytes.len() <= evencast_distance::MAX_NOTE_BYTES);
                     self.notes += 1;
-                    if let Some(Note::Votes { votes, .. }) = Note::decode(&bytes) {
+                    if let Some(Note::Found(votes)) = Note::decode(&bytes) {
                         self.votes += votes.len();
                     }
                     let to = HostId(to.0.into());

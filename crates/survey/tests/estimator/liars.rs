@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_netmodel::{Behaviour, Broadcast, HostId, Profile};
-use evencast_survey::note::{Note, Vote};
+use evencast_survey::note::{Note, Word};
 use evencast_survey::{Blind, Claim, Defence, Door, Proof, Standing};
 use evencast_types::NodeId;
 
@@ -87,8 +87,7 @@ fn error_under_false_votes(adapt: impl Fn(evencast_survey::Distances) -> evencas
     let (near, far) = (others().min_by_key(distance).unwrap(), others().max_by_key(distance).unwrap());
     let (address, gateway) = (network.host(near).address, network.subnet_of(far).gateway);
     let claim = Claim::bare(Proof::Blind(Blind { address: gateway, door: Door::Echo }));
-    let note =
-        Note::Votes { fair: true, votes: vec![Vote { first: address, last: address, claim }] }.encode();
+    let note = Note::Found(vec![Word { first: address, last: address, claim }]).encode();
 
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
@@ -123,7 +122,13 @@ fn alarms_from_every_colluder_at_once_start_no_storm() {
             // Every node has orders waiting and none is sent, so each might think itself the only busy one.
             venue.input(node, |node, now| node.handle_demand(now));
             (0..22).for_each(|liar| {
-                venue.input(node, |node, now| node.handle_note(now, NodeId(liar), &Note::Alarm.encode()))
+                venue.input(node, |node, now| {
+                    node.handle_note(
+                        now,
+                        NodeId(liar),
+                        &evencast_distance::listed::note::Note::Alarm.encode(),
+                    )
+                })
             });
         }
         venue.run(Duration::from_secs(1));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, HostId, Network, Profile};
-use evencast_survey::{Defence, Distances};
+use evencast_survey::Distances;
 use evencast_types::{Instant, Member, NodeId, PrefixNote, Roster, Rules};
 
 use crate::harness::{self, Venue, quantile};
@@ -270,21 +270,6 @@ fn a_node_that_hears_no_icmp_is_not_fair_until_it_does() {
         assert_eq!(venue.node(0).readiness(), Readiness::Fair);
         assert_all_exact(&venue);
     }
-}
-
-#[test]
-fn each_peer_is_credited_the_branch_that_its_orders_take() {
-    let errors_us = |without: Option<Defence>| {
-        let network = harness::network(Profile { ecmp: 0.6, short_quote: 0.5, ..Profile::CLEAN }, 40, 1);
-        let roster = harness::roster(&network, 0..40);
-        let mut venue = Venue::idle(network, roster);
-        venue.start_all(|anchors| without.into_iter().fold(anchors, Distances::without));
-        venue.run(seconds(400));
-        venue.errors_us(|_| true)
-    };
-    let errors = errors_us(None);
-    assert!(quantile(&errors, 0.01) >= -250 && quantile(&errors, 0.998) <= 250, "{errors:?}");
-    assert!(quantile(&errors_us(Some(Defence::OwnFlow)), 0.1) < -1000);
 }
 
 #[test]

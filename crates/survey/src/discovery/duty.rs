@@ -1,0 +1,278 @@
+//! The surveys that this node makes as a watcher, and their pace.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_distance::Micros;
+use evencast_distance::probe::{Heard, Query};
+use evencast_types::Instant;
+use rand::Rng;
+
+use super::lot::{Lot, Stage, Ward, lot_of};
+use super::{Discovery, Purpose};
+use crate::note::Word;
+use crate::survey::{Inquiry, Outcome, Plan, Pressure};
+use crate::{Claim, Gap, Proof};
+
+/// With waits for rate limits and silent hops.
+const SLOWEST_SURVEY: Duration = Duration::from_secs(30);
+/// In a tiny venue every route passes the same few routers, so more at once would only wait for each other.
+const MOST_RUNNING: [usize; 2] = [24, 5];
+/// A subnet may have been renumbered.
+const REVIEW: Duration = Duration::from_secs(3600);
+/// No sender can trace a member that has no blind address, so it is surveyed again after so many turns, or seconds.
+const UNTRACEABLE_REVIEW: u32 = 60;
+/// After a survey that has seen nothing.
+const RETRY: Duration = Duration::from_secs(20);
+/// On each side of a lot, in order of address.
+const STRANGERS: usize = 2;
+/// Probes a second from all who press on at one silent hop: until a reply has leaked, and after that.
+const POOLS: [f64; 2] = [40.0, 220.0];
+/// A flood that lets one probe in a hundred through stops the first number of the whole crew's once in 3,000 times,
+/// and the second of one watcher's once in 150.
+const TRIES: [usize; 2] = [800, 500];
+/// One more watcher presses on after each such time, in case colluders only say that they do.
+const RELIEF: Duration = Duration::from_secs(30);
+
+pub(super) struct Running {
+    id: u32,
+    inquiry: Inquiry,
+    pub wake: Instant,
+}
+
+impl Running {
+    fn target(&self) -> Ipv4Addr {
+        *self.inquiry.plan().target.ip()
+    }
+}
+
+impl Lot {
+    /// The gaps that hide any of its members.
+    fn gaps(&self) -> impl Iterator<Item = Gap> + Clone {
+        let hides =
+            |word: &&Word| self.wards.iter().any(|it| it.stage == Stage::Hidden && word.covers(it.address));
+        self.words.iter().map(|it| &it.1).filter(hides).filter_map(|it| it.claim.gap)
+    }
+
+    pub fn has_leaked(&self) -> bool {
+        self.gaps().any(|it| it.has_leaked)
+    }
+}
+
+impl Discovery {
+    /// How long one seat has for its surveys of so many lots. What limits it is the router before the last, which gets
+    /// 4 to 15 probes from each survey and may lead to a few dozen lots. The backbone's load grows with all of them.
+    pub(super) fn turn_for(lots: usize, members: usize) -> Duration {
+        // Where members crowd into a few lots, those crowd behind a few routers.
+        let lots = lots.max((members / 3).min(lots * 4)) as u32;
+        Duration::from_millis(300) + Duration::from_millis(20) * lots.min(200)
+    }
+
+    /// Watchers survey one after another, and each only if those before it have not settled the member.
+    fn turn_at(&self, lot: &Lot, nth: usize) -> Instant {
+        let (ward, crew) = (&lot.wards[nth], self.quorum.crew());
+        let Some(seat) = lot.own_seat else {
+            return ward.opened_at
+                + Duration::from_millis(300).mul_f64(self.peers_up.len() as f64 * lot.luck);
+        };
+        // Everyone watches every lot of a tiny venue, in the same order, so each member's turns begin at another seat.
+        let seat = if self.is_tiny() { (seat + ward.id.index() * crew) % lot.watchers.len() } else { seat };
+        // The later seats are seldom needed, so they wait to hear, and then follow each other closely.
+        let turns = if seat < crew { seat as f64 } else { (seat + crew) as f64 / 2.0 };
+        let pause = Duration::from_secs(if seat < crew {
+            0
+        } else if self.is_tiny() {
+            20
+        } else {
+            2
+        });
+        ward.opened_at + pause + self.turn.mul_f64(turns + lot.luck)
+    }
+
+    /// From a ward's opening until every watcher has had its turn.
+    pub(super) fn patience(&self) -> Duration {
+        self.turn * 21 + SLOWEST_SURVEY
+    }
+
+    /// The survey that this node owes the ward, with the gap that it is to press on through.
+    fn owed(&self, lot: &Lot, nth: usize) -> Option<Option<Gap>> {
+        let ward = Some(&lot.wards[nth]).filter(|it| it.id != self.me)?;
+        let crew = self.quorum.crew() as u32;
+        let Some(own) = lot.claim(self.me, ward.address) else {
+            let is_needed = match ward.stage {
+                Stage::Open | Stage::Unwatched => true,
+                Stage::Hidden => ward.cut_short.count_ones() < crew + 2,
+                Stage::Settled => {
+                    ward.is_wanted || (self.is_tiny() && ward.finding.as_ref().is_some_and(|it| !it.is_close))
+                }
+            };
+            return (is_needed && self.now >= self.turn_at(lot, nth)).then_some(None);
+        };
+        if let Some(gap) = own.gap.filter(|_| self.pressed.contains(&ward.address)) {
+            let ahead = (ward.cut_short & ((1 << lot.own_seat?) - 1)).count_ones();
+            let relief = (self.now - ward.opened_at).div_duration_f64(RELIEF) as u32;
+            return (ahead < crew.saturating_sub(ward.done.count_ones()).max(crew / 2) + relief)
+                .then_some(Some(gap));
+        }
+        (self.now >= ward.review_at).then_some(None)
+    }
+
+    pub(super) fn begin_surveys(&mut self) {
+        self.running.retain(|it| !it.inquiry.is_pressing() || self.pressed.contains(&it.target()));
+        let mut due = Vec::new();
+        for lot in self.lots.values() {
+            let is_own = |&nth: &usize| lot.own_seat.is_some() || lot.wards[nth].stage == Stage::Unwatched;
+            let owed =
+                (0..lot.wards.len()).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
+            let owed = owed.take(if self.is_tiny() { usize::MAX } else { 1 });
+            due.extend(owed.map(|(nth, gap)| (self.turn_at(lot, nth), lot.wards[nth].address, gap)));
+        }
+        due.sort_by_key(|it| it.0);
+        for (_, address, gap) in due {
+            // One survey may cover the rest of its lot. But all of a tiny venue's subnets may lie in one.
+            let clashes = |it: &Running| match self.is_tiny() {
+                true => it.target() == address,
+                false => lot_of(it.target()) == lot_of(address),
+            };
+            let calm = self.running.iter().filter(|it| !it.inquiry.is_pressing()).count();
+            if (gap.is_some() || calm < MOST_RUNNING[usize::from(self.is_tiny())])
+                && !self.running.iter().any(clashes)
+            {
+                self.begin(address, gap);
+            }
+        }
+        self.ended.clear();
+        if self.running.is_empty() && self.census.open == 0 {
+            self.limits.rest();
+        }
+        for nth in 0..self.running.len() {
+            if self.running[nth].inquiry.is_pressing() {
+                let pressure = self.pressure(self.running[nth].target());
+                self.running[nth].inquiry.set_pressure(pressure);
+            }
+        }
+    }
+
+    /// The hidden members whose watchers press on now: one in each lot, and one for each anchor that only has to be shown
+    /// prompt, since that will hold for all behind it.
+    pub(super) fn choose_pressed(&mut self) {
+        let mut anchors = self.cleared_anchors();
+        let mut is_next = |ward: &&Ward| {
+            let anchor = ward.finding.as_ref().and_then(|it| it.sole_anchor());
+            ward.stage == Stage::Hidden && anchor.is_none_or(|it| anchors.insert(it))
+        };
+        let next = self.lots.values().filter_map(|lot| lot.wards.iter().find(&mut is_next));
+        self.pressed = next.map(|it| it.address).collect();
+    }
+
+    /// Silence that begins past the same router may hide the same one, so those lots share a budget.
+    fn pressure(&self, target: Ipv4Addr) -> Pressure {
+        let own: Vec<_> = self.lots[&lot_of(target)].gaps().map(|it| it.after).collect();
+        let lots = self.pressed.iter().map(|&it| &self.lots[&lot_of(it)]);
+        let alike: Vec<_> = lots.filter(|lot| lot.gaps().any(|it| own.contains(&it.after))).collect();
+        let (has_leaked, crew) =
+            (alike.iter().any(|it| it.has_leaked()), self.quorum.crew() * alike.len().max(1));
+        Pressure {
+            gap: Duration::from_secs_f64(crew as f64 / POOLS[usize::from(has_leaked)]),
+            tries: if has_leaked { TRIES[1] } else { (TRIES[0] / crew).max(16) } as u16,
+        }
+    }
+
+    fn begin(&mut self, address: Ipv4Addr, gap: Option<Gap>) {
+        let wards = &self.lots[&lot_of(address)].wards;
+        let Some(id) = wards.iter().find(|it| it.address == address && it.id != self.me).map(|it| it.id)
+        else {
+            return;
+        };
+        let Some(member) = self.roster.member(id) else { return };
+        let below = self.lots.range(..lot_of(address)).rev().take(STRANGERS);
+        let above = self.lots.range(lot_of(address)..).skip(1).take(STRANGERS);
+        let mut strangers: Vec<_> = below.chain(above).map(|it| it.1.wards[0].address).collect();
+        strangers.sort_by_key(|it| it.to_bits() ^ address.to_bits());
+        let pin = self.roster.note_on(id).filter(|note| note.pinned);
+        let plan = Plan {
+            target: member.address,
+            is_thorough: self.is_tiny() || self.lots[&lot_of(address)].own_seat.is_none(),
+            source: *self.source.ip(),
+            own_subnet: self.home.subnet,
+            claimed_gateway: member.gateway,
+            pinned: pin.map(|note| note.prefix.trunc()),
+            last_link: pin.and_then(|note| note.last_link).map(Micros::there_and_back),
+            neighbours: wards.iter().map(|it| it.address).filter(|&other| other > address).collect(),
+            strangers,
+            dice: self.rng.random(),
+            defences: self.defences,
+        };
+        let mut inquiry = match gap {
+            Some(gap) => Inquiry::through(gap, plan, self.now),
+            None => Inquiry::new(plan, self.now),
+        };
+        let is_before = |it: &mut Running| (lot_of(address)..address).contains(&it.target());
+        self.ended.extract_if(.., is_before).for_each(|earlier| inquiry.inherit(earlier.inquiry));
+        self.limits.forget_old(self.now);
+        self.surveys += 1;
+        self.running.push(Running { id: self.surveys, inquiry, wake: self.now });
+    }
+
+    pub(super) fn handle_survey(&mut self, survey: u32, query: Query, heard: Option<Heard>) {
+        if let Some(running) = self.running.iter_mut().find(|it| it.id == survey) {
+            running.inquiry.handle_answer(self.now, query, heard, &mut self.limits);
+            running.wake = self.now;
+        }
+    }
+
+    pub(super) fn advance_surveys(&mut self) {
+        let now = self.now;
+        while let Some(nth) = self.running.iter().position(|it| it.wake <= now) {
+            let running = &mut self.running[nth];
+            let (id, target) = (running.id, running.target());
+            let send = |query, patience| self.prober.send(now, query, patience, Purpose::Survey(id));
+            if let Some(outcome) = running.inquiry.advance(now, &mut self.limits, send) {
+                self.ended.push(self.running.remove(nth));
+                self.finish(target, outcome);
+                continue;
+            }
+            running.wake = running.inquiry.poll_timeout();
+            if running.inquiry.has_leaked() {
+                self.tell_of_leak(target);
+            }
+        }
+    }
+
+    fn tell_of_leak(&mut self, target: Ipv4Addr) {
+        let words = self.lots[&lot_of(target)].words.iter();
+        let Some(&(_, mut word)) = words.rev().find(|it| it.0 == self.me && it.1.covers(target)) else {
+            return;
+        };
+        if word.claim.gap.as_mut().is_some_and(|gap| !std::mem::replace(&mut gap.has_leaked, true)) {
+            self.say(word);
+        }
+    }
+
+    fn finish(&mut self, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
+        let wait = match claim.proof {
+            Proof::Blind(_) | Proof::OnLink => REVIEW,
+            Proof::Upstream(_) => self.turn.max(Duration::from_secs(1)) * UNTRACEABLE_REVIEW,
+            Proof::Nothing => RETRY.max(self.turn * UNTRACEABLE_REVIEW / 2),
+        };
+        let (word, review_at) =
+            (Word { first, last, claim }, self.now + wait.mul_f64(self.rng.random_range(0.7..1.3)));
+        let lot = self.lots.get_mut(&lot_of(first)).expect("a survey ends with its member");
+        lot.wards.iter_mut().filter(|it| word.covers(it.address)).for_each(|it| it.review_at = review_at);
+        // A flood cannot undo a proof.
+        let is_proof = |it: &Claim| it.blind().is_some() && it.gap.is_none();
+        if is_proof(&claim) || !lot.claim(self.me, first).is_some_and(is_proof) {
+            self.say(word);
+        }
+        self.review_at = self.now;
+    }
+
+    /// The roster has changed.
+    pub(super) fn end_stale_surveys(&mut self) {
+        let is_kept = |it: &Running| {
+            let mut wards = self.lots.get(&lot_of(it.target())).into_iter().flat_map(|lot| &lot.wards);
+            wards.any(|ward| ward.address == it.target() && ward.opened_at < self.now)
+        };
+        self.running.retain(is_kept);
+    }
+}
