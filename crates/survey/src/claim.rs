@@ -65,6 +65,8 @@ pub struct Hints {
     pub parent: Option<Ipv4Addr>,
     /// The length of the prefix that the blind addresses imply.
     pub prefix_len: Option<u8>,
+    /// With no blind address: one that stops where the member's route does, but is not proven to. It can only cap a credit.
+    pub end: Option<Blind>,
     /// Hops answer past the router that swallows the blind address.
     pub goes_on: bool,
 }

@@ -34,7 +34,7 @@ impl Distances {
         let discovery = Some(Box::new(Discovery::new(me, roster.clone(), seed, saved, now)));
         let listed = Listed::new(me, roster.clone(), seed, now);
         let mut node = Self { me: Some(me), discovery, ..Self::around(listed, roster) };
-        node.discover(now, |_| ());
+        node.discover(now, |_, _| ());
         node
     }
 
@@ -59,7 +59,7 @@ impl Distances {
     pub fn set_own_subnet(&mut self, now: Instant, subnet: Ipv4Net) {
         // A mask with no room for a broadcast address says nothing of who else is behind the router.
         if subnet.prefix_len() <= 30 {
-            self.discover(now, |it| it.set_own_subnet(subnet));
+            self.discover(now, |it, _| it.set_own_subnet(subnet));
         }
     }
 
@@ -71,9 +71,9 @@ impl Distances {
     }
 
     /// Gives discovery an input, and the tracker whatever comes of it.
-    fn discover(&mut self, now: Instant, input: impl FnOnce(&mut Discovery)) {
+    fn discover(&mut self, now: Instant, input: impl FnOnce(&mut Discovery, &Listed)) {
         let Some(discovery) = &mut self.discovery else { return };
-        input(discovery);
+        input(discovery, &self.listed);
         if !Arc::ptr_eq(&self.sites, discovery.sites_to_time()) {
             self.sites = discovery.sites_to_time().clone();
             self.listed.set_roster(now, self.sites.clone());
@@ -109,7 +109,7 @@ impl Estimator for Distances {
     fn set_roster(&mut self, now: Instant, roster: Arc<Roster>) {
         let old = std::mem::replace(&mut self.roster, roster.clone());
         if self.discovery.is_some() {
-            return self.discover(now, |it| it.set_roster(now, roster));
+            return self.discover(now, |it, _| it.set_roster(now, roster));
         }
         let address_in = |roster: &Roster, id| roster.member(id).map(|member| *member.address.ip());
         self.leads.retain(|&peer, _| address_in(&old, peer) == address_in(&roster, peer));
@@ -156,7 +156,7 @@ impl Estimator for Distances {
         if self.stale_since.is_some() {
             self.follow_leads(now);
         }
-        self.discover(now, |it| it.handle_timeout(now));
+        self.discover(now, |it, listed| it.handle_timeout(now, listed));
         self.listed.handle_timeout(now);
     }
 

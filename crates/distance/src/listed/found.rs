@@ -1,10 +1,11 @@
 //! What differs for sites that watchers have found, and that no signer vouches for.
 
-use evencast_types::{Instant, PrefixNote};
+use evencast_types::{Instant, NodeId, PrefixNote};
 
 use super::Listed;
 use super::exit::Exit;
-use crate::Micros;
+use super::places::Place;
+use crate::{Micros, Ttl};
 
 /// So much of the round trip past this host's exit is put down to its access link and to noise.
 const SPARED: Micros = Micros(800);
@@ -39,12 +40,31 @@ impl Listed {
         Exit { length: None, to_hop: None, to_anchor: None, ..exit }
     }
 
+    fn unvouched_link(&self) -> Option<Micros> {
+        self.me
+            .and_then(|me| self.roster.found_site(me))
+            .and(self.uplink.least())
+            .filter(|_| self.exit.length.is_none())
+    }
+
     /// All of such a link may be an outward queue that has always stood. Half of that is in every credit already.
     pub(super) fn unvouched_margin(&self) -> Micros {
-        let is_unvouched =
-            self.exit.length.is_none() && self.me.and_then(|me| self.roster.found_site(me)).is_some();
-        let Some(least) = self.uplink.least().filter(|_| is_unvouched) else { return Micros::ZERO };
-        Micros::of((self.surveys.past_exit.map_or(least, |past| past.min(least)) - SPARED).one_way())
+        let link = self.unvouched_link().unwrap_or_default();
+        Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - SPARED).one_way())
+    }
+
+    pub fn has_unvouched_margin(&self) -> bool {
+        self.unvouched_link() > Some(SPARED) && self.tally.has_neighbours()
+    }
+
+    /// No roster says who else is behind a router with members, so the credit must show it.
+    pub(super) fn is_short_of_exit(&self, place: &Place) -> bool {
+        let exit = self.unvouched_link().filter(|_| self.exit.is_above);
+        exit.is_some_and(|exit| place.standing.credit < Some(exit - Micros::NOISE))
+    }
+
+    pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {
+        self.places[&self.peers.get(peer.index())?.place?].depth
     }
 
     /// A broadcast address may stand in for a gateway that answers nothing.

@@ -171,7 +171,11 @@ impl Listed {
     }
 
     fn is_outside(&self, peer: NodeId) -> bool {
-        self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(|it| !self.places[&it].is_inside())
+        self.peers
+            .get(peer.index())
+            .and_then(|it| it.place)
+            .map(|it| &self.places[&it])
+            .is_some_and(|it| !it.is_inside() && !self.is_short_of_exit(it))
     }
 
     fn sends_alone(&self) -> bool {

@@ -203,7 +203,7 @@ impl Listed {
     /// Why the place's credit may be wrong, if it has been timed.
     fn doubted(&self, place: &Place) -> Option<Cause> {
         let is_silent = |station| self.stations[&station].misses >= MOST_MISSES;
-        let has_only_anchors = !place.facts.has_gateway && place.facts.in_line.is_none();
+        let has_only_anchors = !place.facts.is_blind && place.facts.in_line.is_none();
         let hop = place.way.and_then(|way| way.rtt).filter(|_| place.anchor().is_none());
         let holds_back = |anchor: &Anchor| {
             let station = &self.stations[&anchor.address];

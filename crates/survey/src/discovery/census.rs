@@ -20,6 +20,7 @@ const BLIND_SHARE: f64 = 0.4;
 pub(crate) struct Census {
     /// The members on whom more words are to come.
     pub(super) open: usize,
+    pub has_found_most: bool,
     pub holds_start: bool,
     /// Watchers are pressing on through a flood, or through what may be one.
     pub is_pressing: bool,
@@ -33,28 +34,30 @@ impl Discovery {
         let share = |count: usize| count as f64 / members.saturating_sub(1).max(1) as f64;
         // Any member can hide its own route or answer late, so as many as may be lying show nothing.
         let is_too_many = |count: usize| share(count.saturating_sub(liars_among(members))) > FAIR_DESPITE;
-        let has_tunnels = is_too_many(self.home.count_afar());
+        let has_tunnels = is_too_many(self.link.count_afar());
         let peers = || self.wards().filter(|it| it.id != self.me);
         let is_in_time = |ward: &Ward| self.now < ward.opened_at + self.patience();
-        let is_waiting = |ward: &&Ward| match self.home.is_neighbour(ward.id) {
-            _ if ward.finding.is_some() => false,
+        let is_waiting = |ward: &&Ward| match self.link.is_neighbour(ward.id) {
+            false if ward.is_unlisted_news => true,
+            _ if ward.finding.is_some() => {
+                let question = ward.finding.as_ref().and_then(|it| it.question());
+                question.is_some_and(|it| {
+                    self.inquests.get(&it).is_none_or(|it| it.answer.is_none() && it.rounds < 2)
+                })
+            }
             // Only the netmask may have put it on this link.
             true => is_in_time(ward) && (has_tunnels || lot_of(ward.address) != lot_of(*self.source.ip())),
             false => true,
         };
         let waiting = peers().filter(is_waiting).count();
-        let unproven = peers().filter(|it| it.finding.is_some() && self.sites.site(it.id).is_none()).count();
+        let unfound = peers().filter(|it| it.finding.is_none()).count();
+        let unproven = peers()
+            .filter(|it| it.finding.is_some() && !is_waiting(it) && self.sites.site(it.id).is_none())
+            .count();
         let is_short = |ward: &&Ward| {
-            let is_timed = |it: &evencast_types::PrefixNote| {
-                it.slow_hop.is_none() && ward.finding.as_ref().is_some_and(|it| it.sole_anchor().is_some())
-            };
-            ward.stage == Stage::Hidden
-                && (ward.is_provisional || ward.finding.is_none())
-                && !self.sites.site(ward.id).is_some_and(is_timed)
+            ward.stage == Stage::Hidden && self.sites.site(ward.id).is_none_or(|it| it.slow_hop.is_some())
         };
         let hidden = peers().filter(is_short).count();
-        let flooded =
-            peers().filter(is_short).filter(|it| self.lots[&lot_of(it.address)].has_leaked()).count();
 
         let age = self.now - self.began;
         let stragglers = match age {
@@ -68,22 +71,22 @@ impl Discovery {
             true => share(waiting + unproven) >= BLIND_SHARE,
             false => {
                 let is_surveying = self.is_tiny() && hidden + unproven > 0 && !self.running.is_empty();
-                share(waiting) > stragglers
-                    || share(unproven) >= BLIND_SHARE
-                    || is_surveying
-                    || self.has_unlisted_news
+                share(waiting) > stragglers || share(unproven) >= BLIND_SHARE || is_surveying
             }
         };
         let doubts = [
             (has_tunnels, "tunnels hide the routers on the way to its peers"),
             (is_too_many(unproven), "the distances of too many peers cannot be proven"),
             (share(waiting) > FAIR_DESPITE, "the sites of too many peers have yet to be found"),
-            (share(flooded) > FAIR_DESPITE, "floods hide the routers on the way to its peers"),
+            (share(hidden) > FAIR_DESPITE, "floods hide the routers on the way to its peers"),
         ];
         self.census = Census {
             open: self.wards().filter(|it| it.stage != Stage::Settled).count(),
-            holds_start: self.census.holds_start && (holds_start || !self.home.has_greeted_all()),
-            is_pressing: hidden > 0,
+            has_found_most: self.census.has_found_most
+                || !holds_start
+                || (!self.is_tiny() && (share(unfound) < FAIR_DESPITE || age >= self.turn * 14)),
+            holds_start: self.census.holds_start && (holds_start || !self.link.has_greeted_all()),
+            is_pressing: !self.pressed.is_empty(),
             trouble: doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble)),
         };
     }

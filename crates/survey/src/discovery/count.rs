@@ -105,7 +105,7 @@ impl Count<'_> {
         // Watchers may split between a gateway and a broadcast address, and a pin says that the latter is blind.
         let pinned = pin
             .map(|address| (Blind { address, door: Door::Swallowed }, self.seats(|it| it.blind().is_some())));
-        let (mut finding, seats, is_whole) = match agreed.or(pinned.filter(|it| are_most(it.1))) {
+        let (finding, seats, is_whole) = match agreed.or(pinned.filter(|it| are_most(it.1))) {
             Some((blind, seats)) => {
                 let parents = self
                     .among(seats)
@@ -134,8 +134,6 @@ impl Count<'_> {
                 (Finding { anchors, is_close, ..self.among(seats).describe(proof) }, seats, is_whole)
             }
         };
-        // The watchers on the member's own link see no router, and so say nothing of the hop before.
-        finding.hints.router.take_if(|_| finding.hints.parent.is_none());
         let is_firm = self.quorum.is_met_with_spares(seats) && seats.count_ones() * 3 >= seeing * 2;
         // Colluders may have set a rise, or watchers whose own routes have a long link or a filter.
         let is_plain = finding.rise == Micros::ZERO && !finding.hints.goes_on;
@@ -154,6 +152,11 @@ impl Count<'_> {
             router: router.flatten(),
             parent,
             prefix_len: self.by_support(|it| Some(it.hints.prefix_len)).first().and_then(|it| it.0),
+            end: self
+                .by_support(|it| it.hints.end)
+                .first()
+                .filter(|it| self.quorum.is_met(it.1))
+                .map(|it| it.0),
             goes_on: self.seats(|it| it.hints.goes_on).count_ones() as usize * 2 > self.claims.len(),
         };
         let mut rests: SmallVec<[_; SEATS + 1]> = self.claims.iter().filter_map(|it| it.1.rest).collect();

@@ -3,8 +3,8 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_distance::Micros;
 use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Cause, Estimator, Listed, Micros, NOTICEABLE, Verdict};
 use evencast_types::Instant;
 use rand::Rng;
 
@@ -20,9 +20,7 @@ const SLOWEST_SURVEY: Duration = Duration::from_secs(30);
 const MOST_RUNNING: [usize; 2] = [24, 5];
 /// A subnet may have been renumbered.
 const REVIEW: Duration = Duration::from_secs(3600);
-/// No sender can trace a member that has no blind address, so it is surveyed again after so many turns, or seconds.
-const UNTRACEABLE_REVIEW: u32 = 60;
-/// After a survey that has seen nothing.
+/// The least time between two surveys of one member.
 const RETRY: Duration = Duration::from_secs(20);
 /// On each side of a lot, in order of address.
 const STRANGERS: usize = 2;
@@ -79,13 +77,7 @@ impl Discovery {
         let seat = if self.is_tiny() { (seat + ward.id.index() * crew) % lot.watchers.len() } else { seat };
         // The later seats are seldom needed, so they wait to hear, and then follow each other closely.
         let turns = if seat < crew { seat as f64 } else { (seat + crew) as f64 / 2.0 };
-        let pause = Duration::from_secs(if seat < crew {
-            0
-        } else if self.is_tiny() {
-            20
-        } else {
-            2
-        });
+        let pause = if seat < crew { Duration::ZERO } else { Duration::from_secs(2) };
         ward.opened_at + pause + self.turn.mul_f64(turns + lot.luck)
     }
 
@@ -102,9 +94,7 @@ impl Discovery {
             let is_needed = match ward.stage {
                 Stage::Open | Stage::Unwatched => true,
                 Stage::Hidden => ward.cut_short.count_ones() < crew + 2,
-                Stage::Settled => {
-                    ward.is_wanted || (self.is_tiny() && ward.finding.as_ref().is_some_and(|it| !it.is_close))
-                }
+                Stage::Settled => ward.is_wanted,
             };
             return (is_needed && self.now >= self.turn_at(lot, nth)).then_some(None);
         };
@@ -118,7 +108,13 @@ impl Discovery {
     }
 
     pub(super) fn begin_surveys(&mut self) {
-        self.running.retain(|it| !it.inquiry.is_pressing() || self.pressed.contains(&it.target()));
+        let mut running = std::mem::take(&mut self.running);
+        running.retain(|it| match self.lots[&lot_of(it.target())].claim(self.me, it.target()) {
+            _ if it.inquiry.is_pressing() => self.pressed.contains(&it.target()),
+            None => self.ward_at(it.target()).is_some_and(|it| it.stage != Stage::Settled || it.is_wanted),
+            Some(_) => self.ward_at(it.target()).is_some_and(|it| it.review_at <= self.now),
+        });
+        self.running = running;
         let mut due = Vec::new();
         for lot in self.lots.values() {
             let is_own = |&nth: &usize| lot.own_seat.is_some() || lot.wards[nth].stage == Stage::Unwatched;
@@ -194,7 +190,7 @@ impl Discovery {
             target: member.address,
             is_thorough: self.is_tiny() || self.lots[&lot_of(address)].own_seat.is_none(),
             source: *self.source.ip(),
-            own_subnet: self.home.subnet,
+            own_subnet: self.link.subnet,
             claimed_gateway: member.gateway,
             pinned: pin.map(|note| note.prefix.trunc()),
             last_link: pin.and_then(|note| note.last_link).map(Micros::there_and_back),
@@ -252,19 +248,41 @@ impl Discovery {
     fn finish(&mut self, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
         let wait = match claim.proof {
             Proof::Blind(_) | Proof::OnLink => REVIEW,
-            Proof::Upstream(_) => self.turn.max(Duration::from_secs(1)) * UNTRACEABLE_REVIEW,
-            Proof::Nothing => RETRY.max(self.turn * UNTRACEABLE_REVIEW / 2),
+            // The routers may have been short of errors.
+            Proof::Upstream(_) => (self.now - self.began).clamp(RETRY.max(self.turn * 60), REVIEW),
+            Proof::Nothing => RETRY.max(self.turn * 30),
         };
         let (word, review_at) =
             (Word { first, last, claim }, self.now + wait.mul_f64(self.rng.random_range(0.7..1.3)));
         let lot = self.lots.get_mut(&lot_of(first)).expect("a survey ends with its member");
-        lot.wards.iter_mut().filter(|it| word.covers(it.address)).for_each(|it| it.review_at = review_at);
+        lot.wards
+            .iter_mut()
+            .filter(|it| word.covers(it.address))
+            .for_each(|it| (it.review_at, it.surveyed_at, it.credit_us) = (review_at, self.now, None));
         // A flood cannot undo a proof.
         let is_proof = |it: &Claim| it.blind().is_some() && it.gap.is_none();
         if is_proof(&claim) || !lot.claim(self.me, first).is_some_and(is_proof) {
             self.say(word);
         }
         self.review_at = self.now;
+    }
+
+    /// A member is surveyed again if its route has left its anchor, or has changed where a rise is held against it.
+    pub(super) fn heed_tracker(&mut self, listed: &Listed) {
+        for lot in self.lots.values_mut().filter(|it| it.own_seat.is_some()) {
+            for ward in lot.wards.iter_mut().filter(|it| it.review_at != Instant::NEVER) {
+                let Verdict { one_way_us, cause, .. } = listed.verdict(ward.id);
+                ward.credit_us = ward.credit_us.or(one_way_us);
+                let has_moved =
+                    ward.credit_us.zip(one_way_us).is_some_and(|it| it.0 > it.1 + NOTICEABLE.0 as u64);
+                let is_steep = self.sites.site(ward.id).is_some_and(|it| it.slow_hop.is_some());
+                if cause == Some(Cause::AnchorLeft) || (is_steep && has_moved) {
+                    let soonest =
+                        self.now.max(ward.surveyed_at + RETRY.max((ward.surveyed_at - self.began) / 4));
+                    ward.review_at = ward.review_at.min(soonest + (self.turn * 4).mul_f64(lot.luck));
+                }
+            }
+        }
     }
 
     /// The roster has changed.

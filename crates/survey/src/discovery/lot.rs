@@ -2,8 +2,8 @@
 
 use std::net::Ipv4Addr;
 
-use evencast_distance::Micros;
 use evencast_distance::listed::watch::lot::watchers;
+use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId, Roster};
 
 use super::count::{Count, Finding, Quorum, Seats};
@@ -38,15 +38,22 @@ pub(super) struct Ward {
     /// When its watchers' turns began.
     pub opened_at: Instant,
     pub finding: Option<Finding>,
-    /// That finding stands in while its watchers press on.
+    /// That finding stands in until its watchers have made a better one.
     pub is_provisional: bool,
     /// The watchers who have yet to press on, and those who need not or have done so.
     pub cut_short: Seats,
     pub done: Seats,
+    /// Its first finding has yet to become a site.
+    pub is_unlisted_news: bool,
+    /// What the tracker credited it after this node's last survey.
+    pub credit_us: Option<u64>,
+    /// Of its gateway, from here.
+    pub depth: Option<Ttl>,
     /// Another member lacks its finding.
     pub is_wanted: bool,
-    /// When this node is to survey it again.
+    /// When this node is to survey it again, and when it last did.
     pub review_at: Instant,
+    pub surveyed_at: Instant,
 }
 
 #[derive(Default)]
@@ -73,8 +80,12 @@ impl Ward {
             is_provisional: false,
             cut_short: 0,
             done: 0,
+            is_unlisted_news: false,
+            credit_us: None,
+            depth: None,
             is_wanted: false,
             review_at: Instant::NEVER,
+            surveyed_at: now,
         }
     }
 
@@ -83,7 +94,7 @@ impl Ward {
         if let Some(old) = &self.finding {
             // A flood cannot undo a proof. If the route to a blind address changes, the tracker's watchers see that.
             let is_weaker = is_provisional || (old.proof.blind().is_some() && new.proof.blind().is_none());
-            if is_weaker && !self.is_provisional {
+            if is_weaker && !self.is_provisional && old.proof != Proof::Nothing {
                 return false;
             }
             // The tracker starts afresh on a site whose facts change.
@@ -92,13 +103,15 @@ impl Ward {
             }
         }
         self.is_provisional = is_provisional;
+        self.is_unlisted_news |= self.finding.is_none();
         self.finding.replace(new) != self.finding
     }
 }
 
 impl Lot {
     /// A word replaces its author's earlier ones on the same members, which bounds the list.
-    pub fn file(&mut self, author: NodeId, word: Word) {
+    pub fn file(&mut self, author: NodeId, mut word: Word) {
+        word.claim.beacon.take_if(|_| word.claim.proof == Proof::OnLink);
         let first = self.wards.iter().find(|it| word.covers(it.address));
         let Some(word) = first.map(|it| Word { first: it.address, ..word }) else { return };
         if !self.words.contains(&(author, word)) {
@@ -149,7 +162,7 @@ impl Lot {
                 _ => (Stage::Open, None),
             };
             ward.stage = stage;
-            has_changed |= finding.is_some_and(|it| ward.take(it, stage == Stage::Hidden));
+            has_changed |= finding.is_some_and(|it| ward.take(it, stage != Stage::Settled));
         }
         has_changed
     }

@@ -6,8 +6,9 @@
 mod census;
 mod count;
 mod duty;
-mod home;
+mod link;
 mod lot;
+mod routes;
 mod saved;
 mod sites;
 mod telling;
@@ -20,25 +21,26 @@ use std::time::Duration;
 use evencast_distance::listed::Surveys;
 use evencast_distance::listed::watch::lot::SEATS;
 use evencast_distance::probe::{Answer, Prober};
-use evencast_distance::{Output, ProbeId};
+use evencast_distance::{Listed, Micros, Output, ProbeId};
 use evencast_types::{Instant, NodeId, Roster};
 use ipnet::Ipv4Net;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::census::Census;
 use self::count::Quorum;
 use self::duty::Running;
-use self::home::Home;
+use self::link::Link;
 pub use self::lot::watchers_of;
 use self::lot::{Lot, Rules, Ward, lot_of};
+use self::routes::{Inquest, Question};
 use self::telling::Telling;
 use crate::defence::{Defence, Defences};
 use crate::survey::Limits;
 
-/// Between two reviews while words are to come, and at other times. The first grows with the venue.
-const REVIEW_GAPS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
+/// Between two reviews while words are to come, and at other times. Both grow with the venue.
+const REVIEW_GAPS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
 /// New sites make the tracker regroup them all, so findings wait for each other for this long for each member.
 const LISTING_GAP: Duration = Duration::from_millis(5);
 /// In a larger venue many surveys are under way at once, so each spreads its probes.
@@ -47,7 +49,7 @@ const UNCROWDED: usize = 256;
 enum Purpose {
     Survey(u32),
     Greeting(NodeId),
-    WayOut,
+    Route(Question),
 }
 
 pub(crate) struct Discovery {
@@ -71,7 +73,9 @@ pub(crate) struct Discovery {
     surveys: u32,
     limits: Limits,
     prober: Prober<Purpose>,
-    home: Home,
+    link: Link,
+    inquests: FxHashMap<Question, Inquest>,
+    past_exit: Option<Micros>,
     telling: Telling,
     notes: VecDeque<(NodeId, Vec<u8>)>,
     peers_up: FxHashSet<NodeId>,
@@ -103,7 +107,9 @@ impl Discovery {
             surveys: 0,
             limits: Limits::default(),
             prober: Prober::new(source, &seed),
-            home: Home::default(),
+            link: Link::default(),
+            inquests: FxHashMap::default(),
+            past_exit: None,
             telling: Telling::default(),
             notes: VecDeque::new(),
             peers_up: FxHashSet::default(),
@@ -186,7 +192,7 @@ impl Discovery {
     }
 
     pub fn set_own_subnet(&mut self, subnet: Ipv4Net) {
-        (self.home.subnet, self.is_new_roster) = (Some(subnet), true);
+        (self.link.subnet, self.is_new_roster) = (Some(subnet), true);
         self.running.clear();
         self.review();
     }
@@ -219,34 +225,35 @@ impl Discovery {
         self.begin_surveys();
         self.tell_and_ask();
         self.take_census();
-        self.review_at = if self.lots.is_empty() { Instant::NEVER } else { now + REVIEW_GAPS[1] };
-        if !self.lots.is_empty() {
-            self.look_around();
-        }
+        self.review_at =
+            if self.lots.is_empty() { Instant::NEVER } else { now + REVIEW_GAPS[1].max(self.turn) };
+        self.greet_neighbours();
         if self.census.open > 0 || self.census.holds_start || self.has_unlisted_news {
             let jitter = (self.turn / 8).mul_f64(self.rng.random());
             self.review_soon(now - jitter);
         }
     }
 
-    /// The tracker would use up the errors that a tiny venue's first surveys need, so it gets their sites afterwards.
+    /// The tracker would use up the budget that the first surveys need, so it gets their sites afterwards.
     pub fn sites_to_time(&self) -> &Arc<Roster> {
-        if self.is_tiny() && self.census.holds_start { &self.roster } else { &self.sites }
+        if self.census.has_found_most { &self.sites } else { &self.roster }
     }
 
     pub fn surveys(&self) -> Surveys {
         Surveys {
             are_awaited: self.census.holds_start,
             is_running: !self.running.is_empty(),
-            past_exit: self.home.past_exit,
+            past_exit: self.past_exit,
         }
     }
 
     fn handle_answer(&mut self, Answer { purpose, query, heard }: Answer<Purpose>) {
         match purpose {
             Purpose::Survey(survey) => self.handle_survey(survey, query, heard),
-            Purpose::Greeting(id) => self.home.handle_greeting(id, heard),
-            Purpose::WayOut => self.home.handle_way_out(heard),
+            Purpose::Greeting(id) => self.link.handle_greeting(id, heard),
+            Purpose::Route(question) => {
+                _ = self.inquests.get_mut(&question).map(|it| it.replies.insert(query, Some(heard)))
+            }
         }
     }
 
@@ -266,13 +273,15 @@ impl Discovery {
         self.prober.handle_sent(id, left);
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
+    pub fn handle_timeout(&mut self, now: Instant, listed: &Listed) {
         self.now = self.now.max(now);
         while let Some(answer) = self.prober.poll_expired(self.now) {
             self.handle_answer(answer);
         }
         if self.now >= self.review_at {
+            self.heed_tracker(listed);
             self.review();
+            self.check_routes(listed);
         }
         self.advance_surveys();
     }

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Discovery;
 use super::count::Finding;
 use super::lot::{Lot, Ward};
+use super::routes::{Inquest, Question};
 use crate::defence::Defence;
 use crate::{Door, Proof};
 
@@ -56,19 +57,19 @@ impl Discovery {
     }
 
     /// With no rise and no last router.
-    fn site(&self, lot: &Lot, ward: &Ward) -> Option<PrefixNote> {
+    fn site(&self, ward: &Ward) -> Option<PrefixNote> {
         let finding = ward.finding.as_ref()?;
-        let (blind, last_link) = (finding.proof.blind(), self.last_link(ward, finding));
-        let own = lot.claim(self.me, ward.address).and_then(|it| it.beacon);
-        let anchors = match blind {
+        let (blind, last_link) = (finding.proof.blind().or(finding.hints.end), self.last_link(ward, finding));
+        let is_past = |(question, inquest): (&Question, &Inquest)| {
+            inquest.answer.is_some()
+                && matches!(*question, Question::IsPast(parent, _) if finding.anchors.contains(&parent))
+        };
+        let anchors = match finding.proof.blind() {
             // Each sender's own route is the better guide, and all of a tiny venue can press on along theirs.
-            Some(_) if self.is_tiny() => Vec::new(),
-            _ if finding.is_close => finding.anchors.to_vec(),
-            // A far router may lie off this sender's route, so it is only a cap.
-            _ => [own?]
-                .into_iter()
-                .chain(finding.anchors.iter().copied().filter(|&it| Some(it) != own))
-                .collect(),
+            Some(blind) if self.is_tiny() && blind.door != Door::Swallowed => Vec::new(),
+            Some(_) if ward.id != self.me && self.inquests.iter().any(is_past) => Vec::new(),
+            _ if finding.is_close || ward.id == self.me => finding.anchors.to_vec(),
+            _ => self.answer(finding.question()?).map(|_| finding.anchors.to_vec())?,
         };
         // The tracker knows a broadcast address by its prefix.
         let is_its = |net: &Ipv4Net| {
@@ -78,24 +79,43 @@ impl Discovery {
         let prefix = self.subnet(ward).into_iter().chain(holding).find(is_its)?;
         let anchor = |address| Anchor { address, length: last_link.unwrap_or_default() };
         let (gateway, anchors) = (blind.map(|it| it.address), anchors.into_iter().map(anchor).collect());
-        Some(PrefixNote { pinned: true, last_link, gateway, anchors, ..PrefixNote::on(prefix) })
-            .filter(PrefixNote::is_site)
+        // No sender is credited by its own trace to an address that is not proven blind.
+        let pinned = finding.proof.blind().is_some() || ward.id == self.me;
+        Some(PrefixNote { pinned, last_link, gateway, anchors, ..PrefixNote::on(prefix) })
+            .filter(|it| it.is_site() && (pinned || !it.anchors.is_empty()))
     }
 
     /// Whether no router lies between this node and the member, for all that it can tell. That can only make it late.
     fn is_on_link(&self, lot: &Lot, ward: &Ward) -> bool {
         let own = lot.claim(self.me, ward.address);
-        let is_in_subnet = self.home.subnet.is_some_and(|it| it.contains(&ward.address));
+        let is_in_subnet = self.link.subnet.is_some_and(|it| it.contains(&ward.address));
         let says_so = own.is_some_and(|it| it.proof == Proof::OnLink && it.hints.parent.is_none());
         match &ward.finding {
             _ if ward.address == *self.source.ip() => true,
             // A router may answer ARP for the far parts of a wide subnet.
-            Some(finding) if finding.proof != Proof::Nothing => says_so || finding.proof == Proof::OnLink,
-            _ => says_so || is_in_subnet,
+            Some(finding) if finding.proof.blind().is_some() => says_so,
+            finding => {
+                says_so || is_in_subnet || finding.as_ref().is_some_and(|it| it.proof == Proof::OnLink)
+            }
         }
     }
 
+    /// This node's own site lists the router with members on its way out, as a roster would.
+    fn behind_border(&self, own: Arc<PrefixNote>, sites: &[Option<Arc<PrefixNote>>]) -> Arc<PrefixNote> {
+        let anchors = self.border().and_then(|(parent, depth)| {
+            let is_tenant = |it: &&Ward| {
+                it.depth == Some(depth)
+                    && it.finding.as_ref().is_some_and(|it| it.hints.parent == Some(parent))
+            };
+            let router = sites[self.wards().find(is_tenant)?.id.index()].as_ref()?.last_router?;
+            let length = (self.answer(Question::IsPast(parent, depth))? - Micros::NOISE).one_way();
+            Some(vec![Anchor { address: router, length }, Anchor::beside(parent)])
+        });
+        anchors.map_or(own.clone(), |anchors| Arc::new(PrefixNote { anchors, ..(*own).clone() }))
+    }
+
     pub(super) fn list_sites(&mut self) {
+        self.lots.values_mut().flat_map(|it| &mut it.wards).for_each(|it| it.is_unlisted_news = false);
         let steep = self
             .wards()
             .filter(|it| !it.is_provisional && it.finding.as_ref().is_some_and(|it| it.rise > Micros::ZERO));
@@ -104,8 +124,8 @@ impl Discovery {
         let (cleared, mut sites) = (self.cleared_anchors(), vec![None; self.roster.id_limit()]);
         let (mut routers, mut previous) = (FxHashMap::default(), None::<Arc<PrefixNote>>);
         let wards = || self.lots.values().flat_map(|lot| lot.wards.iter().map(move |ward| (lot, ward)));
-        for (lot, ward) in wards() {
-            let Some((mut site, finding)) = self.site(lot, ward).zip(ward.finding.as_ref()) else { continue };
+        for ward in self.wards() {
+            let Some((mut site, finding)) = self.site(ward).zip(ward.finding.as_ref()) else { continue };
             let is_cleared = credits_rises || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
             site.slow_hop = Some(finding.rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
@@ -119,8 +139,10 @@ impl Discovery {
         }
         let bare = PrefixNote { pinned: true, ..PrefixNote::on((*self.source.ip()).into()) };
         let listed = self.roster.site(self.me).cloned().map(Arc::new);
-        let own =
-            listed.clone().or_else(|| sites.get(self.me.index())?.clone()).unwrap_or_else(|| Arc::new(bare));
+        if let Some(own) = sites.get(self.me.index()).cloned().flatten() {
+            sites[self.me.index()] = Some(self.behind_border(own, &sites));
+        }
+        let own = listed.or_else(|| sites.get(self.me.index())?.clone()).unwrap_or_else(|| Arc::new(bare));
         let is_beside = |it: &Arc<PrefixNote>| {
             it.prefix == own.prefix || (it.last_router.is_some() && it.last_router == own.last_router)
         };
@@ -141,7 +163,7 @@ impl Discovery {
                 sites[id.index()] = Some(own.clone());
             }
         }
-        self.home.set_neighbours(neighbours.into_iter());
+        self.link.set_neighbours(neighbours.into_iter());
         if self.is_new_roster
             || (0..).zip(&sites).any(|(id, site)| self.sites.found_site(NodeId(id)) != site.as_deref())
         {
@@ -168,8 +190,8 @@ impl Discovery {
             last_router: finding.and_then(|it| it.hints.router),
             ..timed
         };
-        if self.home.is_neighbour(id) {
-            let cause = self.home.answers_from_afar(id).then_some(Cause::Hidden).or(found.cause);
+        if self.link.is_neighbour(id) {
+            let cause = self.link.answers_from_afar(id).then_some(Cause::Hidden).or(found.cause);
             return Verdict { evidence: Proof::OnLink.evidence(), anchor: None, cause, ..found };
         }
         let Some(finding) = finding else {

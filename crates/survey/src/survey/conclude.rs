@@ -142,10 +142,25 @@ impl Inquiry {
         let own = own.filter(|&own| last.is_none() || Some(own + Micros::NOISE) > self.round_trip(depth));
         let far_end = if goes_on { own.or(last) } else { last.into_iter().chain(own).min() };
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
+        let unproven = if blind.is_none() { self.unproven_end(&cut)? } else { None };
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
-        let hints = Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on };
+        let hints =
+            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, end: unproven, goes_on };
         let claim = Claim { beacon: beacon.map(|it| it.0), is_close, hints, rest, ..Claim::bare(proof) };
         Ok(Outcome { claim, last, cut: end, real, anchor: depth })
+    }
+
+    /// A gateway that answers from the cut, or else the widest broadcast address that stops there. A host can swallow
+    /// those of narrower subnets than its own.
+    fn unproven_end(&mut self, cut: &Cut) -> Known<Option<Blind>> {
+        for stop in cut.stops.iter().filter(|it| it.candidate.role == Role::Gateway) {
+            let address = stop.candidate.address;
+            if self.evidence.glance(Query::echo(address).at(stop.reach()))?.is_some_and(|it| it.arrived()) {
+                return Ok(Some(Blind { address, door: Door::Echo }));
+            }
+        }
+        let widest = cut.stops.iter().rfind(|it| it.candidate.role == Role::Broadcast);
+        Ok(widest.map(|it| Blind { address: it.candidate.address, door: Door::Swallowed }))
     }
 
     /// The first hop from the cut on that answers. No blind address gets past it.
@@ -274,10 +289,8 @@ impl Inquiry {
             let next = self.round_trip(depth + 1).filter(|_| self.plan.is_thorough);
             let most =
                 self.round_trip(depth).into_iter().chain(next).min().unwrap_or_default() + Micros::NOISE;
-            for query in [Query::echo(address), Query::closed_port(address, 0)] {
-                if let Some(heard) = self.answer_within(query.at(depth + 1), most)? {
-                    return Ok(Some((address, heard)));
-                }
+            if let Some(heard) = self.answer_within(Query::echo(address).at(depth + 1), most)? {
+                return Ok(Some((address, heard)));
             }
         }
         Ok(None)

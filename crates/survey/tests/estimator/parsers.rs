@@ -33,7 +33,13 @@ fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Va
             Proof::OnLink,
             Proof::Nothing,
         ];
-        let hints = Hints { router, parent, prefix_len, goes_on: flag };
+        let hints = Hints {
+            router,
+            parent,
+            prefix_len,
+            goes_on: flag,
+            end: beacon.map(|address| Blind { address, door: Door::Echo }),
+        };
         let claim = Claim {
             proof: proofs[kind as usize],
             beacon,
