@@ -44,6 +44,8 @@ pub enum Shortfall {
     Silent,
     /// It cannot be told from one that a host has forged.
     Unbacked,
+    /// The routers before it are flooded, and its own proof would take too many probes.
+    Flooded,
 }
 
 /// The part of a finding that does not depend on who surveys.
@@ -71,15 +73,16 @@ pub struct Hints {
     pub goes_on: bool,
 }
 
-/// Silent hops that have cut a survey short. They may be flooded, and the survey has yet to press on through them.
+/// Silent hops that have cut a survey short. They may be flooded, and the survey has yet to get through them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// The last router that answers before them.
     pub after: Option<Ipv4Addr>,
     /// If not, they only hide whether the hop that earns the credit is slow to answer.
     pub hides_anchor: bool,
-    /// One of them has answered after all.
-    pub has_leaked: bool,
+    pub is_pressing: bool,
+    /// One of them that has answered after all.
+    pub leak: Option<Ipv4Addr>,
 }
 
 /// One surveyor's result.
@@ -111,6 +114,11 @@ impl Claim {
         }
     }
 
+    /// No silence has kept it from the member's own site.
+    pub(crate) fn is_through(&self) -> bool {
+        self.is_close || matches!(self.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded))
+    }
+
     pub(crate) fn blind(&self) -> Option<Blind> {
         self.proof.blind()
     }
@@ -129,7 +137,7 @@ impl Proof {
             Self::OnLink => None,
             _ if is_short => None,
             Self::Blind(_) if goes_on => Some(Cause::Filtered),
-            Self::Blind(_) => Some(Cause::LastLink),
+            Self::Blind(_) | Self::Upstream(Shortfall::Flooded) => Some(Cause::LastLink),
             Self::Upstream(Shortfall::Silent) => Some(Cause::Silent),
             Self::Upstream(Shortfall::Unbacked) => Some(Cause::Unbacked),
         }

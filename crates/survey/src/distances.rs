@@ -216,6 +216,8 @@ impl Estimator for Distances {
             Some(discovery) if self.roster.needs_survey(peer) => discovery.explain(peer, timed),
             _ => timed,
         };
+        let trouble = self.trouble().filter(|_| self.me == Some(peer));
+        let verdict = Verdict { evidence: trouble.map_or(verdict.evidence, String::from), ..verdict };
         // Only peers beyond the uplink get the margin.
         let widest = if self.me == Some(peer) { Duration::ZERO } else { self.listed.margin_outside() };
         let setback = widest.saturating_sub(self.margin(peer));

@@ -9,7 +9,7 @@ use crate::Claim;
 /// The tracker hears every note too, and its own begin with another byte.
 const KIND: u8 = 2;
 /// As many as always fit in [`MAX_NOTE_BYTES`](evencast_distance::MAX_NOTE_BYTES).
-pub const MAX_WORDS: usize = 20;
+pub const MAX_WORDS: usize = 18;
 
 /// A watcher's claim for the addresses from `first` to `last`, which lie in one /24.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

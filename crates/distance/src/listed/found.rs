@@ -1,5 +1,8 @@
 //! What differs for sites that watchers have found, and that no signer vouches for.
 
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
 use evencast_types::{Instant, NodeId, PrefixNote};
 
 use super::Listed;
@@ -11,7 +14,7 @@ use crate::{Micros, Ttl};
 const SPARED: Micros = Micros(800);
 
 /// How the surveys of unlisted members stand.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Surveys {
     /// Too many sites have yet to be found for this node to start.
     pub are_awaited: bool,
@@ -19,6 +22,8 @@ pub struct Surveys {
     pub is_running: bool,
     /// The least round trip to a router past the one that the uplink's checks ask. It shows if that one is slow.
     pub past_exit: Option<Micros>,
+    /// Surveys are pressing on through a flood at these routers, and need most of their budgets.
+    pub flooded: Arc<[Ipv4Addr]>,
 }
 
 impl Listed {

@@ -57,14 +57,19 @@ impl Quorum {
 
     /// The fewest watchers that can settle a member.
     pub fn crew(&self) -> usize {
-        (1..=SEATS).find(|&seats| usize::from(self.liars[seats]) < seats).unwrap_or(SEATS) + self.spare
+        self.least() + self.spare
+    }
+
+    /// The same with none to spare.
+    pub fn least(&self) -> usize {
+        (1..=SEATS).find(|&seats| usize::from(self.liars[seats]) < seats).unwrap_or(SEATS)
     }
 
     pub fn is_met(&self, seats: Seats) -> bool {
         (1..=SEATS).any(|leading| (seats << (32 - leading)).count_ones() > self.liars[leading].into())
     }
 
-    fn is_met_with_spares(&self, seats: Seats) -> bool {
+    pub fn is_met_with_spares(&self, seats: Seats) -> bool {
         let without_last = |seats: Seats, _| seats.checked_ilog2().map_or(0, |last| seats ^ 1 << last);
         self.is_met((0..self.spare).fold(seats, without_last))
     }

@@ -1,5 +1,6 @@
 //! The surveys that this node makes as a watcher, and their pace.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -29,8 +30,8 @@ const POOLS: [f64; 2] = [40.0, 220.0];
 /// A flood that lets one probe in a hundred through stops the first number of the whole crew's once in 3,000 times,
 /// and the second of one watcher's once in 150.
 const TRIES: [usize; 2] = [800, 500];
-/// One more watcher presses on after each such time, in case colluders only say that they do.
-const RELIEF: Duration = Duration::from_secs(30);
+/// One more watcher presses on each time that the others could have sent this many probes.
+const RELIEF: f64 = 600.0;
 
 pub(super) struct Running {
     id: u32,
@@ -45,15 +46,9 @@ impl Running {
 }
 
 impl Lot {
-    /// The gaps that hide any of its members.
-    fn gaps(&self) -> impl Iterator<Item = Gap> + Clone {
-        let hides =
-            |word: &&Word| self.wards.iter().any(|it| it.stage == Stage::Hidden && word.covers(it.address));
-        self.words.iter().map(|it| &it.1).filter(hides).filter_map(|it| it.claim.gap)
-    }
-
-    pub fn has_leaked(&self) -> bool {
-        self.gaps().any(|it| it.has_leaked)
+    /// The gaps that hide one of its members.
+    fn gaps(&self, member: Ipv4Addr) -> impl Iterator<Item = Gap> {
+        self.words.iter().filter(move |it| it.1.covers(member)).filter_map(|it| it.1.claim.gap)
     }
 }
 
@@ -86,25 +81,34 @@ impl Discovery {
         self.turn * 21 + SLOWEST_SURVEY
     }
 
-    /// The survey that this node owes the ward, with the gap that it is to press on through.
-    fn owed(&self, lot: &Lot, nth: usize) -> Option<Option<Gap>> {
+    /// The survey that this node owes the ward, with the outcome that it is to press on from.
+    fn owed(&self, lot: &Lot, nth: usize) -> Option<Option<Outcome>> {
         let ward = Some(&lot.wards[nth]).filter(|it| it.id != self.me)?;
         let crew = self.quorum.crew() as u32;
+        let needed = self.quorum.least() as u32 + 1 + self.relief(ward);
         let Some(own) = lot.claim(self.me, ward.address) else {
             let is_needed = match ward.stage {
                 Stage::Open | Stage::Unwatched => true,
-                Stage::Hidden => ward.cut_short.count_ones() < crew + 2,
+                Stage::Hidden => (ward.cut_short | ward.reserves | ward.done).count_ones() < (crew + 2).max(needed) && (!ward.has_anchor || self.pressed.contains(&ward.address)),
                 Stage::Settled => ward.is_wanted,
             };
             return (is_needed && self.now >= self.turn_at(lot, nth)).then_some(None);
         };
-        if let Some(gap) = own.gap.filter(|_| self.pressed.contains(&ward.address)) {
-            let ahead = (ward.cut_short & ((1 << lot.own_seat?) - 1)).count_ones();
-            let relief = (self.now - ward.opened_at).div_duration_f64(RELIEF) as u32;
-            return (ahead < crew.saturating_sub(ward.done.count_ones()).max(crew / 2) + relief)
-                .then_some(Some(gap));
+        if let Some(gap) = own.gap.filter(|_| ward.stage == Stage::Hidden) {
+            let ahead = match (gap.hides_anchor, ward.has_anchor) {
+                (false, false) => return None,
+                (true, true) => ward.reserves & ((1 << lot.own_seat?) - 1) | ward.cut_short,
+                _ => ward.cut_short & ((1 << lot.own_seat?) - 1),
+            };
+            let is_needed = self.pressed.contains(&ward.address) && (ahead | ward.done).count_ones() < needed;
+            return is_needed.then(|| ward.outcome.as_deref().copied());
         }
         (self.now >= ward.review_at).then_some(None)
+    }
+
+    /// How many more watchers press on than a quorum takes. Colluders may only say that they do, or lie afterwards.
+    fn relief(&self, ward: &Ward) -> u32 {
+        (ward.pressed_for / RELIEF) as u32
     }
 
     pub(super) fn begin_surveys(&mut self) {
@@ -141,12 +145,7 @@ impl Discovery {
         if self.running.is_empty() && self.census.open == 0 {
             self.limits.rest();
         }
-        for nth in 0..self.running.len() {
-            if self.running[nth].inquiry.is_pressing() {
-                let pressure = self.pressure(self.running[nth].target());
-                self.running[nth].inquiry.set_pressure(pressure);
-            }
-        }
+        self.share_pressure();
     }
 
     /// The hidden members whose watchers press on now: one in each lot, and one for each anchor that only has to be shown
@@ -154,27 +153,59 @@ impl Discovery {
     pub(super) fn choose_pressed(&mut self) {
         let mut anchors = self.cleared_anchors();
         let mut is_next = |ward: &&Ward| {
-            let anchor = ward.finding.as_ref().and_then(|it| it.sole_anchor());
+            let anchor = ward.finding.as_ref().and_then(|it| it.sole_anchor()).filter(|_| ward.has_anchor);
             ward.stage == Stage::Hidden && anchor.is_none_or(|it| anchors.insert(it))
         };
-        let next = self.lots.values().filter_map(|lot| lot.wards.iter().find(&mut is_next));
-        self.pressed = next.map(|it| it.address).collect();
+        // One that has been begun is seen through.
+        let begun = self.pressed.iter().filter_map(|&it| self.ward_at(it)).filter(&mut is_next);
+        let mut pressed: Vec<_> = begun.map(|it| it.address).collect();
+        for (&address, lot) in &self.lots {
+            if lot.wards.iter().any(|it| it.stage == Stage::Hidden) && !pressed.iter().any(|&it| lot_of(it) == address) {
+                pressed.extend(lot.wards.iter().find(&mut is_next).map(|it| it.address));
+            }
+        }
+        pressed.sort();
+        self.pressed = pressed;
     }
 
-    /// Silence that begins past the same router may hide the same one, so those lots share a budget.
-    fn pressure(&self, target: Ipv4Addr) -> Pressure {
-        let own: Vec<_> = self.lots[&lot_of(target)].gaps().map(|it| it.after).collect();
-        let lots = self.pressed.iter().map(|&it| &self.lots[&lot_of(it)]);
-        let alike: Vec<_> = lots.filter(|lot| lot.gaps().any(|it| own.contains(&it.after))).collect();
-        let (has_leaked, crew) =
-            (alike.iter().any(|it| it.has_leaked()), self.quorum.crew() * alike.len().max(1));
-        Pressure {
-            gap: Duration::from_secs_f64(crew as f64 / POOLS[usize::from(has_leaked)]),
-            tries: if has_leaked { TRIES[1] } else { (TRIES[0] / crew).max(16) } as u16,
+    fn share_pressure(&mut self) {
+        let elapsed = self.now - std::mem::replace(&mut self.pressed_at, self.now);
+        let own: Vec<_> = self.pressed.iter().copied().filter(|&it| self.lots[&lot_of(it)].own_seat.is_some()).collect();
+        let lots = self.pressed.iter().filter(|_| !own.is_empty());
+        let gaps: Vec<Vec<_>> = lots.map(|&it| self.lots[&lot_of(it)].gaps(it).collect()).collect();
+        for target in own {
+            let pressure = self.pressure(&self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(), &gaps);
+            self.running.iter_mut().filter(|it| it.target() == target).for_each(|it| it.inquiry.set_pressure(pressure));
+            let wards = self.lots.get_mut(&lot_of(target)).into_iter().flat_map(|it| &mut it.wards);
+            wards.filter(|it| it.address == target).for_each(|it| it.pressed_for += elapsed.div_duration_f64(pressure.gap));
         }
     }
 
-    fn begin(&mut self, address: Ipv4Addr, gap: Option<Gap>) {
+    /// Lots share a budget if the same router has leaked for them. Until one has, silence that begins past the same
+    /// router may hide the same one.
+    fn pressure(&self, own: &[Gap], all: &[Vec<Gap>]) -> Pressure {
+        let has_leaked = |gaps: &[Gap]| gaps.iter().any(|it| it.leak.is_some());
+        let is_alike = |other: &&Vec<Gap>| match has_leaked(own) && has_leaked(other) {
+            true => other.iter().any(|gap| gap.leak.is_some() && own.iter().any(|it| it.leak == gap.leak)),
+            false => other.iter().any(|gap| own.iter().any(|it| it.after == gap.after)),
+        };
+        let (alike, crew) = (all.iter().filter(is_alike), self.quorum.least() + 1);
+        // Word of a watcher that has begun takes a while to get round.
+        let pressing = |gaps: &Vec<Gap>| gaps.iter().filter(|it| it.is_pressing).count().max(if has_leaked(gaps) { 2 } else { crew });
+        let is_flooded = alike.clone().any(|it| has_leaked(it));
+        Pressure {
+            gap: Duration::from_secs_f64(alike.map(pressing).sum::<usize>().max(2) as f64 / POOLS[usize::from(is_flooded)]),
+            tries: if has_leaked(own) { TRIES[1] } else { TRIES[0] / crew } as u16,
+        }
+    }
+
+    /// The routers at which watchers are pressing on through a flood.
+    pub fn flooded_routers(&self) -> Vec<Ipv4Addr> {
+        let gaps = self.pressed.iter().flat_map(|&it| self.lots[&lot_of(it)].gaps(it));
+        gaps.filter_map(|it| it.leak).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn begin(&mut self, address: Ipv4Addr, earlier: Option<Outcome>) {
         let wards = &self.lots[&lot_of(address)].wards;
         let Some(id) = wards.iter().find(|it| it.address == address && it.id != self.me).map(|it| it.id)
         else {
@@ -199,14 +230,17 @@ impl Discovery {
             dice: self.rng.random(),
             defences: self.defences,
         };
-        let mut inquiry = match gap {
-            Some(gap) => Inquiry::through(gap, plan, self.now),
+        let mut inquiry = match earlier {
+            Some(earlier) => Inquiry::through(earlier, plan, self.now),
             None => Inquiry::new(plan, self.now),
         };
         let is_before = |it: &mut Running| (lot_of(address)..address).contains(&it.target());
         self.ended.extract_if(.., is_before).for_each(|earlier| inquiry.inherit(earlier.inquiry));
         self.limits.forget_old(self.now);
         self.surveys += 1;
+        if earlier.is_some() {
+            self.tell_of_pressing(address, None);
+        }
         self.running.push(Running { id: self.surveys, inquiry, wake: self.now });
     }
 
@@ -224,28 +258,30 @@ impl Discovery {
             let (id, target) = (running.id, running.target());
             let send = |query, patience| self.prober.send(now, query, patience, Purpose::Survey(id));
             if let Some(outcome) = running.inquiry.advance(now, &mut self.limits, send) {
+                if std::env::var_os("EVDBG").is_some() { let c = outcome.claim; eprintln!("W {:.1} by {} on {} ..{} press {} probes {} {:?} b {:?} close {} p {:?} r {:?} end {:?} rise {} {:?}", (now - self.began).as_secs_f64(), self.me, target, outcome.last.octets()[3], running.inquiry.is_pressing(), running.inquiry.dbg(), c.proof, c.beacon, c.is_close, c.hints.parent, c.hints.router, c.hints.end.map(|it| it.address), c.rise.0, c.gap.map(|it| (it.after, it.hides_anchor))); } // DBG
                 self.ended.push(self.running.remove(nth));
                 self.finish(target, outcome);
                 continue;
             }
             running.wake = running.inquiry.poll_timeout();
-            if running.inquiry.has_leaked() {
-                self.tell_of_leak(target);
+            if let Some(router) = running.inquiry.leak() {
+                self.tell_of_pressing(target, Some(router));
             }
         }
     }
 
-    fn tell_of_leak(&mut self, target: Ipv4Addr) {
+    fn tell_of_pressing(&mut self, target: Ipv4Addr, leak: Option<Ipv4Addr>) {
         let words = self.lots[&lot_of(target)].words.iter();
         let Some(&(_, mut word)) = words.rev().find(|it| it.0 == self.me && it.1.covers(target)) else {
             return;
         };
-        if word.claim.gap.as_mut().is_some_and(|gap| !std::mem::replace(&mut gap.has_leaked, true)) {
+        if let Some(gap) = word.claim.gap.as_mut().filter(|it| (it.is_pressing, it.leak) != (true, leak)) {
+            (gap.is_pressing, gap.leak) = (true, leak);
             self.say(word);
         }
     }
 
-    fn finish(&mut self, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
+    fn finish(&mut self, first: Ipv4Addr, outcome @ Outcome { claim, last, .. }: Outcome) {
         let wait = match claim.proof {
             Proof::Blind(_) | Proof::OnLink => REVIEW,
             // The routers may have been short of errors.
@@ -259,9 +295,14 @@ impl Discovery {
             .iter_mut()
             .filter(|it| word.covers(it.address))
             .for_each(|it| (it.review_at, it.surveyed_at, it.credit_us) = (review_at, self.now, None));
+        lot.wards.iter_mut().filter(|it| word.covers(it.address)).for_each(|it| it.outcome = claim.gap.map(|_| Box::new(outcome)));
         // A flood cannot undo a proof.
-        let is_proof = |it: &Claim| it.blind().is_some() && it.gap.is_none();
-        if is_proof(&claim) || !lot.claim(self.me, first).is_some_and(is_proof) {
+        let undoes = |old: &Claim| match (old.gap, claim.gap) {
+            (None, None) => old.blind().is_some() && claim.blind().is_none(),
+            (None, Some(_)) => old.blind().is_some() || old.is_close,
+            (Some(_), _) => false,
+        };
+        if !lot.claim(self.me, first).is_some_and(undoes) {
             self.say(word);
         }
         self.review_at = self.now;

@@ -8,6 +8,7 @@ use evencast_types::{Instant, NodeId, Roster};
 
 use super::count::{Count, Finding, Quorum, Seats};
 use crate::note::Word;
+use crate::survey::Outcome;
 use crate::{Claim, Proof};
 
 pub(super) fn lot_of(address: Ipv4Addr) -> Ipv4Addr {
@@ -40,13 +41,21 @@ pub(super) struct Ward {
     pub finding: Option<Finding>,
     /// That finding stands in until its watchers have made a better one.
     pub is_provisional: bool,
-    /// The watchers who have yet to press on, and those who need not or have done so.
+    /// While it is hidden: whether its anchor has been found, and only has to be shown prompt.
+    pub has_anchor: bool,
+    /// The watchers who have yet to press on for the next step, and those who need not or have done so.
     pub cut_short: Seats,
     pub done: Seats,
+    /// Those who are a step behind.
+    pub reserves: Seats,
     /// Its first finding has yet to become a site.
     pub is_unlisted_news: bool,
     /// What the tracker credited it after this node's last survey.
     pub credit_us: Option<u64>,
+    /// Of this node's own survey, if that has met a gap.
+    pub outcome: Option<Box<Outcome>>,
+    /// How many probes each of its watchers could have sent through the silence by now.
+    pub pressed_for: f64,
     /// Of its gateway, from here.
     pub depth: Option<Ttl>,
     /// Another member lacks its finding.
@@ -78,8 +87,12 @@ impl Ward {
             opened_at: now,
             finding: None,
             is_provisional: false,
+            has_anchor: false,
+            outcome: None,
+            pressed_for: 0.0,
             cut_short: 0,
             done: 0,
+            reserves: 0,
             is_unlisted_news: false,
             credit_us: None,
             depth: None,
@@ -136,31 +149,43 @@ impl Lot {
             let claims =
                 claims.filter_map(|(seat, &id)| Some((seat, claim_in(&self.words, id, ward.address)?)));
             let all = Count { claims: claims.collect(), quorum };
-            (ward.cut_short, ward.done) =
-                (all.seats(|it| it.gap.is_some()), all.seats(|it| it.gap.is_none()));
+            let (whole, anchored) = (all.seats(|it| it.gap.is_none()), all.seats(|it| it.gap.is_none_or(|it| !it.hides_anchor)));
+            let spoken = all.seats(|_| true);
             let are_most = |seats: Seats| seats.count_ones() as usize * 4 >= (self.watchers.len() - 1) * 3;
             let pin = roster.note_on(ward.id).filter(|it| it.pinned).map(|it| it.prefix.broadcast());
             let on_link = all.seats(|it| it.proof == Proof::OnLink && it.hints.parent.is_none()).count_ones();
             // A liar behind a sender's own router can fool its survey, so that is the last resort.
             let is_unwatched = on_link as usize * 2 > self.watchers.len()
                 || (is_overdue(ward) && (many_are_down || self.watchers.len() == roster.ids().len()));
-            let is_hidden =
-                ward.cut_short != 0 && (quorum.is_met(ward.cut_short) || ward.stage == Stage::Hidden);
-            let (stage, finding) = match all.among(ward.done).finding(pin) {
-                Some((finding, is_firm)) if is_firm || are_most(ward.done) => (Stage::Settled, Some(finding)),
-                Some((finding, _)) if is_hidden && finding.rise == Micros::ZERO => {
-                    (Stage::Settled, Some(finding))
+            let is_hidden = spoken != whole && (quorum.is_met(spoken & !whole) || ward.stage == Stage::Hidden);
+            let (found, cleared) = (anchored & all.seats(Claim::is_through), whole & all.seats(|it| it.rise == Micros::ZERO));
+            (ward.cut_short, ward.reserves, ward.has_anchor) = (spoken & !anchored, 0, false);
+            ward.done = if is_hidden { found } else { spoken };
+            let outweigh = |failed: Seats, through: Seats| quorum.is_met_with_spares(failed) && failed.count_ones() > 4 * through.count_ones();
+            let is_in_vain = outweigh(whole & !found, found) || outweigh(whole & found & !cleared, found & cleared);
+            let (stage, finding) = match all.among(whole).finding(pin) {
+                Some((finding, is_firm)) if is_firm || are_most(whole) => (Stage::Settled, Some(finding)),
+                _ if is_hidden && let Some((finding, _)) = all.among(found & cleared).finding(pin) => (Stage::Settled, Some(finding)),
+                // Nothing gets through, or the rise is real.
+                Some((finding, _)) if is_hidden && is_in_vain => (Stage::Settled, Some(finding)),
+                _ if is_hidden => {
+                    let found = all.among(found).finding(pin);
+                    if found.is_some() || spoken == anchored {
+                        (ward.cut_short, ward.reserves) = (anchored & !whole, spoken & !anchored);
+                        (ward.done, ward.has_anchor) = (ward.done & cleared, true);
+                    }
+                    (Stage::Hidden, found.or_else(|| all.finding(pin)).map(|it| it.0))
                 }
-                _ if is_hidden => (Stage::Hidden, all.finding(pin).map(|it| it.0)),
-                Some((finding, _)) if is_overdue(ward) => (Stage::Settled, Some(finding)),
+                Some((finding, _)) if is_overdue(ward) || ward.stage != Stage::Open => (Stage::Settled, Some(finding)),
                 None if is_unwatched => {
                     (Stage::Unwatched, claim_in(&self.words, me, ward.address).map(Finding::from))
                 }
-                None if are_most(ward.done) && is_overdue(ward) => {
+                None if are_most(whole) && is_overdue(ward) => {
                     (Stage::Settled, Some(Finding::from(&Claim::bare(Proof::Nothing))))
                 }
                 _ => (Stage::Open, None),
             };
+            if me.0 == 0 && std::env::var_os("EVDBG").is_some() && ward.stage != stage { eprintln!("S {} on {} {stage:?} {:?}", ward.id, ward.address, finding.as_ref().map(|it| (it.proof, &it.anchors, it.is_close, it.rise))); } // DBG
             ward.stage = stage;
             has_changed |= finding.is_some_and(|it| ward.take(it, stage != Stage::Settled));
         }

@@ -67,6 +67,8 @@ pub(crate) struct Discovery {
     turn: Duration,
     /// The members whose watchers are to press on through silence.
     pressed: Vec<Ipv4Addr>,
+    pressed_at: Instant,
+    flooded: Arc<[Ipv4Addr]>,
     running: Vec<Running>,
     /// What these have learned goes to the next survey of the same lot.
     ended: Vec<Running>,
@@ -102,6 +104,8 @@ impl Discovery {
             lots: BTreeMap::new(),
             turn: Duration::ZERO,
             pressed: Vec::new(),
+            pressed_at: now,
+            flooded: Arc::default(),
             running: Vec::new(),
             ended: Vec::new(),
             surveys: 0,
@@ -222,6 +226,7 @@ impl Discovery {
             self.list_sites();
         }
         self.choose_pressed();
+        self.flooded = self.flooded_routers().into();
         self.begin_surveys();
         self.tell_and_ask();
         self.take_census();
@@ -244,6 +249,7 @@ impl Discovery {
             are_awaited: self.census.holds_start,
             is_running: !self.running.is_empty(),
             past_exit: self.past_exit,
+            flooded: self.flooded.clone(),
         }
     }
 

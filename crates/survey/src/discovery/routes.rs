@@ -18,6 +18,7 @@ use super::{Discovery, Purpose};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// No site is taken to be more routers deep.
 const DEEPEST_BORDER: Ttl = Ttl(8);
+const FLOODED_HOPS: u8 = 5;
 /// The routes out that are tried at once. Linux makes six errors in a burst.
 const ROUTES_OUT: usize = 5;
 /// Every sender may ask one router the same, so they spread that over this long for each member.
@@ -50,8 +51,9 @@ pub(super) struct Inquest {
 
 impl Finding {
     /// What a sender must know before it goes by this.
-    pub fn question(&self) -> Option<Question> {
-        Some(Question::Reaches(self.hints.end?.address, *self.anchors.first()?)).filter(|_| !self.is_close)
+    pub fn question(&self, member: Ipv4Addr) -> Option<Question> {
+        let end = self.hints.end.map_or(Ipv4Addr::from_bits(member.to_bits() | 0xff), |it| it.address);
+        Some(Question::Reaches(end, *self.anchors.first()?)).filter(|_| !self.is_close)
     }
 }
 
@@ -88,6 +90,14 @@ impl Inquest {
                     if hop.is_some_and(|it| it.expired() && (it.from == router || it.rtt + slack >= echo.rtt))
                     {
                         return Some(Some(echo.rtt));
+                    }
+                }
+                // Floods may hide the last hops. The two routes must then fall silent after the same one.
+                for depth in (depth - FLOODED_HOPS).max(Ttl(2)).to(depth - 1).rev() {
+                    match self.ask([end, router].map(|it| Query::closed_port(it, 0).at(depth)))?[..] {
+                        [None, None] => {}
+                        [Some(own), Some(other)] if own.from == other.from && quoting.is_none() => return Some(Some(echo.rtt)),
+                        _ => break,
                     }
                 }
                 Some(self.answer)
@@ -141,7 +151,7 @@ impl Discovery {
         for (ward, finding) in
             self.wards().filter(|it| it.id != self.me).filter_map(|it| Some((it, it.finding.as_ref()?)))
         {
-            questions.extend(finding.question());
+            questions.extend(finding.question(ward.address));
             let parent =
                 finding.hints.parent.filter(|it| finding.proof.blind().is_some() && !it.is_private());
             let depth = ward.depth.filter(|it| (Ttl(2)..=DEEPEST_BORDER).contains(it));

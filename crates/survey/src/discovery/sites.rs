@@ -14,7 +14,7 @@ use super::count::Finding;
 use super::lot::{Lot, Ward};
 use super::routes::{Inquest, Question};
 use crate::defence::Defence;
-use crate::{Door, Proof};
+use crate::{Door, Proof, Shortfall};
 
 /// Where one member in this many lies just behind a long link, most such members are honest, and making them all late
 /// would cost the venue more than a slow router can win.
@@ -31,7 +31,7 @@ impl Discovery {
     pub(super) fn cleared_anchors(&self) -> FxHashSet<Ipv4Addr> {
         let findings = self.wards().filter_map(|it| it.finding.as_ref().filter(|_| !it.is_provisional));
         findings
-            .filter(|it| it.rise == Micros::ZERO && it.proof.blind().is_some())
+            .filter(|it| it.rise == Micros::ZERO && matches!(it.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded)))
             .filter_map(Finding::sole_anchor)
             .collect()
     }
@@ -69,7 +69,7 @@ impl Discovery {
             Some(blind) if self.is_tiny() && blind.door != Door::Swallowed => Vec::new(),
             Some(_) if ward.id != self.me && self.inquests.iter().any(is_past) => Vec::new(),
             _ if finding.is_close || ward.id == self.me => finding.anchors.to_vec(),
-            _ => self.answer(finding.question()?).map(|_| finding.anchors.to_vec())?,
+            _ => self.answer(finding.question(ward.address)?).map(|_| finding.anchors.to_vec())?,
         };
         // The tracker knows a broadcast address by its prefix.
         let is_its = |net: &Ipv4Net| {
@@ -124,16 +124,18 @@ impl Discovery {
         let (cleared, mut sites) = (self.cleared_anchors(), vec![None; self.roster.id_limit()]);
         let (mut routers, mut previous) = (FxHashMap::default(), None::<Arc<PrefixNote>>);
         let wards = || self.lots.values().flat_map(|lot| lot.wards.iter().map(move |ward| (lot, ward)));
-        for ward in self.wards() {
+        let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| it.finding.as_ref().is_some_and(|it| it.proof.blind().is_some()));
+        for ward in self.wards().filter(is_proven).chain(self.wards().filter(|it| !is_proven(it))) {
             let Some((mut site, finding)) = self.site(ward).zip(ward.finding.as_ref()) else { continue };
-            let is_cleared = credits_rises || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
+            let is_cleared = (credits_rises && !ward.is_provisional) || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
             site.slow_hop = Some(finding.rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
             let name = site.gateway.unwrap_or(ward.address);
-            site.last_router = finding
-                .hints
-                .parent
-                .map(|parent| *routers.entry((parent, finding.hints.router)).or_insert(name));
+            let router = finding.hints.parent.zip(finding.hints.router);
+            site.last_router = router.map(|it| *routers.entry(it).or_insert(name));
+            // The tracker times all behind one gateway alike, and a member can spoil its own finding.
+            let facts = (site.anchors.clone(), site.slow_hop);
+            site.gateway.take_if(|it| *gateways.entry(*it).or_insert_with(|| facts.clone()) != facts && !site.pinned);
             previous = previous.filter(|it| **it == site).or_else(|| Some(Arc::new(site)));
             sites[ward.id.index()] = previous.clone();
         }

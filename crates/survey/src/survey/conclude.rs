@@ -7,60 +7,47 @@ use evencast_distance::{Micros, Ttl};
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
-use super::{Inquiry, Outcome, WITNESSES};
+use super::{Inquiry, Outcome};
 use crate::{Blind, Claim, Door, Gap, Hints, Proof, Shortfall};
 
 /// A sender that comes by another way than the surveyor's is credited at most this much too much, by a
 /// beacon that is close. The second holds where only the last router lies unproven in between.
-const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
+pub(super) const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
 /// How many flows are tried, so that one of them takes the quickest ECMP branches.
 const FLOWS: u8 = 8;
 /// How many hops before the anchor are tried for a beacon, and after the cut for one that answers.
 const REACH: u8 = 4;
 
 impl Inquiry {
-    /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey presses on.
+    /// Silence may be a flood. Where it hides more than the last router, the claim says so.
     pub(super) fn survey(&mut self) -> Known<Outcome> {
-        if self.gap.is_some_and(|it| it.hides_anchor) && self.evidence.hunts_to == Ttl::ZERO {
-            self.start_hunt()?;
+        if let Some(earlier) = self.earlier {
+            return self.press_on(earlier);
         }
-        let concluded = self.concluded.map_or_else(|| self.conclude(), Ok)?;
-        let (mut outcome, flow) = (*self.concluded.insert(concluded), self.flow());
-        let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
-        let place = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
-        let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
-        let mut hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
-        let hides_anchor = hops.any(|hop| self.evidence.is_silent(hop));
+        let (mut outcome, flow) = (self.conclude()?, self.flow());
+        let hidden = (outcome.anchor + 1).to(self.stated_depth() - 1).find(|&it| self.evidence.is_silent(flow.at(it)));
         // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
-        let has_gateway = outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
-        outcome.claim.is_close &= !hides_anchor || has_gateway;
-        if self.gap.is_some() {
-            // The target may have overstated its depth, and the claim covers its neighbours too.
-            self.evidence.hunts_from = outcome.anchor - WITNESSES;
-            self.evidence.hunts_to = self.evidence.hunts_to.max(outcome.anchor);
-        }
-        let (rise, passed_over) = self.rise(&outcome)?;
-        outcome.claim.rise = rise;
-        let silent = if hides_anchor { Some(outcome.anchor + 1) } else { passed_over };
-        outcome.claim.gap = silent.filter(|_| self.gap.is_none()).map(|silent| Gap {
-            after: Ttl::FIRST.to(silent - 1).rev().find_map(|depth| self.evidence.known_hop(depth)),
-            hides_anchor,
-            has_leaked: false,
-        });
-        Ok(outcome)
+        outcome.claim.is_close &= hidden.is_none() || outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
+        self.with_rise(outcome, hidden)
     }
 
-    /// Only the last router, the anchor and its witnesses decide a credit, however many routers before them are flooded.
-    fn start_hunt(&mut self) -> Known<()> {
+    /// `hidden` is a silent hop between the anchor and the last router.
+    pub(super) fn with_rise(&mut self, outcome: Outcome, hidden: Option<Ttl>) -> Known<Outcome> {
+        let (rise, passed_over) = self.rise(&outcome)?;
+        let gap = hidden.or(passed_over).map(|silent| Gap {
+            after: Ttl::FIRST.to(silent - 1).rev().find_map(|depth| self.evidence.known_hop(depth)),
+            hides_anchor: hidden.is_some(),
+            is_pressing: false,
+            leak: None,
+        });
+        Ok(Outcome { claim: Claim { rise, gap, ..outcome.claim }, ..outcome })
+    }
+
+    /// Of the last router, by the target's own answer.
+    pub(super) fn stated_depth(&self) -> Ttl {
         let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
-        let last = match all(greetings.map(|it| self.arrival(it)))?.into_iter().flatten().next() {
-            Some(reply) => (reply.place() - 1).min(Ttl::DEEPEST),
-            None => self.whole_trace()?,
-        };
-        self.evidence.hunts_from = last - 1 - WITNESSES;
-        // A pin needs no proof of the last router.
-        self.evidence.hunts_to = (last - u8::from(self.plan.pinned.is_some())).max(Ttl::FIRST);
-        Ok(())
+        let answer = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
+        answer.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST)
     }
 
     pub(super) fn conclude(&mut self) -> Known<Outcome> {
@@ -128,7 +115,7 @@ impl Inquiry {
         };
 
         let is_silent = self.hop(end)?.is_none();
-        let router = self.hop(real)?.filter(|_| !leads_on);
+        let router = self.hop(real)?.filter(|_| !leads_on && real == end);
         let proof = match blind {
             _ if cut.may_be_on_link => Proof::OnLink,
             Some((blind, _)) => Proof::Blind(blind),
@@ -279,7 +266,7 @@ impl Inquiry {
     }
 
     /// The deepest hop up to `anchor` whose own address answers as soon as the hop itself does.
-    fn beacon(&mut self, anchor: Ttl) -> Known<Option<(Ipv4Addr, Heard)>> {
+    pub(super) fn beacon(&mut self, anchor: Ttl) -> Known<Option<(Ipv4Addr, Heard)>> {
         for depth in (anchor - REACH).max(Ttl::FIRST).to(anchor).rev() {
             // From elsewhere, a private address is somebody else's.
             let is_shared = |hop: &Ipv4Addr| hop.is_private() && !self.plan.target.ip().is_private();
@@ -309,7 +296,7 @@ impl Inquiry {
     }
 
     /// The target's answer is evidence of this and of nothing else, since it cannot come too soon.
-    fn is_close(&mut self, beacon: Micros, real: Ttl) -> Known<bool> {
+    pub(super) fn is_close(&mut self, beacon: Micros, real: Ttl) -> Known<bool> {
         let greeting = self.greeting();
         Ok(self.answer_within(greeting, beacon + CLOSE[0])?.is_some()
             || self.answer_within(greeting.at(real + 2), beacon + CLOSE[1])?.is_some())

@@ -95,14 +95,10 @@ pub(super) struct Evidence {
     sent: u32,
     longest_rtt: Option<Duration>,
     gap_ends: Instant,
-    /// Up to this depth, silence is taken for a flood.
-    pub hunts_to: Ttl,
-    /// The target's hops before this one are not sought.
-    pub hunts_from: Ttl,
     pub pressure: Pressure,
     hunted_at: FxHashMap<Ttl, Instant>,
-    /// A hunted probe has been answered, so there is a flood.
-    pub has_leaked: bool,
+    /// The first router to answer a probe that had to be repeated.
+    pub leak: Option<Ipv4Addr>,
     /// There is something new to reason from.
     pub has_news: bool,
 }
@@ -116,11 +112,9 @@ impl Evidence {
             sent: 0,
             longest_rtt: None,
             gap_ends: Instant::ZERO,
-            hunts_to: Ttl::ZERO,
-            hunts_from: Ttl::ZERO,
             pressure: Pressure::default(),
             hunted_at: FxHashMap::default(),
-            has_leaked: false,
+            leak: None,
             has_news: true,
         }
     }
@@ -142,17 +136,27 @@ impl Evidence {
         self.ask(query, Role::Glanced)
     }
 
+    /// The same after as many tries as a flood may need.
+    pub fn press(&mut self, query: Query) -> Known<Option<Heard>> {
+        let (heard, tries) = (self.glance(query)?, self.pressure.tries);
+        let entry = &mut self.entries[self.places[&query]];
+        if heard.is_none() && entry.tries < tries {
+            entry.state = State::Hunted;
+            return Err(Pending);
+        }
+        Ok(heard)
+    }
+
+    /// Takes another reply of the same router for the expiry of `query`.
+    pub fn adopt(&mut self, query: Query, heard: Heard) {
+        if self.peek(query).is_none() {
+            self.want(query, Role::Asked, State::Done(Some(Heard { kind: ReplyKind::Expired, ..heard })));
+        }
+    }
+
     fn ask(&mut self, query: Query, role: Role) -> Known<Option<Heard>> {
-        let flow = Query::udp(self.target).at(query.ttl);
-        let is_hunted = query.ttl <= self.hunts_to
-            && role != Role::Witnessed
-            && match query == flow {
-                true => query.ttl >= self.hunts_from,
-                false => self.get(flow)?.is_some() && self.is_flooded(query.ttl),
-            };
         let Some(entry) = self.places.get(&query).map(|&place| &mut self.entries[place]) else {
-            let state = if is_hunted && query != flow { State::Hunted } else { WANTED };
-            self.want(query, role, state);
+            self.want(query, role, WANTED);
             return Err(Pending);
         };
         if (entry.role, role) == (Role::Glanced, Role::Asked) {
@@ -160,9 +164,6 @@ impl Evidence {
             if matches!(entry.state, State::Done(None)) {
                 entry.state = WANTED;
             }
-        }
-        if is_hunted && entry.tries < self.pressure.tries && matches!(entry.state, State::Done(None)) {
-            entry.state = State::Hunted;
         }
         if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
     }
@@ -174,11 +175,6 @@ impl Evidence {
 
     fn entry(&self, query: Query) -> Option<&Entry> {
         self.places.get(&query).map(|&place| &self.entries[place])
-    }
-
-    /// The target's hop at this depth had to be hunted.
-    fn is_flooded(&self, ttl: Ttl) -> bool {
-        self.entry(Query::udp(self.target).at(ttl)).is_some_and(|it| it.tries > 1 && ttl <= self.hunts_to)
     }
 
     /// Whether `query` has been tried, and nothing has answered.
@@ -197,7 +193,7 @@ impl Evidence {
     /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause. That must
     /// be seen twice running, since a thin flood lets some controls through by luck.
     pub fn is_surely_swallowed(&mut self, query: Query) -> Known<bool> {
-        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() || self.is_flooded(query.ttl) {
+        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() {
             return Ok(false);
         }
         let mut was_overtaken = false;
@@ -228,8 +224,6 @@ impl Evidence {
     pub fn recall(&mut self, now: Instant, limits: &Limits) -> bool {
         let wanted =
             self.entries.iter_mut().filter(|it| it.is_shared() && matches!(it.state, State::Wanted { .. }));
-        // Only its own tries tell a hunt which hops are flooded.
-        let wanted = wanted.filter(|it| it.query.ttl > self.hunts_to || it.query.to != self.target);
         let known = wanted.filter_map(|entry| Some((limits.recall(now, entry.query)?, entry)));
         known
             .map(|(heard, entry)| (entry.state, entry.is_overtaken) = (State::Done(heard), heard.is_none()))
@@ -319,7 +313,8 @@ impl Evidence {
             _ if heard.is_none() => return,
             _ => None,
         };
-        self.has_leaked |= matches!(entry.state, State::Hunted);
+        self.leak = self.leak.or(heard.filter(|_| entry.tries > TRIES).map(|it| it.from));
+        if entry.tries > 5 && std::env::var_os("EVH").is_some() { eprintln!("H {} {:?} tries {} {:?}", self.target, entry.query, entry.tries, heard.map(|it| (it.from, it.kind))); } // DBG
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
         // A router that answers for one of its other addresses spends the same token.

@@ -7,6 +7,7 @@ mod conclude;
 mod cut;
 mod evidence;
 mod limits;
+mod press;
 mod rise;
 mod same_path;
 mod serials;
@@ -28,12 +29,12 @@ use rise::WITNESSES;
 pub use standalone::{HopReport, Report, Standing, Survey};
 
 use crate::defence::Defences;
-use crate::{Claim, Gap, Proof};
+use crate::{Claim, Proof};
 
 /// A node's surveys wait for each other at the routers that they share.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// For one that hunts for replies in a flood.
-const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
+const HUNTING_TIME: Duration = Duration::from_secs(3600);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
@@ -86,10 +87,10 @@ pub(crate) struct Inquiry {
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
-    /// It presses on through this gap, which an earlier survey has met.
-    gap: Option<Gap>,
-    /// All but the rise, once that is known.
-    concluded: Option<Outcome>,
+    /// What an earlier survey found short of the silence that this one presses on through.
+    earlier: Option<Outcome>,
+    /// The cut at that silence. Replies that leak would move it.
+    cut: Option<cut::Cut>,
 }
 
 impl Inquiry {
@@ -99,26 +100,28 @@ impl Inquiry {
             plan,
             deadline: now + TIME_LIMIT,
             is_hurried: false,
-            gap: None,
-            concluded: None,
+            earlier: None,
+            cut: None,
         }
     }
 
-    /// One that repeats its probes until they get through `gap`, at the pace of [`Self::set_pressure`].
-    pub fn through(gap: Gap, plan: Plan, now: Instant) -> Self {
-        Self { gap: Some(gap), deadline: now + HUNTING_TIME, ..Self::new(plan, now) }
+    /// One that repeats its probes until they get through the gap that `earlier` has met, at the pace of [`Self::set_pressure`].
+    pub fn through(earlier: Outcome, plan: Plan, now: Instant) -> Self {
+        Self { earlier: Some(earlier), deadline: now + HUNTING_TIME, ..Self::new(plan, now) }
     }
 
     pub fn set_pressure(&mut self, pressure: Pressure) {
         self.evidence.pressure = pressure;
     }
 
+    pub fn dbg(&self) -> u32 { self.evidence.probes_sent() } // DBG
     pub fn is_pressing(&self) -> bool {
-        self.gap.is_some()
+        self.earlier.is_some()
     }
 
-    pub fn has_leaked(&self) -> bool {
-        self.evidence.has_leaked
+    /// The first router whose reply has leaked through a flood.
+    pub fn leak(&self) -> Option<Ipv4Addr> {
+        self.evidence.leak
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -142,7 +145,8 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        outcome.or((now >= self.deadline).then(|| Outcome::bare(Proof::Nothing, self.plan.target)))
+        let earlier = self.earlier.map(|it| Outcome { claim: Claim { gap: None, ..it.claim }, ..it });
+        outcome.or((now >= self.deadline).then(|| earlier.unwrap_or(Outcome::bare(Proof::Nothing, self.plan.target))))
     }
 
     fn reason<T>(

@@ -102,7 +102,7 @@ impl Inquiry {
     }
 
     /// Where links lead to the hop, the two ways may take branches that no port can match.
-    fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
+    pub(super) fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let Some((parent, _)) = self.last_expiry(self.flow().at(depth - 1))? else { return Ok(true) };
         // Silent hops hide where the two ways part, so the address must at least be as many hops away.
         if parent + 1 < depth {
@@ -167,7 +167,7 @@ impl Inquiry {
     }
 
     /// The depth of a router before `depth` that may serve a LAN which holds `address`.
-    fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
+    pub(super) fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
         let broadcasts = lens.into_iter().map(|len| around(address, len).broadcast());
         let broadcasts = broadcasts.map(|address| Candidate { address, role: Role::Broadcast });
         let gateway = Candidate { address: offset(around(address, 24).network(), 1), role: Role::Gateway };

@@ -47,7 +47,7 @@ fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Va
             hints,
             rest: rest.map(Micros),
             rise: Micros(rest.unwrap_or(0)),
-            gap: router.map(|_| Gap { after: parent, hides_anchor: flag, has_leaked: flag }),
+            gap: router.map(|_| Gap { after: parent, hides_anchor: flag, is_pressing: flag, leak: beacon }),
         };
         Word { first, last: if flag { first } else { other }, claim }
     })
