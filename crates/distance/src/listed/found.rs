@@ -26,6 +26,13 @@ pub struct Surveys {
     pub flooded: Arc<[Ipv4Addr]>,
 }
 
+impl Surveys {
+    /// The part of the router's budget that is left to its own watchers.
+    pub(super) fn leave(&self, router: Ipv4Addr) -> f64 {
+        if self.flooded.contains(&router) { 0.15 } else { 1.0 }
+    }
+}
+
 impl Listed {
     pub fn set_surveys(&mut self, now: Instant, surveys: Surveys) {
         if self.surveys != surveys {

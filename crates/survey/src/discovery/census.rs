@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_distance::liars::liars_among;
 
 use super::Discovery;
-use super::lot::{Stage, Ward, lot_of};
+use super::lot::{Lot, Stage, Ward, lot_of};
 
 /// A node starts without this share of its peers once most watchers have had their turns, and without the second once
 /// all have. Those peers are late, never early.
@@ -35,7 +35,9 @@ impl Discovery {
         // Any member can hide its own route or answer late, so as many as may be lying show nothing.
         let is_too_many = |count: usize| share(count.saturating_sub(liars_among(members))) > FAIR_DESPITE;
         let has_tunnels = is_too_many(self.link.count_afar());
-        let peers = || self.wards().filter(|it| it.id != self.me);
+        let unblocked = |lot: &Lot| if self.is_tiny() { lot.wards.len() } else { lot.unblocked() };
+        let peers = || self.lots.values().flat_map(|lot| &lot.wards[..unblocked(lot)]).filter(|it| it.id != self.me);
+        let blocked = self.lots.values().flat_map(|lot| &lot.wards[unblocked(lot)..]).filter(|it| it.finding.is_none());
         let is_in_time = |ward: &Ward| self.now < ward.opened_at + self.patience();
         let is_waiting = |ward: &&Ward| match self.link.is_neighbour(ward.id) {
             false if ward.is_unlisted_news => true,
@@ -47,17 +49,17 @@ impl Discovery {
             }
             // Only the netmask may have put it on this link.
             true => is_in_time(ward) && (has_tunnels || lot_of(ward.address) != lot_of(*self.source.ip())),
-            false => true,
+            false => ward.stage != Stage::Hidden,
         };
         let waiting = peers().filter(is_waiting).count();
-        let unfound = peers().filter(|it| it.finding.is_none()).count();
+        let unfound = peers().filter(|it| it.finding.is_none() && it.stage != Stage::Hidden).count();
         let unproven = peers()
             .filter(|it| it.finding.is_some() && !is_waiting(it) && self.sites.site(it.id).is_none())
             .count();
         let is_short = |ward: &&Ward| {
             ward.stage == Stage::Hidden && self.sites.site(ward.id).is_none_or(|it| it.slow_hop.is_some())
         };
-        let hidden = peers().filter(is_short).count();
+        let hidden = peers().filter(is_short).count() + blocked.count();
 
         let age = self.now - self.began;
         let stragglers = match age {

@@ -127,12 +127,14 @@ impl Count<'_> {
                     let seats = |count: usize| named[..count].iter().fold(0, |all, it| all | it.1);
                     let count = (1..=named.len().min(MOST_ANCHORS)).find(|&count| are_most(seats(count)))?;
                     Some((
-                        named[..count].iter().map(|it| it.0).collect::<SmallVec<_>>(),
+                        named[..count].iter().map(|it| it.0).collect::<SmallVec<[_; 4]>>(),
                         seats(count),
                         is_close,
                     ))
                 };
-                let (anchors, seats, is_close) = cover(true).or_else(|| cover(false))?;
+                let (mut anchors, seats, is_close) = cover(true).or_else(|| cover(false))?;
+                // Sites share the tracker's watchers, and so a budget, if their first anchors are the same.
+                anchors[..].sort_by_key(|&it| is_close.then_some(it));
                 let proofs = self.by_support(|it| matches!(it.proof, Proof::Upstream(_)).then_some(it.proof));
                 let proof = proofs.first().map_or(Proof::Upstream(Shortfall::Unbacked), |it| it.0);
                 let is_whole = anchors.len() == 1 && is_close;

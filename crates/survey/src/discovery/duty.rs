@@ -31,7 +31,7 @@ const POOLS: [f64; 2] = [40.0, 220.0];
 /// and the second of one watcher's once in 150.
 const TRIES: [usize; 2] = [800, 500];
 /// One more watcher presses on each time that the others could have sent this many probes.
-const RELIEF: f64 = 600.0;
+const RELIEF: f64 = 300.0;
 
 pub(super) struct Running {
     id: u32,
@@ -88,7 +88,11 @@ impl Discovery {
         let needed = self.quorum.least() as u32 + 1 + self.relief(ward);
         let Some(own) = lot.claim(self.me, ward.address) else {
             let is_needed = match ward.stage {
-                Stage::Open | Stage::Unwatched => true,
+                Stage::Open => {
+                    let is_hidden = |it: &Ward| it.stage == Stage::Open && lot.claim(self.me, it.address).is_some_and(|it| it.gap.is_some_and(|it| it.hides_anchor));
+                    self.is_tiny() || self.now > ward.opened_at + self.patience() || !lot.wards[..nth].iter().any(is_hidden)
+                }
+                Stage::Unwatched => true,
                 Stage::Hidden => (ward.cut_short | ward.reserves | ward.done).count_ones() < (crew + 2).max(needed) && (!ward.has_anchor || self.pressed.contains(&ward.address)),
                 Stage::Settled => ward.is_wanted,
             };
@@ -103,7 +107,8 @@ impl Discovery {
             let is_needed = self.pressed.contains(&ward.address) && (ahead | ward.done).count_ones() < needed;
             return is_needed.then(|| ward.outcome.as_deref().copied());
         }
-        (self.now >= ward.review_at).then_some(None)
+        let is_outvoted = !own.is_through() && ward.finding.as_ref().is_some_and(|it| it.is_close && it.proof != Proof::Nothing);
+        (self.now >= ward.review_at && !is_outvoted).then_some(None)
     }
 
     /// How many more watchers press on than a quorum takes. Colluders may only say that they do, or lie afterwards.
@@ -123,7 +128,7 @@ impl Discovery {
         for lot in self.lots.values() {
             let is_own = |&nth: &usize| lot.own_seat.is_some() || lot.wards[nth].stage == Stage::Unwatched;
             let owed =
-                (0..lot.wards.len()).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
+                (0..if self.is_tiny() { lot.wards.len() } else { lot.unblocked() }).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
             let owed = owed.take(if self.is_tiny() { usize::MAX } else { 1 });
             due.extend(owed.map(|(nth, gap)| (self.turn_at(lot, nth), lot.wards[nth].address, gap)));
         }
@@ -174,7 +179,7 @@ impl Discovery {
         let lots = self.pressed.iter().filter(|_| !own.is_empty());
         let gaps: Vec<Vec<_>> = lots.map(|&it| self.lots[&lot_of(it)].gaps(it).collect()).collect();
         for target in own {
-            let pressure = self.pressure(&self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(), &gaps);
+            let pressure = self.pressure(&self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(), &gaps, self.ward_at(target).is_some_and(|it| it.has_leaked));
             self.running.iter_mut().filter(|it| it.target() == target).for_each(|it| it.inquiry.set_pressure(pressure));
             let wards = self.lots.get_mut(&lot_of(target)).into_iter().flat_map(|it| &mut it.wards);
             wards.filter(|it| it.address == target).for_each(|it| it.pressed_for += elapsed.div_duration_f64(pressure.gap));
@@ -183,7 +188,7 @@ impl Discovery {
 
     /// Lots share a budget if the same router has leaked for them. Until one has, silence that begins past the same
     /// router may hide the same one.
-    fn pressure(&self, own: &[Gap], all: &[Vec<Gap>]) -> Pressure {
+    fn pressure(&self, own: &[Gap], all: &[Vec<Gap>], is_leaky: bool) -> Pressure {
         let has_leaked = |gaps: &[Gap]| gaps.iter().any(|it| it.leak.is_some());
         let is_alike = |other: &&Vec<Gap>| match has_leaked(own) && has_leaked(other) {
             true => other.iter().any(|gap| gap.leak.is_some() && own.iter().any(|it| it.leak == gap.leak)),
@@ -195,7 +200,7 @@ impl Discovery {
         let is_flooded = alike.clone().any(|it| has_leaked(it));
         Pressure {
             gap: Duration::from_secs_f64(alike.map(pressing).sum::<usize>().max(2) as f64 / POOLS[usize::from(is_flooded)]),
-            tries: if has_leaked(own) { TRIES[1] } else { TRIES[0] / crew } as u16,
+            tries: if is_leaky { TRIES[1] } else { TRIES[0] / crew } as u16,
         }
     }
 
@@ -286,8 +291,11 @@ impl Discovery {
             Proof::Blind(_) | Proof::OnLink => REVIEW,
             // The routers may have been short of errors.
             Proof::Upstream(_) => (self.now - self.began).clamp(RETRY.max(self.turn * 60), REVIEW),
+            Proof::Nothing if claim.gap.is_some() => RETRY * 3 + self.turn * 30,
             Proof::Nothing => RETRY.max(self.turn * 30),
         };
+        let leak = self.lots[&lot_of(first)].claim(self.me, first).and_then(|it| it.gap?.leak);
+        let claim = Claim { gap: claim.gap.map(|it| Gap { leak, ..it }), ..claim };
         let (word, review_at) =
             (Word { first, last, claim }, self.now + wait.mul_f64(self.rng.random_range(0.7..1.3)));
         let lot = self.lots.get_mut(&lot_of(first)).expect("a survey ends with its member");

@@ -56,6 +56,8 @@ pub(super) struct Ward {
     pub outcome: Option<Box<Outcome>>,
     /// How many probes each of its watchers could have sent through the silence by now.
     pub pressed_for: f64,
+    /// Some watcher has got through.
+    pub has_leaked: bool,
     /// Of its gateway, from here.
     pub depth: Option<Ttl>,
     /// Another member lacks its finding.
@@ -92,6 +94,7 @@ impl Ward {
             pressed_for: 0.0,
             cut_short: 0,
             done: 0,
+            has_leaked: false,
             reserves: 0,
             is_unlisted_news: false,
             credit_us: None,
@@ -135,6 +138,12 @@ impl Lot {
         }
     }
 
+    /// How many of its wards come before those that wait for a hidden one, whose survey will probably cover them.
+    pub fn unblocked(&self) -> usize {
+        let hidden = self.wards.iter().position(|it| it.stage == Stage::Hidden && !it.has_anchor);
+        hidden.map_or(self.wards.len(), |nth| nth + 1)
+    }
+
     pub fn claim(&self, author: NodeId, address: Ipv4Addr) -> Option<&Claim> {
         claim_in(&self.words, author, address)
     }
@@ -163,6 +172,7 @@ impl Lot {
             ward.done = if is_hidden { found } else { spoken };
             let outweigh = |failed: Seats, through: Seats| quorum.is_met_with_spares(failed) && failed.count_ones() > 4 * through.count_ones();
             let is_in_vain = outweigh(whole & !found, found) || outweigh(whole & found & !cleared, found & cleared);
+            ward.has_leaked |= is_hidden && (found & cleared != 0 || all.seats(|it| it.gap.is_some_and(|it| it.leak.is_some())) != 0);
             let (stage, finding) = match all.among(whole).finding(pin) {
                 Some((finding, is_firm)) if is_firm || are_most(whole) => (Stage::Settled, Some(finding)),
                 _ if is_hidden && let Some((finding, _)) = all.among(found & cleared).finding(pin) => (Stage::Settled, Some(finding)),
@@ -174,7 +184,7 @@ impl Lot {
                         (ward.cut_short, ward.reserves) = (anchored & !whole, spoken & !anchored);
                         (ward.done, ward.has_anchor) = (ward.done & cleared, true);
                     }
-                    (Stage::Hidden, found.or_else(|| all.finding(pin)).map(|it| it.0))
+                    (Stage::Hidden, found.map(|it| it.0))
                 }
                 Some((finding, _)) if is_overdue(ward) || ward.stage != Stage::Open => (Stage::Settled, Some(finding)),
                 None if is_unwatched => {

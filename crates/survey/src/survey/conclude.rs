@@ -28,6 +28,7 @@ impl Inquiry {
         let hidden = (outcome.anchor + 1).to(self.stated_depth() - 1).find(|&it| self.evidence.is_silent(flow.at(it)));
         // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
         outcome.claim.is_close &= hidden.is_none() || outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
+        outcome.unforged = hidden.into_iter().fold(outcome.unforged, Ttl::min);
         self.with_rise(outcome, hidden)
     }
 
@@ -134,7 +135,7 @@ impl Inquiry {
         let hints =
             Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, end: unproven, goes_on };
         let claim = Claim { beacon: beacon.map(|it| it.0), is_close, hints, rest, ..Claim::bare(proof) };
-        Ok(Outcome { claim, last, cut: end, real, anchor: depth })
+        Ok(Outcome { claim, last, cut: end, unforged: cut.depth, real, anchor: depth })
     }
 
     /// A gateway that answers from the cut, or else the widest broadcast address that stops there. A host can swallow

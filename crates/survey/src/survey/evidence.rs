@@ -313,7 +313,7 @@ impl Evidence {
             _ if heard.is_none() => return,
             _ => None,
         };
-        self.leak = self.leak.or(heard.filter(|_| entry.tries > TRIES).map(|it| it.from));
+        self.leak = self.leak.or(heard.filter(|_| matches!(entry.state, State::Hunted)).map(|it| it.from));
         if entry.tries > 5 && std::env::var_os("EVH").is_some() { eprintln!("H {} {:?} tries {} {:?}", self.target, entry.query, entry.tries, heard.map(|it| (it.from, it.kind))); } // DBG
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);

@@ -65,6 +65,8 @@ pub(crate) struct Outcome {
     pub last: Ipv4Addr,
     /// The deepest hop that no host in a real subnet can have forged.
     cut: Ttl,
+    /// The same, or the first silent hop past the anchor if that comes sooner.
+    unforged: Ttl,
     /// The deepest hop that is proven to be a router, and the deepest that is proven not to be the last.
     real: Ttl,
     anchor: Ttl,
@@ -73,7 +75,7 @@ pub(crate) struct Outcome {
 impl Outcome {
     fn bare(proof: Proof, target: SocketAddrV4) -> Self {
         let none = Ttl::ZERO;
-        Self { claim: Claim::bare(proof), last: *target.ip(), cut: none, real: none, anchor: none }
+        Self { claim: Claim::bare(proof), last: *target.ip(), cut: none, unforged: none, real: none, anchor: none }
     }
 }
 
@@ -89,8 +91,6 @@ pub(crate) struct Inquiry {
     is_hurried: bool,
     /// What an earlier survey found short of the silence that this one presses on through.
     earlier: Option<Outcome>,
-    /// The cut at that silence. Replies that leak would move it.
-    cut: Option<cut::Cut>,
 }
 
 impl Inquiry {
@@ -101,7 +101,6 @@ impl Inquiry {
             deadline: now + TIME_LIMIT,
             is_hurried: false,
             earlier: None,
-            cut: None,
         }
     }
 

@@ -102,7 +102,7 @@ impl Inquiry {
     }
 
     /// Where links lead to the hop, the two ways may take branches that no port can match.
-    pub(super) fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
+    fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let Some((parent, _)) = self.last_expiry(self.flow().at(depth - 1))? else { return Ok(true) };
         // Silent hops hide where the two ways part, so the address must at least be as many hops away.
         if parent + 1 < depth {
@@ -132,7 +132,7 @@ impl Inquiry {
     }
 
     /// Whether some flow to `address` meets the target's hop at `depth`. Its branch may be a hop longer or shorter.
-    fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
+    pub(super) fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let query = Query::closed_port(address, 0).at(depth);
         if self.hop(depth)?.is_none() {
             return Ok(true);
