@@ -18,8 +18,8 @@ const SPARED: Micros = Micros(800);
 pub struct Surveys {
     /// Too many sites have yet to be found for this node to start.
     pub are_awaited: bool,
-    /// This node is making one, which needs the errors that routers will send it.
-    pub is_running: bool,
+    /// This node is making one, which needs the one error a second that Linux will send it.
+    pub need_errors: bool,
     /// The least round trip to a router past the one that the uplink's checks ask. It shows if that one is slow.
     pub past_exit: Option<Micros>,
     /// Surveys are pressing on through a flood at these routers, and need most of their budgets.
@@ -29,7 +29,7 @@ pub struct Surveys {
 impl Surveys {
     /// The part of the router's budget that is left to its own watchers.
     pub(super) fn leave(&self, router: Ipv4Addr) -> f64 {
-        if self.flooded.contains(&router) { 0.15 } else { 1.0 }
+        if self.need_errors || self.flooded.contains(&router) { 0.15 } else { 1.0 }
     }
 }
 

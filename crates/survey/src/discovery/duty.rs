@@ -23,6 +23,9 @@ const MOST_RUNNING: [usize; 2] = [24, 5];
 const REVIEW: Duration = Duration::from_secs(3600);
 /// The least time between two surveys of one member.
 const RETRY: Duration = Duration::from_secs(20);
+/// A liar can drag out a survey, so the tracker holds back for only the first of these in any span of the second.
+const HUSH: (Duration, Duration) = (Duration::from_secs(25), Duration::from_secs(50));
+const TIME_TO_REFILL: Duration = Duration::from_secs(2);
 /// On each side of a lot, in order of address.
 const STRANGERS: usize = 2;
 /// Probes a second from all who press on at one silent hop: until a reply has leaked, and after that.
@@ -133,6 +136,9 @@ impl Discovery {
             due.extend(owed.map(|(nth, gap)| (self.turn_at(lot, nth), lot.wards[nth].address, gap)));
         }
         due.sort_by_key(|it| it.0);
+        if !self.hush_tracker(!due.is_empty()) {
+            due.retain(|it| it.2.is_some());
+        }
         for (_, address, gap) in due {
             // One survey may cover the rest of its lot. But all of a tiny venue's subnets may lie in one.
             let clashes = |it: &Running| match self.is_tiny() {
@@ -151,6 +157,21 @@ impl Discovery {
             self.limits.rest();
         }
         self.share_pressure();
+    }
+
+    /// False while routers have yet to earn back the errors that the tracker has used.
+    fn hush_tracker(&mut self, is_any_due: bool) -> bool {
+        let is_coming = |lot: &Lot| lot.own_seat.is_some() && lot.wards.iter().any(|it| it.stage == Stage::Open && self.now < it.opened_at + HUSH.0);
+        let is_wanted = self.census.has_found_most && (is_any_due || !self.running.is_empty() || self.lots.values().any(is_coming));
+        if is_wanted && self.hushed_at.is_none_or(|at| self.now >= at + HUSH.1) {
+            self.hushed_at = Some(self.now);
+        }
+        let hushed = self.hushed_at.map_or(Duration::MAX, |at| self.now - at);
+        self.need_errors = is_wanted && hushed < HUSH.0;
+        if !is_wanted && hushed < HUSH.0 / 2 {
+            self.hushed_at = None;
+        }
+        hushed >= TIME_TO_REFILL
     }
 
     /// The hidden members whose watchers press on now: one in each lot, and one for each anchor that only has to be shown

@@ -73,6 +73,9 @@ pub(crate) struct Discovery {
     /// What these have learned goes to the next survey of the same lot.
     ended: Vec<Running>,
     surveys: u32,
+    /// Whether the tracker is to leave the routers' errors to them, and since when it last has.
+    need_errors: bool,
+    hushed_at: Option<Instant>,
     limits: Limits,
     prober: Prober<Purpose>,
     link: Link,
@@ -109,6 +112,8 @@ impl Discovery {
             running: Vec::new(),
             ended: Vec::new(),
             surveys: 0,
+            need_errors: false,
+            hushed_at: None,
             limits: Limits::default(),
             prober: Prober::new(source, &seed),
             link: Link::default(),
@@ -233,7 +238,7 @@ impl Discovery {
         self.review_at =
             if self.lots.is_empty() { Instant::NEVER } else { now + REVIEW_GAPS[1].max(self.turn) };
         self.greet_neighbours();
-        if self.census.open > 0 || self.census.holds_start || self.has_unlisted_news {
+        if self.census.open > 0 || self.need_errors || self.census.holds_start || self.has_unlisted_news {
             let jitter = (self.turn / 8).mul_f64(self.rng.random());
             self.review_soon(now - jitter);
         }
@@ -247,7 +252,7 @@ impl Discovery {
     pub fn surveys(&self) -> Surveys {
         Surveys {
             are_awaited: self.census.holds_start,
-            is_running: !self.running.is_empty(),
+            need_errors: self.need_errors,
             past_exit: self.past_exit,
             flooded: self.flooded.clone(),
         }

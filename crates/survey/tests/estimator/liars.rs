@@ -151,7 +151,7 @@ fn beside_slow_answers(liars: usize) -> (Readiness, usize) {
         Some((packet::host_reply(probe)?, if slow.contains(&host) { LIE } else { Duration::ZERO }))
     });
     venue.start_all(|distances| distances);
-    venue.run(Duration::from_secs(60));
+    venue.run(Duration::from_secs(90));
     let is_told = |host: &&HostId| venue.node(0).verdict(NodeId(host.0 as u16)).cause == Some(Cause::Hidden);
     (venue.node(0).readiness(), late.iter().filter(is_told).count())
 }

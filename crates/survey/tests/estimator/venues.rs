@@ -95,7 +95,7 @@ fn a_node_surveys_alone_when_its_panels_are_down() {
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
     (0..3).for_each(|node| venue.start(node, None));
-    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
+    venue.run_until(seconds(150), |venue| venue.all_take_orders()).unwrap();
     assert_all_exact(&venue);
 }
 
