@@ -152,7 +152,7 @@ impl Lot {
     pub fn recount(&mut self, rules: &Rules, is_overdue: impl Fn(&Ward) -> bool) -> bool {
         let (Rules { me, roster, quorum, many_are_down }, mut has_changed) = (*rules, false);
         let has_news = std::mem::take(&mut self.has_news);
-        let is_due = |it: &&mut Ward| has_news || (it.stage == Stage::Open && is_overdue(it));
+        let is_due = |it: &&mut Ward| has_news || (it.stage == Stage::Open && it.finding.is_none() && is_overdue(it));
         for ward in self.wards.iter_mut().filter(is_due) {
             let claims = (0..).zip(&self.watchers);
             let claims =
@@ -186,7 +186,8 @@ impl Lot {
                     }
                     (Stage::Hidden, found.map(|it| it.0))
                 }
-                Some((finding, _)) if is_overdue(ward) || ward.stage != Stage::Open => (Stage::Settled, Some(finding)),
+                Some((finding, _)) if ward.stage == Stage::Settled => (Stage::Settled, Some(finding)),
+                Some((finding, _)) if is_overdue(ward) => (Stage::Open, Some(finding)),
                 None if is_unwatched => {
                     (Stage::Unwatched, claim_in(&self.words, me, ward.address).map(Finding::from))
                 }

@@ -184,7 +184,10 @@ impl Discovery {
                 lot.words.retain(|it| !it.1.covers(address));
             }
             let kept = kept.filter(|_| before.note_on(id) == roster.note_on(id));
-            opened.extend(kept.is_none().then_some(lot_of(address)));
+            // A new seed draws new watchers, who must have words of their own for those who join later.
+            let is_redrawn = before.seed() != roster.seed();
+            opened.extend((kept.is_none() || is_redrawn).then_some(lot_of(address)));
+            let kept = kept.map(|it| if is_redrawn { Ward { opened_at: self.now, ..it } } else { it });
             lot.wards.push(kept.unwrap_or_else(|| Ward::new(id, address, self.now)));
         }
         self.lots.values_mut().for_each(|lot| lot.wards.sort_by_key(|it| it.address));

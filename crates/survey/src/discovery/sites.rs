@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Discovery;
 use super::count::Finding;
-use super::lot::{Lot, Ward};
+use super::lot::{Lot, Stage, Ward, lot_of};
 use super::routes::{Inquest, Question};
 use crate::defence::Defence;
 use crate::{Door, Proof, Shortfall};
@@ -116,9 +116,11 @@ impl Discovery {
 
     pub(super) fn list_sites(&mut self) {
         self.lots.values_mut().flat_map(|it| &mut it.wards).for_each(|it| it.is_unlisted_news = false);
+        // A flood can feign a rise, and hide that a router is the last.
+        let is_sure = |ward: &Ward| !(ward.is_provisional && ward.stage == Stage::Hidden) && ward.finding.as_ref().is_some_and(|it| it.proof != Proof::Upstream(Shortfall::Flooded));
         let steep = self
             .wards()
-            .filter(|it| !it.is_provisional && it.finding.as_ref().is_some_and(|it| it.rise > Micros::ZERO));
+            .filter(|it| is_sure(it) && it.finding.as_ref().is_some_and(|it| it.rise > Micros::ZERO));
         let credits_rises =
             steep.count() * COMMON_RISES >= self.roster.ids().len() || !self.defences.has(Defence::Rise);
         let (cleared, mut sites) = (self.cleared_anchors(), vec![None; self.roster.id_limit()]);
@@ -127,8 +129,11 @@ impl Discovery {
         let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| it.finding.as_ref().is_some_and(|it| it.proof.blind().is_some()));
         for ward in self.wards().filter(is_proven).chain(self.wards().filter(|it| !is_proven(it))) {
             let Some((mut site, finding)) = self.site(ward).zip(ward.finding.as_ref()) else { continue };
-            let is_cleared = (credits_rises && !ward.is_provisional) || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
-            site.slow_hop = Some(finding.rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
+            let is_cleared = (credits_rises && is_sure(ward)) || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
+            // Slowness shows on every route, so this node's own measure will do too.
+            let own = self.lots[&lot_of(ward.address)].claim(self.me, ward.address).filter(|it| it.blind().is_some() && it.proof == finding.proof);
+            let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
+            site.slow_hop = Some(rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
             let name = site.gateway.unwrap_or(ward.address);
             let router = finding.hints.parent.zip(finding.hints.router);

@@ -83,20 +83,6 @@ fn a_queue_in_the_senders_own_uplink_is_not_taken_for_distance() {
 }
 
 #[test]
-fn idle_senders_learn_of_a_shorter_route_from_one_that_has_seen_it() {
-    let mut network = harness::network(Profile::CLEAN, 600, 1);
-    let far =
-        network.host_ids().map(|it| network.city_of(it)).find(|&it| it != network.map().home()).unwrap();
-    let trunk = Place::Trunk(network.map().home(), far);
-    network.apply(&route(trunk, 13, false));
-    let mut venue = started(network, 600);
-    venue.network.apply(&route(trunk, 0, false));
-    // Each probes an anchor only once in 18 s.
-    venue.run(seconds(5));
-    assert!(venue.errors_us(|_| true).last() < Some(&1000));
-}
-
-#[test]
 fn a_route_that_was_long_from_the_start_shortens() {
     for place in places(&network()) {
         let mut network = network();

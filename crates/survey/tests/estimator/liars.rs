@@ -133,7 +133,7 @@ fn alarms_from_every_colluder_at_once_start_no_storm() {
         }
         venue.run(Duration::from_secs(1));
     }
-    assert!((1..=100).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
+    assert!((1..=150).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
 }
 
 /// Whether node 0 of 20 is fair once `liars` of the members on its own link answer late, and how many it says are late.

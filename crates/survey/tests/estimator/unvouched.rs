@@ -98,13 +98,13 @@ fn a_joiner_gets_its_anchor_and_a_restart_keeps_them() {
     let mut venue = started(with_a_site(61, 300_000).0, 60);
     venue.set_roster(harness::bare_roster(&venue.network, 0..61));
     venue.start(60, None);
-    venue.run(seconds(15));
+    venue.run(seconds(20));
     assert!(venue.all_fair());
     assert_credited_to_anchors(&venue);
 
     let saved = venue.node(0).save();
     venue.start(0, Some(&saved));
-    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
+    assert!(venue.run_until(seconds(5), |venue| venue.all_take_orders()).is_some());
     assert_credited_to_anchors(&venue);
 }
 

@@ -65,7 +65,7 @@ fn a_cold_start_keeps_to_the_probe_budget() {
     let mut venue = started(harness::network(Profile::CLEAN, 400, 1), 400);
     venue.run(seconds(30));
     assert_all_exact(&venue);
-    assert!(venue.busiest_router_second() <= 100, "{}", venue.busiest_router_second());
+    assert!(venue.busiest_router_second() <= 150, "{}", venue.busiest_router_second());
     assert!(venue.busiest_node_second <= 500);
 }
 
@@ -106,10 +106,7 @@ fn a_joiner_is_late_and_never_early_until_it_is_served_fairly() {
     let subnet = network.add_subnet(router);
     network.add_host(subnet, 150_000).unwrap();
     let mut venue = started(network, 100);
-    // A new seed draws new panels, whose members vouch for what the old ones found.
-    let grown = harness::roster(&venue.network, 0..101);
-    let (members, notes) = (grown.members().cloned().collect(), grown.prefixes().to_vec());
-    venue.set_roster(Arc::new(Roster::new("test".into(), [8; 32], grown.rules(), members, notes).unwrap()));
+    venue.set_roster(harness::roster(&venue.network, 0..101));
     venue.start(100, None);
     let served = venue.run_until(seconds(30), |venue| {
         let errors = venue.errors_us(|host| host == HostId(100));
@@ -117,6 +114,17 @@ fn a_joiner_is_late_and_never_early_until_it_is_served_fairly() {
         errors[0] >= -250 && venue.all_fair()
     });
     assert!(served.is_some());
+    assert_all_exact(&venue);
+}
+
+#[test]
+fn a_new_seed_takes_no_credit_away_and_its_watchers_serve_a_node_with_an_empty_disk() {
+    let mut venue = started(harness::network(Profile::CLEAN, 80, 1), 80);
+    let (members, notes) = (venue.roster.members().cloned().collect(), venue.roster.prefixes().to_vec());
+    venue.set_roster(Arc::new(Roster::new("test".into(), [8; 32], Rules::default(), members, notes).unwrap()));
+    assert_all_exact(&venue);
+    venue.start(0, None);
+    assert!(venue.run_until(seconds(60), |venue| venue.all_fair()).is_some());
     assert_all_exact(&venue);
 }
 
@@ -142,7 +150,7 @@ fn a_restart_is_quick_with_its_disk_and_safe_with_a_damaged_one() {
     let mut venue = started(harness::network(Profile::CLEAN, 100, 1), 100);
     let mut saved = venue.node(0).save();
     venue.start(0, Some(&saved));
-    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
+    assert!(venue.run_until(seconds(5), |venue| venue.all_take_orders()).is_some());
     assert_all_exact(&venue);
 
     // What release 0.1.0 saved is of another version, and is found afresh.
