@@ -18,6 +18,8 @@ const SPARED: Micros = Micros(800);
 pub struct Surveys {
     /// Too many sites have yet to be found for this node to start.
     pub are_awaited: bool,
+    /// One flooded router can hide all of a tiny venue, which then starts without them.
+    pub are_given_up: bool,
     /// This node is making one, which needs the one error a second that Linux will send it.
     pub need_errors: bool,
     /// The least round trip to a router past the one that the uplink's checks ask. It shows if that one is slow.
@@ -71,8 +73,8 @@ impl Listed {
 
     /// No roster says who else is behind a router with members, so the credit must show it.
     pub(super) fn is_short_of_exit(&self, place: &Place) -> bool {
-        let exit = self.unvouched_link().filter(|_| self.exit.is_above);
-        exit.is_some_and(|exit| place.standing.credit < Some(exit - Micros::NOISE))
+        let exit = self.unvouched_link().map(|it| if self.exit.is_above { it - Micros::NOISE } else { Micros::ZERO });
+        place.standing.credit < exit
     }
 
     pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {

@@ -374,7 +374,7 @@ impl Listed {
         if !self.has_started
             && !self.surveys.are_awaited
             && waiting <= stragglers
-            && unproven < BLIND_SHARE
+            && (unproven < BLIND_SHARE || self.surveys.are_given_up)
             && has_access
         {
             self.has_started = true;

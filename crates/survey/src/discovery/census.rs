@@ -12,6 +12,8 @@ use super::lot::{Lot, Stage, Ward, lot_of};
 const STRAGGLERS: [f64; 2] = [0.005, 0.02];
 /// A liar can drag out surveys. So after this long, in a tiny venue and in any other, a node starts without them.
 const LAST_CALLS: [Duration; 2] = [Duration::from_secs(70), Duration::from_secs(300)];
+/// From the last turn that most members need until its words have got round.
+const LAST_WORDS: Duration = Duration::from_secs(12);
 const FAIR_DESPITE: f64 = 0.05;
 /// With this share unproven, this node's firewall drops ICMP, or colluders have silenced many routers.
 const BLIND_SHARE: f64 = 0.4;
@@ -22,6 +24,7 @@ pub(crate) struct Census {
     pub(super) open: usize,
     pub has_found_most: bool,
     pub holds_start: bool,
+    pub gives_up: bool,
     /// Watchers are pressing on through a flood, or through what may be one.
     pub is_pressing: bool,
     pub trouble: Option<&'static str>,
@@ -35,7 +38,7 @@ impl Discovery {
         // Any member can hide its own route or answer late, so as many as may be lying show nothing.
         let is_too_many = |count: usize| share(count.saturating_sub(liars_among(members))) > FAIR_DESPITE;
         let has_tunnels = is_too_many(self.link.count_afar());
-        let unblocked = |lot: &Lot| if self.is_tiny() { lot.wards.len() } else { lot.unblocked() };
+        let unblocked = |lot: &Lot| if self.is_tiny() { lot.wards.len() } else { lot.unblocked(self.now - self.patience() * 2) };
         let peers = || self.lots.values().flat_map(|lot| &lot.wards[..unblocked(lot)]).filter(|it| it.id != self.me);
         let blocked = self.lots.values().flat_map(|lot| &lot.wards[unblocked(lot)..]).filter(|it| it.finding.is_none());
         let is_in_time = |ward: &Ward| self.now < ward.opened_at + self.patience();
@@ -86,8 +89,9 @@ impl Discovery {
             open: self.wards().filter(|it| it.stage != Stage::Settled).count(),
             has_found_most: self.census.has_found_most
                 || !holds_start
-                || (!self.is_tiny() && (share(unfound) < FAIR_DESPITE || age >= self.turn * 14)),
+                || (!self.is_tiny() && (share(unfound) < FAIR_DESPITE || age >= self.turn * 14 + LAST_WORDS)),
             holds_start: self.census.holds_start && (holds_start || !self.link.has_greeted_all()),
+            gives_up: self.is_tiny() && age >= LAST_CALLS[0] && self.prober.hears_routers,
             is_pressing: !self.pressed.is_empty(),
             trouble: doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble)),
         };

@@ -131,7 +131,7 @@ impl Discovery {
         for lot in self.lots.values() {
             let is_own = |&nth: &usize| lot.own_seat.is_some() || lot.wards[nth].stage == Stage::Unwatched;
             let owed =
-                (0..if self.is_tiny() { lot.wards.len() } else { lot.unblocked() }).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
+                (0..if self.is_tiny() { lot.wards.len() } else { lot.unblocked(self.now - self.patience() * 2) }).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
             let owed = owed.take(if self.is_tiny() { usize::MAX } else { 1 });
             due.extend(owed.map(|(nth, gap)| (self.turn_at(lot, nth), lot.wards[nth].address, gap)));
         }
@@ -328,7 +328,7 @@ impl Discovery {
         // A flood cannot undo a proof.
         let undoes = |old: &Claim| match (old.gap, claim.gap) {
             (None, None) => old.blind().is_some() && claim.blind().is_none(),
-            (None, Some(_)) => old.blind().is_some() || old.is_close,
+            (None, Some(_)) => old.proof != Proof::Nothing,
             (Some(_), _) => false,
         };
         if !lot.claim(self.me, first).is_some_and(undoes) {

@@ -139,8 +139,9 @@ impl Lot {
     }
 
     /// How many of its wards come before those that wait for a hidden one, whose survey will probably cover them.
-    pub fn unblocked(&self) -> usize {
-        let hidden = self.wards.iter().position(|it| it.stage == Stage::Hidden && !it.has_anchor);
+    /// It may be a liar, so they wait only for one whose turns began `since`.
+    pub fn unblocked(&self, since: Instant) -> usize {
+        let hidden = self.wards.iter().position(|it| it.stage == Stage::Hidden && it.finding.is_none() && it.opened_at >= since);
         hidden.map_or(self.wards.len(), |nth| nth + 1)
     }
 

@@ -255,6 +255,7 @@ impl Discovery {
     pub fn surveys(&self) -> Surveys {
         Surveys {
             are_awaited: self.census.holds_start,
+            are_given_up: self.census.gives_up,
             need_errors: self.need_errors,
             past_exit: self.past_exit,
             flooded: self.flooded.clone(),

@@ -108,9 +108,11 @@ impl Discovery {
             Note::Wanted(members) => {
                 self.telling.answered_at.insert(from, now);
                 self.tell_all_words(from);
+                // Its first watchers have probably not gone away sooner.
+                let rest = self.patience() * 2;
                 for lot in members.into_iter().map(lot_of) {
                     let wards = self.lots.get_mut(&lot).into_iter().flat_map(|it| &mut it.wards);
-                    for ward in wards.filter(|it| it.stage == Stage::Settled && !it.is_wanted) {
+                    for ward in wards.filter(|it| it.stage == Stage::Settled && !it.is_wanted && now > it.opened_at + rest) {
                         (ward.is_wanted, ward.opened_at) = (true, now);
                     }
                 }

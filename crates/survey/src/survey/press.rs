@@ -31,7 +31,7 @@ impl Inquiry {
         let Some(broadcasts) = self.broadcasts_into(target, entry)? else { return Ok(dbg_none(1)) };
         let Some(&widest) = broadcasts.last() else { return Ok(dbg_none(2)) };
         let (gateway, last_router) = self.nearest_gateway(widest)?;
-        let depth = (last_router - 1).max(entry);
+        let Some(depth) = Some(last_router - 1).filter(|&it| it >= entry) else { return Ok(None) };
         let Some(hop) = self.evidence.press(self.flow_to(widest).at(depth))?.filter(Heard::expired) else {
             return Ok(dbg_none(3));
         };
