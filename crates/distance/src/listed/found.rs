@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use evencast_types::{Instant, NodeId, PrefixNote};
+use evencast_types::{Instant, NodeId, PrefixNote, Roster};
 
 use super::Listed;
 use super::exit::Exit;
@@ -79,6 +79,20 @@ impl Listed {
 
     pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {
         self.places[&self.peers.get(peer.index())?.place?].depth
+    }
+
+    /// By id, the credits of the members that stay where they were, and have a found site both before and after.
+    pub(super) fn found_credits(&self, old: &Roster) -> Vec<Option<Micros>> {
+        let seat = |roster: &Roster, id| roster.found_site(id).and(roster.member(id)).map(|it| it.address);
+        let stays = |&id: &NodeId| seat(old, id).is_some() && seat(old, id) == seat(&self.roster, id);
+        (0..self.roster.id_limit() as u16).map(|id| self.credit_of(Some(NodeId(id)).filter(stays)?)).collect()
+    }
+
+    /// A member keeps its credit while a better finding is timed.
+    pub(super) fn keep_credits(&mut self, credits: &[Option<Micros>]) {
+        for place in self.places.values_mut().filter(|it| it.standing.credit.is_none()) {
+            place.standing.credit = place.members.iter().map(|id| credits[id.index()]).min().flatten();
+        }
     }
 
     /// A broadcast address may stand in for a gateway that answers nothing.

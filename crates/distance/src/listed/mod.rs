@@ -428,7 +428,9 @@ impl Estimator for Listed {
         }
         self.follow_own_site();
         self.spare_broadcasts();
+        let credits = self.found_credits(&old);
         self.regroup();
+        self.keep_credits(&credits);
         self.retime();
         self.settle();
     }
