@@ -235,7 +235,7 @@ impl Estimator for Distances {
         match self.sites.found_site(peer) {
             // Its site may be only this node's own, on a netmask's word.
             Some(site) if !site.prefix.contains(self.roster.member(peer)?.address.ip()) => None,
-            Some(site) => Some(lead::encode(site, &rest)),
+            Some(site) => Some(lead::encode(site, &rest)).filter(|it| it.len() <= lead::MAX_BYTES),
             None => Some(rest),
         }
     }

@@ -7,6 +7,8 @@ use evencast_types::{Anchor, PrefixNote};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+pub(crate) const MAX_BYTES: usize = 64;
+
 #[derive(Serialize, Deserialize)]
 struct Site {
     prefix_len: u8,

@@ -177,10 +177,15 @@ impl Discovery {
     /// The hidden members whose watchers press on now: one in each lot, and one for each anchor that only has to be shown
     /// prompt, since that will hold for all behind it.
     pub(super) fn choose_pressed(&mut self) {
-        let mut anchors = self.cleared_anchors();
+        if self.wards().all(|it| it.stage != Stage::Hidden) {
+            return self.pressed.clear();
+        }
+        let mut taken: BTreeSet<_> = self.cleared_anchors().into_keys().collect();
         let mut is_next = |ward: &&Ward| {
-            let anchor = ward.finding.as_ref().and_then(|it| it.sole_anchor()).filter(|_| ward.has_anchor);
-            ward.stage == Stage::Hidden && anchor.is_none_or(|it| anchors.insert(it))
+            let anchors = ward.finding.as_ref().filter(|_| ward.has_anchor).map_or(&[][..], |it| &it.anchors);
+            let is_next = ward.stage == Stage::Hidden && !anchors.iter().any(|it| taken.contains(it));
+            taken.extend(anchors.iter().filter(|_| is_next));
+            is_next
         };
         // One that has been begun is seen through.
         let begun = self.pressed.iter().filter_map(|&it| self.ward_at(it)).filter(&mut is_next);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use evencast_distance::{Cause, Micros, Verdict};
 use evencast_types::{Anchor, NodeId, PrefixNote};
 use ipnet::Ipv4Net;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::Discovery;
 use super::count::Finding;
@@ -20,20 +20,14 @@ use crate::{Door, Proof, Shortfall};
 /// would cost the venue more than a slow router can win.
 const COMMON_RISES: usize = 3;
 
-impl Finding {
-    pub fn sole_anchor(&self) -> Option<Ipv4Addr> {
-        self.anchors.first().copied().filter(|_| self.anchors.len() == 1 && self.is_close)
-    }
-}
-
 impl Discovery {
-    /// The anchors that some lot's watchers have shown not to be slow.
-    pub(super) fn cleared_anchors(&self) -> FxHashSet<Ipv4Addr> {
+    /// The sets of anchors whose nearest some lot's watchers have shown not to be slow, by each of their addresses.
+    pub(super) fn cleared_anchors(&self) -> FxHashMap<Ipv4Addr, &[Ipv4Addr]> {
         let findings = self.wards().filter_map(|it| it.finding.as_ref().filter(|_| !it.is_provisional));
-        findings
-            .filter(|it| it.rise == Micros::ZERO && matches!(it.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded)))
-            .filter_map(Finding::sole_anchor)
-            .collect()
+        let is_cleared = |it: &&Finding| it.rise == Micros::ZERO && matches!(it.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded));
+        let mut sets: Vec<_> = findings.filter(is_cleared).map(|it| &it.anchors[..]).collect();
+        sets.sort_by_key(|it| std::cmp::Reverse(it.len()));
+        sets.into_iter().flat_map(|set| set.iter().map(move |&it| (it, set))).collect()
     }
 
     fn subnet(&self, ward: &Ward) -> Option<Ipv4Net> {
@@ -129,7 +123,12 @@ impl Discovery {
         let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| it.finding.as_ref().is_some_and(|it| it.proof.blind().is_some()));
         for ward in self.wards().filter(is_proven).chain(self.wards().filter(|it| !is_proven(it))) {
             let Some((mut site, finding)) = self.site(ward).zip(ward.finding.as_ref()) else { continue };
-            let is_cleared = (credits_rises && is_sure(ward)) || finding.sole_anchor().is_some_and(|it| cleared.contains(&it));
+            let caps = site.anchors.iter().find_map(|it| cleared.get(&it.address)).filter(|_| finding.rise > Micros::ZERO);
+            for &address in caps.into_iter().flat_map(|it| it.iter()).filter(|it| !finding.anchors.contains(it)) {
+                site.anchors.push(Anchor { address, ..site.anchors[0] });
+            }
+            let is_alone = finding.anchors.first().and_then(|it| cleared.get(it)).is_some_and(|it| it.len() == 1);
+            let is_cleared = (credits_rises && is_sure(ward)) || caps.is_some() || is_alone;
             // Slowness shows on every route, so this node's own measure will do too.
             let own = self.lots[&lot_of(ward.address)].claim(self.me, ward.address).filter(|it| it.blind().is_some() && it.proof == finding.proof);
             let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
