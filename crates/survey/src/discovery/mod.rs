@@ -240,7 +240,6 @@ impl Discovery {
         self.take_census();
         self.review_at =
             if self.lots.is_empty() { Instant::NEVER } else { now + REVIEW_GAPS[1].max(self.turn) };
-        self.greet_neighbours();
         if self.census.open > 0 || self.need_errors || self.census.holds_start || self.has_unlisted_news {
             let jitter = (self.turn / 8).mul_f64(self.rng.random());
             self.review_soon(now - jitter);
@@ -296,6 +295,7 @@ impl Discovery {
         if self.now >= self.review_at {
             self.heed_tracker(listed);
             self.review();
+            self.greet_neighbours();
             self.check_routes(listed);
         }
         self.advance_surveys();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
-use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
+use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId, mix};
 use evencast_survey::{Defence, Distances};
 use evencast_types::NodeId;
 
@@ -210,5 +210,24 @@ fn after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_sti
             let spread = errors.iter().max().unwrap() - errors.iter().min().unwrap();
             assert!(spread <= 500, "{members} members, after {change:?}: {errors:?}");
         }
+    }
+}
+
+/// Bug 25.3. For six seconds after a restart, the sender's uplink swings between empty and 20 ms each way.
+#[test]
+fn bursts_in_the_uplink_leave_no_mark_on_a_credit() {
+    for seed in 1..=12 {
+        let mut venue = crate::unvouched::started(harness::network(Profile::CLEAN, 6, seed), 6);
+        let errors_us = |venue: &Venue| (1..6).map(|peer| venue.error_us(0, peer)).collect::<Vec<_>>();
+        let (router, before, saved) = (venue.network.host(HostId(0)).router, errors_us(&venue), venue.node(0).save());
+        venue.start(0, Some(&saved));
+        for nth in 0..40 {
+            let depth_ns = 20_000_000 * (1 - nth % 2);
+            venue.network.apply(&Change::Queue { router, up_ns: depth_ns, down_ns: depth_ns });
+            venue.run(Duration::from_millis(20 + mix(seed, nth.into()) % 260));
+        }
+        venue.run(seconds(20));
+        let after = errors_us(&venue);
+        assert!(before.iter().zip(&after).all(|it| (it.0 - it.1).abs() <= 250), "seed {seed}: {before:?}, then {after:?}");
     }
 }

@@ -58,7 +58,7 @@ fn more_members_than_a_panel_holds_start() {
 fn remote_members_credit_a_lan_that_holds_most_of_its_own_panel() {
     let (world, take) = (sites(&[36, 2, 2]), Take { overtime: Duration::from_secs(90), ..Take::default() });
     let venue = start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
-    assert!(venue.fair.is_some());
+    assert!(venue.fair.is_some(), "{:?}", venue.nodes.iter().map(|it| it.trouble()).collect::<Vec<_>>());
     for (remote, member) in venue.nodes[36..].iter().flat_map(|it| (0..36).map(move |id| (it, NodeId(id)))) {
         assert_eq!(
             remote.one_way(member),
@@ -101,7 +101,6 @@ fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 15.9")]
 fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken() {
     let mut now = Instant::from_nanos(1 << 40);
     let mut node = Distances::new(NodeId(0), roster(&sites(&[2]), Mode::Open), [0; 32], None, now);
@@ -120,7 +119,7 @@ fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken(
     // The joiner is 10 ms away, and ignores pings.
     let readiness = readiness_after_10_s(&mut node, &sites(&[2, 1]));
     let credit = node.one_way(NodeId(2)).unwrap_or_default();
-    assert!(readiness != Readiness::Fair || !credit.is_zero(), "open bug 15.9: fair, with no credit");
+    assert!(readiness != Readiness::Fair || !credit.is_zero(), "it is fair, with no credit");
 }
 
 /// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.
