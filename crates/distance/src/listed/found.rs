@@ -73,7 +73,9 @@ impl Listed {
 
     /// No roster says who else is behind a router with members, so the credit must show it.
     pub(super) fn is_short_of_exit(&self, place: &Place) -> bool {
-        let exit = self.unvouched_link().map(|it| if self.exit.is_above { it - Micros::NOISE } else { Micros::ZERO });
+        let exit = self
+            .unvouched_link()
+            .map(|it| if self.exit.is_above { it - Micros::NOISE } else { Micros::ZERO });
         place.standing.credit < exit
     }
 

@@ -38,9 +38,13 @@ impl Discovery {
         // Any member can hide its own route or answer late, so as many as may be lying show nothing.
         let is_too_many = |count: usize| share(count.saturating_sub(liars_among(members))) > FAIR_DESPITE;
         let has_tunnels = is_too_many(self.link.count_afar());
-        let unblocked = |lot: &Lot| if self.is_tiny() { lot.wards.len() } else { lot.unblocked(self.now - self.patience() * 2) };
-        let peers = || self.lots.values().flat_map(|lot| &lot.wards[..unblocked(lot)]).filter(|it| it.id != self.me);
-        let blocked = self.lots.values().flat_map(|lot| &lot.wards[unblocked(lot)..]).filter(|it| it.finding.is_none());
+        let unblocked = |lot: &Lot| {
+            if self.is_tiny() { lot.wards.len() } else { lot.unblocked(self.now - self.patience() * 2) }
+        };
+        let peers =
+            || self.lots.values().flat_map(|lot| &lot.wards[..unblocked(lot)]).filter(|it| it.id != self.me);
+        let blocked =
+            self.lots.values().flat_map(|lot| &lot.wards[unblocked(lot)..]).filter(|it| it.finding.is_none());
         let is_in_time = |ward: &Ward| self.now < ward.opened_at + self.patience();
         let is_waiting = |ward: &&Ward| match self.link.is_neighbour(ward.id) {
             false if ward.is_unlisted_news => true,

@@ -118,7 +118,9 @@ impl Count<'_> {
                 let parent = parents.first().filter(|it| it.1.count_ones() * 2 > seats.count_ones());
                 let anchors: SmallVec<_> =
                     parent.filter(|it| self.quorum.is_met(it.1)).map(|it| it.0).into_iter().collect();
-                let is_whole = agreed.is_some() && (!anchors.is_empty() || parents.first().is_none_or(|it| it.1.count_ones() * 4 <= seats.count_ones()));
+                let is_whole = agreed.is_some()
+                    && (!anchors.is_empty()
+                        || parents.first().is_none_or(|it| it.1.count_ones() * 4 <= seats.count_ones()));
                 (Finding { anchors, ..self.among(seats).describe(Proof::Blind(blind)) }, seats, is_whole)
             }
             None => {

@@ -92,11 +92,21 @@ impl Discovery {
         let Some(own) = lot.claim(self.me, ward.address) else {
             let is_needed = match ward.stage {
                 Stage::Open => {
-                    let is_hidden = |it: &Ward| it.stage == Stage::Open && lot.claim(self.me, it.address).is_some_and(|it| it.gap.is_some_and(|it| it.hides_anchor));
-                    self.is_tiny() || self.now > ward.opened_at + self.patience() || !lot.wards[..nth].iter().any(is_hidden)
+                    let is_hidden = |it: &Ward| {
+                        it.stage == Stage::Open
+                            && lot
+                                .claim(self.me, it.address)
+                                .is_some_and(|it| it.gap.is_some_and(|it| it.hides_anchor))
+                    };
+                    self.is_tiny()
+                        || self.now > ward.opened_at + self.patience()
+                        || !lot.wards[..nth].iter().any(is_hidden)
                 }
                 Stage::Unwatched => true,
-                Stage::Hidden => (ward.cut_short | ward.reserves | ward.done).count_ones() < (crew + 2).max(needed) && (!ward.has_anchor || self.pressed.contains(&ward.address)),
+                Stage::Hidden => {
+                    (ward.cut_short | ward.reserves | ward.done).count_ones() < (crew + 2).max(needed)
+                        && (!ward.has_anchor || self.pressed.contains(&ward.address))
+                }
                 Stage::Settled => ward.is_wanted,
             };
             return (is_needed && self.now >= self.turn_at(lot, nth)).then_some(None);
@@ -110,7 +120,8 @@ impl Discovery {
             let is_needed = self.pressed.contains(&ward.address) && (ahead | ward.done).count_ones() < needed;
             return is_needed.then(|| ward.outcome.as_deref().copied());
         }
-        let is_outvoted = !own.is_through() && ward.finding.as_ref().is_some_and(|it| it.is_close && it.proof != Proof::Nothing);
+        let is_outvoted = !own.is_through()
+            && ward.finding.as_ref().is_some_and(|it| it.is_close && it.proof != Proof::Nothing);
         (self.now >= ward.review_at && !is_outvoted).then_some(None)
     }
 
@@ -130,8 +141,13 @@ impl Discovery {
         let mut due = Vec::new();
         for lot in self.lots.values() {
             let is_own = |&nth: &usize| lot.own_seat.is_some() || lot.wards[nth].stage == Stage::Unwatched;
-            let owed =
-                (0..if self.is_tiny() { lot.wards.len() } else { lot.unblocked(self.now - self.patience() * 2) }).filter(is_own).filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
+            let owed = (0..if self.is_tiny() {
+                lot.wards.len()
+            } else {
+                lot.unblocked(self.now - self.patience() * 2)
+            })
+                .filter(is_own)
+                .filter_map(|nth| Some((nth, self.owed(lot, nth)?)));
             let owed = owed.take(if self.is_tiny() { usize::MAX } else { 1 });
             due.extend(owed.map(|(nth, gap)| (self.turn_at(lot, nth), lot.wards[nth].address, gap)));
         }
@@ -161,8 +177,12 @@ impl Discovery {
 
     /// False while routers have yet to earn back the errors that the tracker has used.
     fn hush_tracker(&mut self, is_any_due: bool) -> bool {
-        let is_coming = |lot: &Lot| lot.own_seat.is_some() && lot.wards.iter().any(|it| it.stage == Stage::Open && self.now < it.opened_at + HUSH.0);
-        let is_wanted = self.census.has_found_most && (is_any_due || !self.running.is_empty() || self.lots.values().any(is_coming));
+        let is_coming = |lot: &Lot| {
+            lot.own_seat.is_some()
+                && lot.wards.iter().any(|it| it.stage == Stage::Open && self.now < it.opened_at + HUSH.0)
+        };
+        let is_wanted = self.census.has_found_most
+            && (is_any_due || !self.running.is_empty() || self.lots.values().any(is_coming));
         if is_wanted && self.hushed_at.is_none_or(|at| self.now >= at + HUSH.1) {
             self.hushed_at = Some(self.now);
         }
@@ -191,7 +211,9 @@ impl Discovery {
         let begun = self.pressed.iter().filter_map(|&it| self.ward_at(it)).filter(&mut is_next);
         let mut pressed: Vec<_> = begun.map(|it| it.address).collect();
         for (&address, lot) in &self.lots {
-            if lot.wards.iter().any(|it| it.stage == Stage::Hidden) && !pressed.iter().any(|&it| lot_of(it) == address) {
+            if lot.wards.iter().any(|it| it.stage == Stage::Hidden)
+                && !pressed.iter().any(|&it| lot_of(it) == address)
+            {
                 pressed.extend(lot.wards.iter().find(&mut is_next).map(|it| it.address));
             }
         }
@@ -201,14 +223,24 @@ impl Discovery {
 
     fn share_pressure(&mut self) {
         let elapsed = self.now - std::mem::replace(&mut self.pressed_at, self.now);
-        let own: Vec<_> = self.pressed.iter().copied().filter(|&it| self.lots[&lot_of(it)].own_seat.is_some()).collect();
+        let own: Vec<_> =
+            self.pressed.iter().copied().filter(|&it| self.lots[&lot_of(it)].own_seat.is_some()).collect();
         let lots = self.pressed.iter().filter(|_| !own.is_empty());
         let gaps: Vec<Vec<_>> = lots.map(|&it| self.lots[&lot_of(it)].gaps(it).collect()).collect();
         for target in own {
-            let pressure = self.pressure(&self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(), &gaps, self.ward_at(target).is_some_and(|it| it.has_leaked));
-            self.running.iter_mut().filter(|it| it.target() == target).for_each(|it| it.inquiry.set_pressure(pressure));
+            let pressure = self.pressure(
+                &self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(),
+                &gaps,
+                self.ward_at(target).is_some_and(|it| it.has_leaked),
+            );
+            self.running
+                .iter_mut()
+                .filter(|it| it.target() == target)
+                .for_each(|it| it.inquiry.set_pressure(pressure));
             let wards = self.lots.get_mut(&lot_of(target)).into_iter().flat_map(|it| &mut it.wards);
-            wards.filter(|it| it.address == target).for_each(|it| it.pressed_for += elapsed.div_duration_f64(pressure.gap));
+            wards
+                .filter(|it| it.address == target)
+                .for_each(|it| it.pressed_for += elapsed.div_duration_f64(pressure.gap));
         }
     }
 
@@ -222,10 +254,14 @@ impl Discovery {
         };
         let (alike, crew) = (all.iter().filter(is_alike), self.quorum.least() + 1);
         // Word of a watcher that has begun takes a while to get round.
-        let pressing = |gaps: &Vec<Gap>| gaps.iter().filter(|it| it.is_pressing).count().max(if has_leaked(gaps) { 2 } else { crew });
+        let pressing = |gaps: &Vec<Gap>| {
+            gaps.iter().filter(|it| it.is_pressing).count().max(if has_leaked(gaps) { 2 } else { crew })
+        };
         let is_flooded = alike.clone().any(|it| has_leaked(it));
         Pressure {
-            gap: Duration::from_secs_f64(alike.map(pressing).sum::<usize>().max(2) as f64 / POOLS[usize::from(is_flooded)]),
+            gap: Duration::from_secs_f64(
+                alike.map(pressing).sum::<usize>().max(2) as f64 / POOLS[usize::from(is_flooded)],
+            ),
             tries: if is_leaky { TRIES[1] } else { TRIES[0] / crew } as u16,
         }
     }
@@ -289,7 +325,6 @@ impl Discovery {
             let (id, target) = (running.id, running.target());
             let send = |query, patience| self.prober.send(now, query, patience, Purpose::Survey(id));
             if let Some(outcome) = running.inquiry.advance(now, &mut self.limits, send) {
-                if std::env::var_os("EVDBG").is_some() { let c = outcome.claim; eprintln!("W {:.1} by {} on {} ..{} press {} probes {} {:?} b {:?} close {} p {:?} r {:?} end {:?} rise {} {:?}", (now - self.began).as_secs_f64(), self.me, target, outcome.last.octets()[3], running.inquiry.is_pressing(), running.inquiry.dbg(), c.proof, c.beacon, c.is_close, c.hints.parent, c.hints.router, c.hints.end.map(|it| it.address), c.rise.0, c.gap.map(|it| (it.after, it.hides_anchor))); } // DBG
                 self.ended.push(self.running.remove(nth));
                 self.finish(target, outcome);
                 continue;
@@ -329,7 +364,10 @@ impl Discovery {
             .iter_mut()
             .filter(|it| word.covers(it.address))
             .for_each(|it| (it.review_at, it.surveyed_at, it.credit_us) = (review_at, self.now, None));
-        lot.wards.iter_mut().filter(|it| word.covers(it.address)).for_each(|it| it.outcome = claim.gap.map(|_| Box::new(outcome)));
+        lot.wards
+            .iter_mut()
+            .filter(|it| word.covers(it.address))
+            .for_each(|it| it.outcome = claim.gap.map(|_| Box::new(outcome)));
         // A flood cannot undo a proof.
         let undoes = |old: &Claim| match (old.gap, claim.gap) {
             (None, None) => old.blind().is_some() && claim.blind().is_none(),

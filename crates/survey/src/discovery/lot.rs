@@ -141,7 +141,10 @@ impl Lot {
     /// How many of its wards come before those that wait for a hidden one, whose survey will probably cover them.
     /// It may be a liar, so they wait only for one whose turns began `since`.
     pub fn unblocked(&self, since: Instant) -> usize {
-        let hidden = self.wards.iter().position(|it| it.stage == Stage::Hidden && it.finding.is_none() && it.opened_at >= since);
+        let hidden = self
+            .wards
+            .iter()
+            .position(|it| it.stage == Stage::Hidden && it.finding.is_none() && it.opened_at >= since);
         hidden.map_or(self.wards.len(), |nth| nth + 1)
     }
 
@@ -153,13 +156,15 @@ impl Lot {
     pub fn recount(&mut self, rules: &Rules, is_overdue: impl Fn(&Ward) -> bool) -> bool {
         let (Rules { me, roster, quorum, many_are_down }, mut has_changed) = (*rules, false);
         let has_news = std::mem::take(&mut self.has_news);
-        let is_due = |it: &&mut Ward| has_news || (it.stage == Stage::Open && it.finding.is_none() && is_overdue(it));
+        let is_due =
+            |it: &&mut Ward| has_news || (it.stage == Stage::Open && it.finding.is_none() && is_overdue(it));
         for ward in self.wards.iter_mut().filter(is_due) {
             let claims = (0..).zip(&self.watchers);
             let claims =
                 claims.filter_map(|(seat, &id)| Some((seat, claim_in(&self.words, id, ward.address)?)));
             let all = Count { claims: claims.collect(), quorum };
-            let (whole, anchored) = (all.seats(|it| it.gap.is_none()), all.seats(|it| it.gap.is_none_or(|it| !it.hides_anchor)));
+            let (whole, anchored) =
+                (all.seats(|it| it.gap.is_none()), all.seats(|it| it.gap.is_none_or(|it| !it.hides_anchor)));
             let spoken = all.seats(|_| true);
             let are_most = |seats: Seats| seats.count_ones() as usize * 4 >= (self.watchers.len() - 1) * 3;
             let pin = roster.note_on(ward.id).filter(|it| it.pinned).map(|it| it.prefix.broadcast());
@@ -167,16 +172,24 @@ impl Lot {
             // A liar behind a sender's own router can fool its survey, so that is the last resort.
             let is_unwatched = on_link as usize * 2 > self.watchers.len()
                 || (is_overdue(ward) && (many_are_down || self.watchers.len() == roster.ids().len()));
-            let is_hidden = spoken != whole && (quorum.is_met(spoken & !whole) || ward.stage == Stage::Hidden);
-            let (found, cleared) = (anchored & all.seats(Claim::is_through), whole & all.seats(|it| it.rise == Micros::ZERO));
+            let is_hidden =
+                spoken != whole && (quorum.is_met(spoken & !whole) || ward.stage == Stage::Hidden);
+            let (found, cleared) =
+                (anchored & all.seats(Claim::is_through), whole & all.seats(|it| it.rise == Micros::ZERO));
             (ward.cut_short, ward.reserves, ward.has_anchor) = (spoken & !anchored, 0, false);
             ward.done = if is_hidden { found } else { spoken };
-            let outweigh = |failed: Seats, through: Seats| quorum.is_met_with_spares(failed) && failed.count_ones() > 4 * through.count_ones();
-            let is_in_vain = outweigh(whole & !found, found) || outweigh(whole & found & !cleared, found & cleared);
-            ward.has_leaked |= is_hidden && (found & cleared != 0 || all.seats(|it| it.gap.is_some_and(|it| it.leak.is_some())) != 0);
+            let outweigh = |failed: Seats, through: Seats| {
+                quorum.is_met_with_spares(failed) && failed.count_ones() > 4 * through.count_ones()
+            };
+            let is_in_vain =
+                outweigh(whole & !found, found) || outweigh(whole & found & !cleared, found & cleared);
+            ward.has_leaked |= is_hidden
+                && (found & cleared != 0 || all.seats(|it| it.gap.is_some_and(|it| it.leak.is_some())) != 0);
             let (stage, finding) = match all.among(whole).finding(pin) {
                 Some((finding, is_firm)) if is_firm || are_most(whole) => (Stage::Settled, Some(finding)),
-                _ if is_hidden && let Some((finding, _)) = all.among(found & cleared).finding(pin) => (Stage::Settled, Some(finding)),
+                _ if is_hidden && let Some((finding, _)) = all.among(found & cleared).finding(pin) => {
+                    (Stage::Settled, Some(finding))
+                }
                 // Nothing gets through, or the rise is real.
                 Some((finding, _)) if is_hidden && is_in_vain => (Stage::Settled, Some(finding)),
                 _ if is_hidden => {
@@ -197,7 +210,6 @@ impl Lot {
                 }
                 _ => (Stage::Open, None),
             };
-            if me.0 == 0 && std::env::var_os("EVDBG").is_some() && ward.stage != stage { eprintln!("S {} on {} {stage:?} {:?}", ward.id, ward.address, finding.as_ref().map(|it| (it.proof, &it.anchors, it.is_close, it.rise))); } // DBG
             ward.stage = stage;
             has_changed |= finding.is_some_and(|it| ward.take(it, stage != Stage::Settled));
         }

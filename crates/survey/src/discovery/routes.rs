@@ -96,7 +96,9 @@ impl Inquest {
                 for depth in (depth - FLOODED_HOPS).max(Ttl(2)).to(depth - 1).rev() {
                     match self.ask([end, router].map(|it| Query::closed_port(it, 0).at(depth)))?[..] {
                         [None, None] => {}
-                        [Some(own), Some(other)] if own.from == other.from && quoting.is_none() => return Some(Some(echo.rtt)),
+                        [Some(own), Some(other)] if own.from == other.from && quoting.is_none() => {
+                            return Some(Some(echo.rtt));
+                        }
                         _ => break,
                     }
                 }

@@ -24,7 +24,10 @@ impl Discovery {
     /// The sets of anchors whose nearest some lot's watchers have shown not to be slow, by each of their addresses.
     pub(super) fn cleared_anchors(&self) -> FxHashMap<Ipv4Addr, &[Ipv4Addr]> {
         let findings = self.wards().filter_map(|it| it.finding.as_ref().filter(|_| !it.is_provisional));
-        let is_cleared = |it: &&Finding| it.rise == Micros::ZERO && matches!(it.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded));
+        let is_cleared = |it: &&Finding| {
+            it.rise == Micros::ZERO
+                && matches!(it.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded))
+        };
         let mut sets: Vec<_> = findings.filter(is_cleared).map(|it| &it.anchors[..]).collect();
         sets.sort_by_key(|it| std::cmp::Reverse(it.len()));
         sets.into_iter().flat_map(|set| set.iter().map(move |&it| (it, set))).collect()
@@ -111,7 +114,10 @@ impl Discovery {
     pub(super) fn list_sites(&mut self) {
         self.lots.values_mut().flat_map(|it| &mut it.wards).for_each(|it| it.is_unlisted_news = false);
         // A flood can feign a rise, and hide that a router is the last.
-        let is_sure = |ward: &Ward| !(ward.is_provisional && ward.stage == Stage::Hidden) && ward.finding.as_ref().is_some_and(|it| it.proof != Proof::Upstream(Shortfall::Flooded));
+        let is_sure = |ward: &Ward| {
+            !(ward.is_provisional && ward.stage == Stage::Hidden)
+                && ward.finding.as_ref().is_some_and(|it| it.proof != Proof::Upstream(Shortfall::Flooded))
+        };
         let steep = self
             .wards()
             .filter(|it| is_sure(it) && it.finding.as_ref().is_some_and(|it| it.rise > Micros::ZERO));
@@ -120,17 +126,28 @@ impl Discovery {
         let (cleared, mut sites) = (self.cleared_anchors(), vec![None; self.roster.id_limit()]);
         let (mut routers, mut previous) = (FxHashMap::default(), None::<Arc<PrefixNote>>);
         let wards = || self.lots.values().flat_map(|lot| lot.wards.iter().map(move |ward| (lot, ward)));
-        let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| it.finding.as_ref().is_some_and(|it| it.proof.blind().is_some()));
+        let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| {
+            it.finding.as_ref().is_some_and(|it| it.proof.blind().is_some())
+        });
         for ward in self.wards().filter(is_proven).chain(self.wards().filter(|it| !is_proven(it))) {
             let Some((mut site, finding)) = self.site(ward).zip(ward.finding.as_ref()) else { continue };
-            let caps = site.anchors.iter().find_map(|it| cleared.get(&it.address)).filter(|_| finding.rise > Micros::ZERO);
-            for &address in caps.into_iter().flat_map(|it| it.iter()).filter(|it| !finding.anchors.contains(it)) {
+            let caps = site
+                .anchors
+                .iter()
+                .find_map(|it| cleared.get(&it.address))
+                .filter(|_| finding.rise > Micros::ZERO);
+            for &address in
+                caps.into_iter().flat_map(|it| it.iter()).filter(|it| !finding.anchors.contains(it))
+            {
                 site.anchors.push(Anchor { address, ..site.anchors[0] });
             }
-            let is_alone = finding.anchors.first().and_then(|it| cleared.get(it)).is_some_and(|it| it.len() == 1);
+            let is_alone =
+                finding.anchors.first().and_then(|it| cleared.get(it)).is_some_and(|it| it.len() == 1);
             let is_cleared = (credits_rises && is_sure(ward)) || caps.is_some() || is_alone;
             // Slowness shows on every route, so this node's own measure will do too.
-            let own = self.lots[&lot_of(ward.address)].claim(self.me, ward.address).filter(|it| it.blind().is_some() && it.proof == finding.proof);
+            let own = self.lots[&lot_of(ward.address)]
+                .claim(self.me, ward.address)
+                .filter(|it| it.blind().is_some() && it.proof == finding.proof);
             let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
             site.slow_hop = Some(rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
@@ -139,7 +156,8 @@ impl Discovery {
             site.last_router = router.map(|it| *routers.entry(it).or_insert(name));
             // The tracker times all behind one gateway alike, and a member can spoil its own finding.
             let facts = (site.anchors.clone(), site.slow_hop);
-            site.gateway.take_if(|it| *gateways.entry(*it).or_insert_with(|| facts.clone()) != facts && !site.pinned);
+            site.gateway
+                .take_if(|it| *gateways.entry(*it).or_insert_with(|| facts.clone()) != facts && !site.pinned);
             previous = previous.filter(|it| **it == site).or_else(|| Some(Arc::new(site)));
             sites[ward.id.index()] = previous.clone();
         }

@@ -112,7 +112,9 @@ impl Discovery {
                 let rest = self.patience() * 2;
                 for lot in members.into_iter().map(lot_of) {
                     let wards = self.lots.get_mut(&lot).into_iter().flat_map(|it| &mut it.wards);
-                    for ward in wards.filter(|it| it.stage == Stage::Settled && !it.is_wanted && now > it.opened_at + rest) {
+                    for ward in wards
+                        .filter(|it| it.stage == Stage::Settled && !it.is_wanted && now > it.opened_at + rest)
+                    {
                         (ward.is_wanted, ward.opened_at) = (true, now);
                     }
                 }

@@ -25,11 +25,13 @@ impl Inquiry {
             return self.press_on(earlier);
         }
         let (mut outcome, flow) = (self.conclude()?, self.flow());
-        let gateway = outcome.claim.hints.end.filter(|it| it.door != Door::Swallowed).map(|_| outcome.unforged);
+        let gateway =
+            outcome.claim.hints.end.filter(|it| it.door != Door::Swallowed).map(|_| outcome.unforged);
         let last = gateway.into_iter().fold(self.stated_depth(), Ttl::min);
         let hidden = (outcome.anchor + 1).to(last - 1).find(|&it| self.evidence.is_silent(flow.at(it)));
         // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
-        outcome.claim.is_close &= hidden.is_none() || outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
+        outcome.claim.is_close &=
+            hidden.is_none() || outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
         outcome.unforged = hidden.into_iter().fold(outcome.unforged, Ttl::min);
         self.with_rise(outcome, hidden)
     }

@@ -314,7 +314,6 @@ impl Evidence {
             _ => None,
         };
         self.leak = self.leak.or(heard.filter(|_| matches!(entry.state, State::Hunted)).map(|it| it.from));
-        if entry.tries > 5 && std::env::var_os("EVH").is_some() { eprintln!("H {} {:?} tries {} {:?}", self.target, entry.query, entry.tries, heard.map(|it| (it.from, it.kind))); } // DBG
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
         // A router that answers for one of its other addresses spends the same token.

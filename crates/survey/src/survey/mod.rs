@@ -75,7 +75,14 @@ pub(crate) struct Outcome {
 impl Outcome {
     fn bare(proof: Proof, target: SocketAddrV4) -> Self {
         let none = Ttl::ZERO;
-        Self { claim: Claim::bare(proof), last: *target.ip(), cut: none, unforged: none, real: none, anchor: none }
+        Self {
+            claim: Claim::bare(proof),
+            last: *target.ip(),
+            cut: none,
+            unforged: none,
+            real: none,
+            anchor: none,
+        }
     }
 }
 
@@ -113,7 +120,6 @@ impl Inquiry {
         self.evidence.pressure = pressure;
     }
 
-    pub fn dbg(&self) -> u32 { self.evidence.probes_sent() } // DBG
     pub fn is_pressing(&self) -> bool {
         self.earlier.is_some()
     }
@@ -145,7 +151,8 @@ impl Inquiry {
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
         let earlier = self.earlier.map(|it| Outcome { claim: Claim { gap: None, ..it.claim }, ..it });
-        outcome.or((now >= self.deadline).then(|| earlier.unwrap_or(Outcome::bare(Proof::Nothing, self.plan.target))))
+        outcome.or((now >= self.deadline)
+            .then(|| earlier.unwrap_or(Outcome::bare(Proof::Nothing, self.plan.target))))
     }
 
     fn reason<T>(

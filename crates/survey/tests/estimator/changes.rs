@@ -183,7 +183,8 @@ fn peers_behind_the_senders_own_router_are_set_back_by_a_queue_in_its_uplink() {
     network.apply(&Change::Queue { router, up_ns: 30_000_000, down_ns: 0 });
     let mut venue = started(network, MEMBERS);
     venue.run(seconds(10));
-    let [far, near] = peers.map(|it| venue.node(0).margin(it).as_micros() as i64 + venue.error_us(0, it.index()));
+    let [far, near] =
+        peers.map(|it| venue.node(0).margin(it).as_micros() as i64 + venue.error_us(0, it.index()));
     assert!((29_600..=30_500).contains(&(far - near)), "{far} and {near} us");
 
     venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 0 });
@@ -219,7 +220,8 @@ fn bursts_in_the_uplink_leave_no_mark_on_a_credit() {
     for seed in 1..=12 {
         let mut venue = crate::unvouched::started(harness::network(Profile::CLEAN, 6, seed), 6);
         let errors_us = |venue: &Venue| (1..6).map(|peer| venue.error_us(0, peer)).collect::<Vec<_>>();
-        let (router, before, saved) = (venue.network.host(HostId(0)).router, errors_us(&venue), venue.node(0).save());
+        let (router, before, saved) =
+            (venue.network.host(HostId(0)).router, errors_us(&venue), venue.node(0).save());
         venue.start(0, Some(&saved));
         for nth in 0..40 {
             let depth_ns = 20_000_000 * (1 - nth % 2);
@@ -228,6 +230,9 @@ fn bursts_in_the_uplink_leave_no_mark_on_a_credit() {
         }
         venue.run(seconds(20));
         let after = errors_us(&venue);
-        assert!(before.iter().zip(&after).all(|it| (it.0 - it.1).abs() <= 250), "seed {seed}: {before:?}, then {after:?}");
+        assert!(
+            before.iter().zip(&after).all(|it| (it.0 - it.1).abs() <= 250),
+            "seed {seed}: {before:?}, then {after:?}"
+        );
     }
 }

@@ -35,7 +35,9 @@ fn pays_for(members: usize, behaviour: Behaviour, is_routed: bool) -> Option<Dur
     venue.host = Box::new(move |host, probe, _| {
         let prober = before.host_at(source(probe)).filter(|_| host == liar);
         let Some(prober) = prober else { return Some((packet::host_reply(probe)?, Duration::ZERO)) };
-        let wait = Duration::from_nanos(before.round_trip_ns(prober, liar).saturating_sub(after.round_trip_ns(prober, liar)));
+        let wait = Duration::from_nanos(
+            before.round_trip_ns(prober, liar).saturating_sub(after.round_trip_ns(prober, liar)),
+        );
         let [old, new] = [&before, &after].map(|it| it.trace(prober, it.host(liar).socket()));
         let played: Option<Ipv4Addr> = old.get(new.len() + usize::from(ttl(probe)) - 1).map(|it| it.address);
         match played {

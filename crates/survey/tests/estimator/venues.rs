@@ -121,7 +121,8 @@ fn a_joiner_is_late_and_never_early_until_it_is_served_fairly() {
 fn a_new_seed_takes_no_credit_away_and_its_watchers_serve_a_node_with_an_empty_disk() {
     let mut venue = started(harness::network(Profile::CLEAN, 80, 1), 80);
     let (members, notes) = (venue.roster.members().cloned().collect(), venue.roster.prefixes().to_vec());
-    venue.set_roster(Arc::new(Roster::new("test".into(), [8; 32], Rules::default(), members, notes).unwrap()));
+    venue
+        .set_roster(Arc::new(Roster::new("test".into(), [8; 32], Rules::default(), members, notes).unwrap()));
     assert_all_exact(&venue);
     venue.start(0, None);
     assert!(venue.run_until(seconds(60), |venue| venue.all_fair()).is_some());

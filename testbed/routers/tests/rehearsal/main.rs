@@ -343,7 +343,6 @@ fn misses_by(
 ) -> (Vec<String>, Option<Duration>) {
     let (plan, mut network) = (&world.plan, Network::new(world, take.fortune));
     let Started { nodes, ports, started, fair, .. } = start(world, &mut network, roster, take);
-    if std::env::var_os("EVDBG").is_some() { for n in &nodes { println!("N {:?} {:?} {:?}", n.readiness(), n.trouble(), roster.ids().iter().map(|&it| (n.one_way(it).map(|it| it.as_micros()), n.verdict(it).cause)).collect::<Vec<_>>()); } } // DBG
     let is_listed = mode >= Mode::Listed;
     let mut misses =
         Vec::from_iter(started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start {started:.0?}")));
