@@ -146,7 +146,7 @@ impl VenueEdit {
         self.save()
     }
 
-    /// Draws a fresh seed, and so new panels and witnesses.
+    /// Draws a fresh seed, and so new watchers and witnesses.
     pub fn reseed(mut self) -> Result<(), FileError> {
         set(&mut self.document["seed"], hex::encode(rand::random::<[u8; 32]>()).into());
         self.save()

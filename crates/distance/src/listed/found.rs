@@ -26,6 +26,8 @@ pub struct Surveys {
     pub past_exit: Option<Micros>,
     /// Surveys are pressing on through a flood at these routers, and need most of their budgets.
     pub flooded: Arc<[Ipv4Addr]>,
+    /// These members' watchers are on their own link, and can confirm no route to them.
+    pub unwatched: Arc<[NodeId]>,
 }
 
 impl Surveys {
@@ -77,6 +79,12 @@ impl Listed {
             .unvouched_link()
             .map(|it| if self.exit.is_above { it - Micros::NOISE } else { Micros::ZERO });
         place.standing.credit < exit
+    }
+
+    /// Watchers who come by different routes name different anchors, and a route need only reach the nearest.
+    pub(super) fn or_nearer_anchor(&self, place: &Place, round_trip: Micros) -> Micros {
+        let others = place.other_anchors().filter(|_| !place.facts.is_blind);
+        others.filter_map(|it| self.stations[&it.address].floor()).fold(round_trip, Micros::min)
     }
 
     pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {

@@ -217,7 +217,11 @@ impl Listed {
         {
             return Some(Cause::AnchorSilent);
         }
-        place.fall.may_be_cut().then_some(Cause::Silent).or(place.finding.doubt())
+        place
+            .fall
+            .may_be_cut()
+            .then_some(Cause::Silent)
+            .or(place.finding.doubt().filter(|_| !self.surveys.unwatched.contains(&place.members[0])))
     }
 
     /// The place has moved to another station, and has `credit` until that has been timed.

@@ -33,7 +33,7 @@ use self::count::Quorum;
 use self::duty::Running;
 use self::link::Link;
 pub use self::lot::watchers_of;
-use self::lot::{Lot, Rules, Ward, lot_of};
+use self::lot::{Lot, Rules, Stage, Ward, lot_of};
 use self::routes::{Inquest, Question};
 use self::telling::Telling;
 use crate::defence::{Defence, Defences};
@@ -67,6 +67,7 @@ pub(crate) struct Discovery {
     turn: Duration,
     /// The members whose watchers are to press on through silence.
     pressed: Vec<Ipv4Addr>,
+    unwatched: Arc<[NodeId]>,
     pressed_at: Instant,
     flooded: Arc<[Ipv4Addr]>,
     running: Vec<Running>,
@@ -107,6 +108,7 @@ impl Discovery {
             lots: BTreeMap::new(),
             turn: Duration::ZERO,
             pressed: Vec::new(),
+            unwatched: Arc::default(),
             pressed_at: now,
             flooded: Arc::default(),
             running: Vec::new(),
@@ -233,6 +235,11 @@ impl Discovery {
             (self.has_unlisted_news, self.list_at) = (false, now + LISTING_GAP * members as u32);
             self.list_sites();
         }
+        self.unwatched = self
+            .wards()
+            .filter(|it| it.stage == Stage::Unwatched && !many_are_down)
+            .map(|it| it.id)
+            .collect();
         self.choose_pressed();
         self.flooded = self.flooded_routers().into();
         self.begin_surveys();
@@ -258,6 +265,7 @@ impl Discovery {
             need_errors: self.need_errors,
             past_exit: self.past_exit,
             flooded: self.flooded.clone(),
+            unwatched: self.unwatched.clone(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Hosts and panel members that lie. The full catalogue is played in the simulator.
+//! Hosts and watchers that lie. The full catalogue is played in the simulator.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;

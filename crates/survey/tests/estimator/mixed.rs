@@ -72,7 +72,7 @@ fn a_venue_that_lists_every_site_casts_no_vote() {
 }
 
 #[test]
-fn members_with_listed_sites_sit_on_the_panel_of_one_without() {
+fn members_with_listed_sites_watch_one_without() {
     let venue = started(network(), all_but_the_loner);
     assert_exact(&venue, 0..MEMBERS);
     let surveyed: Vec<_> = venue.roster.ids().iter().filter(|&&id| venue.roster.needs_survey(id)).collect();

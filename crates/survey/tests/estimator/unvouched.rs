@@ -175,7 +175,7 @@ fn a_sender_with_a_hop_more_in_its_own_link_finds_its_peers_anchors() {
 }
 
 #[test]
-fn a_member_whose_panel_saw_nothing_gets_its_anchor_once_its_routers_answer() {
+fn a_member_whose_watchers_saw_nothing_gets_its_anchor_once_its_routers_answer() {
     let (network, last) = with_a_site(41, 300_000);
     let town = std::iter::successors(Some(last), |&it| network.router(it).parent).skip(1).take(2);
     let town: Vec<_> = town.map(|router| (router, network.router(router).behaviour)).collect();
@@ -219,7 +219,7 @@ fn draining_an_anchor_that_is_known_costs_its_peers_nothing() {
     let (anchor, behaviour) =
         (venue.network.router(router).parent.unwrap(), Behaviour { drained: true, ..Behaviour::default() });
     venue.network.apply(&Change::Behaviour { router: anchor, behaviour });
-    // Panels review their members in this time.
+    // Watchers review their members in this time.
     venue.run(seconds(2 * 3600 + 120));
     assert_credited_to_anchors(&venue);
 }
@@ -239,7 +239,7 @@ fn members_that_start_one_by_one_find_their_anchors() {
 }
 
 #[test]
-fn a_node_finds_anchors_alone_when_its_panels_are_down() {
+fn a_node_finds_anchors_alone_when_its_watchers_are_down() {
     let network = harness::network(Profile::CLEAN, 40, 1);
     let roster = harness::bare_roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);

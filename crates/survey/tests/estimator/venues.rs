@@ -90,7 +90,7 @@ fn a_venue_on_loopback_is_fair_at_once_and_sends_no_probe() {
 }
 
 #[test]
-fn a_node_surveys_alone_when_its_panels_are_down() {
+fn a_node_surveys_alone_when_its_watchers_are_down() {
     let network = harness::network(Profile::CLEAN, 40, 1);
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);

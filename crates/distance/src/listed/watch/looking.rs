@@ -69,7 +69,7 @@ impl Listed {
         let distance = match timed.chain(way.and_then(|way| way.rtt)).min() {
             // The route from behind the same anchor may turn before it.
             _ if address.is_none() || self.turns_early(place).is_some() => Some(Micros::ZERO),
-            distance => distance.map(|it| it - place.facts.slow_hop),
+            distance => distance.map(|it| self.or_nearer_anchor(place, it) - place.facts.slow_hop),
         };
         let branches = station.map_or(Micros::ZERO, |it| it.flows.width());
         let rtt = distance.unwrap_or_default();
