@@ -119,6 +119,18 @@ impl Audit {
         }
     }
 
+    /// Another member's audit has just found the subnet silent here. One flow is still tried, in case a flood has ended.
+    pub fn assume_silence(&mut self) {
+        self.others.extend(self.controls.iter().cycle().take(FLOWS + 2).map(|&it| (it, None)));
+    }
+
+    /// Whether its own probes have found that.
+    pub fn has_shown_silence(&self) -> bool {
+        !self.is_pressing
+            && self.misses[1] as usize >= 2 * (FLOWS + 2)
+            && self.others.iter().all(|it| it.1.is_none())
+    }
+
     pub fn is_pressing(&self) -> bool {
         self.is_pressing
     }
@@ -131,7 +143,7 @@ impl Audit {
     pub fn take_turn(&mut self, dice: u8) -> Query {
         (self.is_away, self.turns) = (true, self.turns + 1);
         let is_members_turn = match self.is_pressing {
-            true => self.own.is_empty() && (self.turns % 2 == 0 || !self.others.is_empty()),
+            true => self.own.is_empty() && (self.turns.is_multiple_of(2) || !self.others.is_empty()),
             false => {
                 !self.is_retrying && (self.own.len() * 3 <= self.others.len() || self.has_enough_flows())
             }

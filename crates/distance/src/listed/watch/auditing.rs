@@ -3,6 +3,10 @@
 //! It compares the last two hops of each in turn. A host that has moved nearer can forge those, so it also tries a
 //! higher hop now and then, and all of them once it or another watcher has seen a difference.
 
+mod suspects;
+mod turns;
+
+use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -11,16 +15,14 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::audit::{Audit, Ruling, control_addresses};
-use super::lane::{Crew, Lane, Silences};
+use super::lane::{Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
 use super::word::Parting;
-use super::{Errand, Job, Level, Site};
+use super::{Level, Site, Watch};
 use crate::Ttl;
-use crate::listed::note::Note;
+use crate::listed::Listed;
 use crate::listed::places::Key;
-use crate::listed::{Listed, PATIENCE, Task};
-use crate::probe::{Heard, Query};
 
 /// Between two audits of one member at its last router, in a small venue and a large one.
 const GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(40)];
@@ -35,16 +37,20 @@ const UPPER_POOLS: [f64; 2] = [120.0, 480.0];
 const UPPER_GAPS: [Duration; 2] = [Duration::from_millis(800), Duration::from_millis(400)];
 /// The routes to two cities have mostly parted by this hop, and a large venue's watchers share those before it.
 const FIRST_COMPARED: Ttl = Ttl(5);
+/// A subnet's silence at one hop stands for this long in the audits of its other members.
+const HUSH_LASTS: Duration = Duration::from_secs(30);
+/// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
+const ABREAST: usize = 6;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
 
-/// One budget, and the audit that is using it.
+/// One budget, and the audits that are using it.
 #[derive(Default)]
 pub(super) struct Desk {
     pub lane: Lane,
-    open: Option<Open>,
-    serial: u8,
+    open: Vec<Open>,
+    serial: u16,
     presses_at: Instant,
     /// The most unprompted audits that any member has had at it.
     screenings: u32,
@@ -54,6 +60,8 @@ pub(super) struct Desk {
 
 struct Open {
     member: NodeId,
+    site: Key,
+    serial: u16,
     audit: Audit,
     /// The lane's count of silences when it began.
     before: Silences,
@@ -73,6 +81,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
+    /// It has answered later than its gateway, or not at all.
+    is_late: bool,
     presses_at: Instant,
     /// Its unprompted audits at the higher hops.
     screenings: u32,
@@ -89,19 +99,28 @@ pub(super) struct Astray {
 
 impl Desk {
     /// When it can next send a probe for an audit of one of these sites.
-    pub fn due<'a>(&self, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
-        let next = match &self.open {
-            Some(open) if open.audit.is_ready() => Some(Instant::ZERO),
-            Some(_) => None,
-            None => {
-                let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
-                wards.map(|ward| self.begins(level, ward)).min()
-            }
+    pub fn due<'a>(&self, now: Instant, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
+        let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
+        let next = match self.open.iter().any(|it| it.audit.is_ready()) {
+            true => Some(Instant::ZERO),
+            false => self.has_room(now).then(|| wards.map(|ward| self.begins(level, ward)).min()).flatten(),
         };
         next.map_or(Instant::NEVER, |next| next.max(self.lane.free_at()))
     }
 
+    fn has_room(&self, now: Instant) -> bool {
+        let quick = self.open.iter().filter(|it| !it.audit.is_pressing()).count();
+        quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
+    }
+
+    pub fn has_a_lead(&self) -> bool {
+        self.open.iter().any(|it| it.audit.has_a_lead())
+    }
+
     fn begins(&self, level: Level, ward: &Ward) -> Instant {
+        if self.open.iter().any(|it| it.member == ward.id) {
+            return Instant::NEVER;
+        }
         let due = ward.due[level as usize];
         if level == Level::Upper { due.max(self.begin_at[1]).min(self.begin_at[0]) } else { due }
     }
@@ -142,10 +161,25 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
+                is_late: false,
                 presses_at: Instant::ZERO,
                 screenings,
             }));
         }
+    }
+
+    /// A whole venue may start at once, and its first audits of the higher hops must not.
+    pub(super) fn stagger_audits(&mut self) {
+        let share = 2.0 * self.pace.members as f64 * self.rng.random::<f64>();
+        self.watch.upper.begin_at = UPPER_POOLS.map(|pool| self.now + Duration::from_secs_f64(share / pool));
+    }
+
+    /// An audit ends with its member's place among this node's duties.
+    pub(super) fn drop_stale_audits(&mut self) {
+        let Watch { duties, upper, .. } = &mut self.watch;
+        let is_among = |open: &Open, sites: &[Site]| sites.iter().any(|it| it.key == open.site);
+        upper.open.retain(|open| duties.iter().any(|duty| is_among(open, &duty.sites)));
+        duties.iter_mut().for_each(|duty| duty.desk.open.retain(|open| is_among(open, &duty.sites)));
     }
 
     /// How many audits at the last router there are to one at the hop before, which more members share.
@@ -173,7 +207,7 @@ impl Listed {
         Some(((nth, site), self.watch.duties[nth].sites[site].wards.iter().position(|it| it.id == id)?))
     }
 
-    /// The member whose audit may begin at this desk: the most overdue, and of those the most accused.
+    /// The member whose audit may begin at this desk: the most overdue, and of those the most suspect.
     fn next_ward(&mut self, level: Level, at: (usize, usize)) -> Option<NodeId> {
         let (dice, watch) = (self.rng.random::<u16>(), &self.watch);
         let (desk, duties, sites) = match level {
@@ -187,19 +221,26 @@ impl Listed {
             sites.flat_map(|site| &site.wards).map(move |ward| (duty, ward))
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
-            let accusers =
-                watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter) & !duty.doubted.0;
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
-            let accusers = if due.is_some() { accusers.count_zeros() } else { 0 };
             (
+                !(due.is_some() && self.is_half_found(ward)),
                 due.unwrap_or(Instant::NEVER),
-                accusers,
+                due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
-                ward.screenings,
+                ward.screenings / if ward.is_late { 4 } else { 1 },
+                !ward.is_late,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
             )
         });
         next.map(|it| it.1.id)
+    }
+
+    /// Its last router differs, so it may have moved far. One audit above can miss that, as when a reply leaks through
+    /// a flood from the very router that the member forges.
+    fn is_half_found(&self, ward: &Ward) -> bool {
+        let own = ward.astray.map(|it| it.parting);
+        own < Some(Parting::Above)
+            && own.max(self.peers[ward.id.index()].told_astray) == Some(Parting::AtLastRouter)
     }
 
     fn first_compared(&self, last: Ttl) -> Ttl {
@@ -242,7 +283,8 @@ impl Listed {
             controls.insert(0, gateway);
         }
         let listed = note.last_router.filter(|_| level == Level::Last);
-        let known = ward.known.get(level as usize).copied().flatten().into_iter().chain(listed).collect();
+        let known = ward.known.get(level as usize).copied().flatten().filter(|_| !self.is_half_found(ward));
+        let known = known.into_iter().chain(listed).collect();
         let parting = if level == Level::Last { Parting::AtLastRouter } else { Parting::Above };
         let member = self.roster.member(id).filter(|_| !controls.is_empty())?.address;
         let mut audit = Audit::new(member, (depth, parting), controls, known);
@@ -251,106 +293,10 @@ impl Listed {
             && level != Level::Upper
             && (ward.is_suspect
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
+        if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
+            audit.assume_silence();
+        }
         Some(audit)
-    }
-
-    fn audit_crew(&self, level: Level, nth: usize) -> Crew {
-        match level {
-            Level::Upper => {
-                Crew { seats: 1, quorum: 1, has_quorum: false, tellers: 1, share: 0.1, is_tiny: false }
-            }
-            _ => self.crew(&self.watch.duties[nth], level),
-        }
-    }
-
-    /// Sends the next probe of the audit at that desk, if one is due.
-    pub(super) fn take_audit_turn(&mut self, level: Level, nth: usize, site: usize) -> bool {
-        let (now, at) = (self.now, (nth, site));
-        if now < self.desk(level, at).lane.free_at() {
-            return false;
-        }
-        if self.desk(level, at).open.is_none() {
-            let Some(member) = self.next_ward(level, at) else { return false };
-            let Some(audit) = self.begin_audit(level, member) else {
-                self.end_audit(level, at, member, None);
-                return false;
-            };
-            let desk = self.desk(level, at);
-            desk.serial = desk.serial.wrapping_add(1);
-            desk.open = Some(Open { member, audit, before: desk.lane.silences, probes: 0 });
-        }
-        let (crew, jitter, dice) =
-            (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
-        let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|it| it.audit.is_ready()) else { return false };
-        let (query, member, serial) = (open.audit.take_turn(dice), open.member, desk.serial);
-        open.probes += 1;
-        desk.lane.take(now, crew, open.audit.is_pressing(), jitter);
-        let Some(((nth, site), _)) = self.find_ward(member) else {
-            self.desk(level, at).open = None;
-            return false;
-        };
-        let site = &self.watch.duties[nth].sites[site];
-        let patience =
-            site.look.gateway.get().map_or(PATIENCE, |rtt| (rtt.whole() + SPARE_WAIT).min(PATIENCE));
-        self.prober.send(
-            now,
-            query,
-            patience,
-            Task::Watch(Errand { site: site.key, job: Job::Audit(level, serial) }),
-        );
-        true
-    }
-
-    pub(super) fn handle_audit(
-        &mut self,
-        level: Level,
-        serial: u8,
-        at: Option<(usize, usize)>,
-        query: Query,
-        heard: Option<Heard>,
-    ) {
-        let Some(at) = at else {
-            // The site has gone from the roster, and its audit with it.
-            let is_its = |desk: &&mut Desk| desk.serial == serial && level != Level::Last;
-            let desks =
-                self.watch.duties.iter_mut().map(|duty| &mut duty.desk).chain([&mut self.watch.upper]);
-            return desks.filter(is_its).for_each(|desk| desk.open = None);
-        };
-        let (now, crew) = (self.now, self.audit_crew(level, at.0));
-        let desk = self.desk(level, at);
-        let Some(open) = desk.open.as_mut().filter(|_| desk.serial == serial) else { return };
-        let has_leaked = open.audit.handle(query, heard);
-        match heard {
-            Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
-            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences.count(crew),
-            None => {}
-        }
-        // Both sides are tried, and the member's may take longer than a look would.
-        let used = desk.lane.patience_used(now, crew, open.audit.silences / 3, open.before);
-        let is_spent = open.audit.is_pressing()
-            && (used >= 1.0 || (!desk.lane.is_flooded(now) && open.audit.silences > 200));
-        let ruling = open.audit.ruling().or(is_spent.then_some((Ruling::Unknown, true)));
-        let (member, depth, parting, has_pressed) =
-            (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
-        if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
-            self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
-        }
-        if let Some((ruling, is_over)) = ruling {
-            self.take_ruling(member, level, (depth, parting), ruling);
-            if is_over {
-                self.end_audit(level, at, member, Some((depth, ruling, has_pressed)));
-            }
-        }
-        let sites = self.watch.duties.iter().flat_map(|duty| &duty.sites).map(|site| &site.desk);
-        let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
-        let mut open = desks.filter_map(|desk| desk.open.as_ref());
-        let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
-        self.watch.has_a_lead =
-            open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
-                || wards.any(|it| it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray);
-        self.watch.has_grave_audit = self.pace.is_small()
-            && open.any(|it| it.audit.is_grave() && self.peers[it.member.index()].astray.is_none());
     }
 
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
@@ -382,7 +328,7 @@ impl Listed {
         let (now, members) = (self.now, self.pace.members as f64);
         let gap = GAPS[usize::from(!self.pace.is_small())].mul_f64(self.rng.random_range(0.5..1.5));
         let desk = self.desk(level, at);
-        let probes = desk.open.take().map_or(1, |open| open.probes);
+        let probes = desk.open.extract_if(.., |it| it.member == id).next().map_or(1, |open| open.probes);
         // What a finding cost is not owed, so that it keeps no other audit waiting. No colluder can make it cheap.
         let owed = if matches!(end, Some((_, Ruling::Astray { .. }, _))) { 2 } else { probes };
         // In a tiny venue every member is watched by all, and the higher hops are short of errors.
@@ -394,6 +340,7 @@ impl Listed {
         let last = self.watch.duties[nth].sites[site].look.last().unwrap_or_default();
         let stride = self.stride(last);
         let rarity = self.rarity(self.watch.duties[nth].sites[site].key);
+        let is_half_found = self.is_half_found(&self.watch.duties[nth].sites[site].wards[ward]);
         let duty = &mut self.watch.duties[nth];
         if level == Level::Last && matches!(end, Some((_, Ruling::Unknown, true))) {
             // The router would be as silent for its other members, so their audits do not press on.
@@ -419,6 +366,7 @@ impl Listed {
                 Instant::NEVER
             }
             (None, _) => now + AFTER_SILENCE,
+            _ if level == Level::Before && is_half_found => now + gap / 4,
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
         ward.is_suspect &= level != Level::Before;
@@ -437,24 +385,6 @@ impl Listed {
         }
     }
 
-    /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
-    pub(super) fn heed_accusers(&mut self, id: NodeId) {
-        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let duty = &mut self.watch.duties[nth];
-        if self.now >= duty.doubted.1 && duty.doubted.0 != 0 {
-            duty.doubted.0 = 0;
-            duty.sites.iter_mut().flat_map(|site| &mut site.wards).for_each(|ward| ward.heeded = 0);
-        }
-        let tally = &self.watch.lots[&duty.lot].tally;
-        let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
-        let ward = &mut duty.sites[site].wards[ward];
-        let fresh = tally.accusers(id, Parting::AtLastRouter) & !own & !duty.doubted.0 & !ward.heeded;
-        ward.heeded |= fresh;
-        if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
-            ward.suspect();
-        }
-    }
-
     /// What this node has proved of the member, if a third of the watchers agree. A host can forge its route for the rest.
     pub(super) fn proven_parting(&self, id: NodeId) -> Option<Parting> {
         let ((nth, site), ward) = self.find_ward(id)?;
@@ -462,15 +392,5 @@ impl Listed {
         let (tally, astray) = (&self.watch.lots[&duty.lot].tally, duty.sites[site].wards[ward].astray?);
         let accusers = tally.accusers(id, astray.parting).count_ones() as usize;
         (astray.is_proven && accusers * 3 >= tally.watchers.len()).then_some(astray.parting)
-    }
-
-    /// Another watcher has had an answer through a flood.
-    pub(in crate::listed) fn handle_leak(&mut self, from: NodeId, id: NodeId, is_last: bool) {
-        let Some((at, _)) = self.find_ward(id) else { return };
-        if self.watch.lots[&self.watch.duties[at.0].lot].tally.seat_of(from).is_some() {
-            let now = self.now;
-            self.desk(if is_last { Level::Last } else { Level::Before }, at).lane.hear_of_leak(now, from);
-            self.share_leak(from, self.watch.duties[at.0].presses_past().filter(|_| !is_last));
-        }
     }
 }

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::NodeId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
@@ -21,6 +22,8 @@ use crate::{Cause, Micros};
 const STATIONS_IN_A_LEAD: usize = 8;
 /// Watchers see a queue end in about this long.
 const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
+/// At most about this share of the senders need that sample at once.
+const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 
 /// What watchers have shown of one place.
 #[derive(Default)]
@@ -75,6 +78,10 @@ impl Finding {
 
     pub(super) fn told(&self) -> Option<&Shortfall> {
         self.faults.as_ref()?.told.as_ref()
+    }
+
+    pub(super) fn hop(&self) -> Option<Key> {
+        self.faults.as_ref()?.hop
     }
 
     pub(super) fn delay(&self) -> Micros {
@@ -153,11 +160,10 @@ impl Listed {
                 },
             );
         faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
-        // A queue that only adds to the way makes every sender's gateway as late. A route that has grown does not.
-        let is_hidden =
-            |credit: Micros| rtt - faults.delay + NEWS < credit && rtt < credit + Micros(faults.delay.0 / 2);
-        if before.is_none() && place.standing.credit.is_some_and(is_hidden) {
-            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER, key));
+        if before.is_none() && place.standing.credit.is_some_and(|credit| rtt - faults.delay + NEWS < credit)
+        {
+            let spread = self.pace.joiner_spread().mul_f64(self.rng.random_range(0.0..SECOND_SAMPLE_SPREAD));
+            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER + spread, key));
         }
     }
 
@@ -192,6 +198,9 @@ impl Listed {
                 .iter()
                 .filter(|it| matches!(it.1, Word::Astray(_)))
                 .for_each(|it| self.heed_accusers(it.0));
+            if changed.is_none_or(|it| !it.is_empty()) {
+                self.count_accusations(nth);
+            }
             self.review_news(nth);
             self.plan_watch();
         }
@@ -280,7 +289,9 @@ impl Listed {
             self.hasten_gateway(key, self.pace.urgent_spread());
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
-        let first = self.places[&key].gateway.get().filter(|_| has_grown && !self.has_started);
+        let place = &self.places[&key];
+        let is_starting = !self.has_started || !place.finding.has_been_confirmed;
+        let first = place.gateway.get().filter(|_| has_grown && is_starting);
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
         told.into_iter().for_each(|it| {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use evencast_types::Instant;
 
+use super::ground::Ground;
 use super::lane::{LEAK_AFTER, Silences};
 use super::word::{Left, Shown};
 use crate::listed::credit::TOLERANCE;
@@ -34,57 +35,6 @@ const LAPSED_GAPS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(
 const STARVES_FOR: Duration = Duration::from_secs(2);
 /// With this part of its patience used, a watcher has lost sight of the route.
 const OUT_OF_SIGHT: f64 = 0.35;
-
-/// What this node knows of the site as a sender.
-#[derive(Clone, Copy)]
-pub(super) struct Ground {
-    pub gateway: Ipv4Addr,
-    pub station: Ipv4Addr,
-    /// The least round trip to the station, less its listed slowness.
-    pub distance: Option<Micros>,
-    /// What a route that misses the station forfeits besides: its vouched length, but for the last link.
-    pub forfeit: Micros,
-    /// How much ECMP may add to a round trip.
-    pub slack: Micros,
-    /// And how much a branch to the station may save, while this node is still looking for those.
-    pub unsounded: Micros,
-    /// About where the station is on the route.
-    pub depth: Option<Ttl>,
-    /// The route that this node has traced for itself, if the site has no anchor.
-    pub way: Option<Way>,
-    /// The silent depth between that route's end and the gateway, if it is worth pressing on there.
-    pub hidden: Option<Ttl>,
-    /// A tiny venue waits for that hop, though nobody gains by its absence. Its senders also use up most of a router's errors.
-    pub is_tiny: bool,
-    /// Whether the station's address can be probed, whether it should be echoed first, and whether its echoes have stopped.
-    pub is_public: bool,
-    pub wants_echo: bool,
-    pub has_died: bool,
-    /// The station has just begun to miss echoes, which no flood explains. The look then waits for no probe to end.
-    pub is_urgent: bool,
-    pub may_be_cut: bool,
-    pub is_flooded: bool,
-    /// The lot's probes that have drawn nothing since this site's silence began.
-    pub silences: u32,
-    /// The part of the lease that silence has used.
-    pub patience_used: f64,
-    /// Between two looks that find nothing.
-    pub rest: Duration,
-}
-
-impl Ground {
-    /// Whether a probe has ended where this node's own trace met nothing, so that the trace is out of date.
-    pub fn is_outrun_by(&self, query: Query, heard: Heard) -> bool {
-        // A router before the hop that only answers late shows nothing, while that hop is in no doubt.
-        let is_farther = |(way, distance): (Way, Micros)| {
-            let may_replace = way.depth < query.ttl || self.has_died || self.may_be_cut;
-            may_replace && way.hop != heard.from && distance + NEWS + self.slack < heard.rtt
-        };
-        let is_hidden = |last: Ttl| query.ttl <= last && self.way.is_none_or(|way| way.depth < query.ttl);
-        self.hidden.is_some_and(is_hidden)
-            || (heard.expired() && self.way.zip(self.distance).is_some_and(is_farther))
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -214,6 +164,11 @@ impl Look {
         self.arrives.or(past_hop).or(self.gateway_depth)
     }
 
+    /// The round trip to the hop right before the gateway, if that has answered.
+    pub fn last_hop(&self) -> Option<Micros> {
+        self.hop.filter(|way| self.arrives == Some(way.depth + 1)).and(self.rtts.0.get())
+    }
+
     /// Whether the gateway's own answer shows that depth.
     pub fn has_reached_gateway(&self) -> bool {
         self.arrives.is_some()
@@ -241,6 +196,11 @@ impl Look {
             self.due = self.due.min(now);
             self.is_away &= !is_urgent || self.hop.is_none();
         }
+    }
+
+    /// Its next probe is for the gateway, and so costs the lot's budget nothing.
+    pub fn is_at_gateway(&self) -> bool {
+        matches!(self.step, Step::Begin | Step::Gateway)
     }
 
     fn is_routine(&self) -> bool {
@@ -492,6 +452,14 @@ impl Look {
         self.short_by(ground) <= slack
     }
 
+    /// The hop before the gateway, if it lies far past where the anchor's lengths put it. The route has then left the
+    /// anchor, and though it is longer from here it may be shorter from elsewhere.
+    fn stranger(&self, ground: &Ground) -> Option<Ipv4Addr> {
+        let (way, distance) = self.hop.zip(ground.distance.filter(|_| ground.way.is_none()))?;
+        let is_far = self.last_hop()? > distance + ground.forfeit + NEWS + ground.slack.max(ground.unsounded);
+        (is_far && distance > Micros::ZERO && way.hop != ground.station).then_some(way.hop)
+    }
+
     fn review_walk(&mut self, now: Instant, ground: &Ground) {
         let Step::Walk(walk) = &self.step else { return };
         // Neither shows anything of the route that copies will take once they get through again.
@@ -499,8 +467,7 @@ impl Look {
             return (self.step, self.due) = (Step::Begin, now + ground.rest);
         }
         // Which router before a flood still answers matters only once the lease has lapsed.
-        let station =
-            self.station_depth.filter(|_| ground.is_flooded && !self.has_lapsed && self.hop.is_none());
+        let station = ground.depth.filter(|_| ground.is_mute && !self.has_lapsed && self.hop.is_none());
         if station.is_some_and(|depth| walk.is_silent_from(depth)) && !walk.is_over() {
             self.arrives = walk.arrives;
             return self.press(now, ground);
@@ -521,7 +488,10 @@ impl Look {
 
     fn judge(&mut self, now: Instant, ground: &Ground) {
         let last = self.hop.filter(|way| way.is_last);
-        if self.fits(ground) {
+        if let Some(hop) = self.stranger(ground) {
+            self.report(ground, Shown::Hop(hop), false);
+            self.rest(now, ground.rest * 4);
+        } else if self.fits(ground) {
             let may_hide_more =
                 ground.hidden.is_some_and(|depth| self.hop.is_none_or(|way| way.depth < depth));
             if !may_hide_more || (self.has_given_up && !ground.is_flooded) {

@@ -7,8 +7,9 @@ use rand::Rng;
 
 use super::auditing::DOUBT_LASTS;
 use super::finding::Sight;
+use super::ground::Ground;
 use super::lane::LEAK_AFTER;
-use super::look::{Ground, Look, Role};
+use super::look::{Look, Role};
 use super::tally::Seats;
 use super::word::{Left, Shown};
 use super::{Duty, Errand, Job, Level, Site};
@@ -38,11 +39,13 @@ pub(super) struct Echoes {
     least: Least<3>,
     latest: [Option<Micros>; 2],
     is_missed: bool,
+    depth: Option<Ttl>,
     due: Instant,
 }
 
 impl Echoes {
-    fn sample(&mut self, rtt: Micros) {
+    fn sample(&mut self, heard @ Heard { rtt, .. }: Heard) {
+        self.depth = Some(heard.place());
         self.least.sample(rtt);
         (self.latest, self.is_missed) = ([Some(rtt), self.latest[0]], false);
     }
@@ -74,8 +77,10 @@ impl Listed {
         let branches = station.map_or(Micros::ZERO, |it| it.flows.width());
         let rtt = distance.unwrap_or_default();
         let (lane, look) = (&duty.desk.lane, &site.look);
-        let used =
-            |before| lane.patience_used(self.now, self.crew(duty, Level::Before), look.silences, before);
+        let silences = look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own));
+        // Until this watcher has had a leak itself, decoys and false word of one buy no site a lease of its own.
+        let tries = if lane.has_leaked(self.now) { look.silences } else { silences };
+        let used = |before| lane.patience_used(self.now, self.crew(duty, Level::Before), tries, before);
         let is_urgent = station
             .is_some_and(|it| it.echoes.is_some() && !it.by_expiry && matches!(it.misses, 1..=URGENT_MISSES));
         Some(Ground {
@@ -89,7 +94,8 @@ impl Listed {
                 * i32::from(self.pace.is_tiny() && station.is_some_and(|it| it.flows.are_wanted())),
             depth: (way.map(|way| way.depth))
                 .or_else(|| station.and_then(|it| it.depth.or(Some(Ttl(it.hops_back?) + 1))))
-                .or(look.station_depth),
+                .or(look.station_depth)
+                .or(echoes.and_then(|it| it.depth)),
             way,
             hidden: place
                 .hidden
@@ -103,7 +109,8 @@ impl Listed {
             is_urgent,
             may_be_cut: place.fall.may_be_cut(),
             is_flooded: lane.is_flooded(self.now),
-            silences: look.silent_from.map_or(0, |before| lane.silences.own.wrapping_sub(before.own)),
+            is_mute: lane.is_flooded(self.now) || duty.is_pressing(),
+            silences,
             patience_used: look.silent_from.map_or(0.0, used),
             rest: self.rest(site.key),
         })
@@ -119,14 +126,20 @@ impl Listed {
     /// the sites, and all turn to one as soon as any of them has seen it move. So decoys delay only that first answer.
     fn next_look(&self, nth: usize) -> Option<usize> {
         let duty = &self.watch.duties[nth];
-        let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns % 2 == 0);
+        let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns.is_multiple_of(2));
+        let has_leaked = duty.desk.lane.has_leaked(self.now);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
             if !look.is_pressing() {
-                return (u8::from(!is_flooded && !is_even), 0, look.seen_at);
+                let is_free = look.is_at_gateway();
+                return (
+                    u8::from(!is_free && !has_leaked && !is_even) * 3,
+                    u32::from(!is_free),
+                    look.seen_at,
+                );
             }
             if !is_flooded {
-                return (u8::from(is_even), 0, look.due);
+                return (1, 0, look.due);
             }
             let doubters = if look.left.is_none() { self.doubters(duty, *key) } else { 0 };
             let yields = look.is_spent() || (look.silences > TRIES_AT_A_TIME && is_even && doubters == 0);
@@ -168,7 +181,7 @@ impl Listed {
                     let duty = &mut self.watch.duties[nth];
                     match role {
                         Role::Gateway => {}
-                        _ => duty.desk.lane.take(now, crew, is_pressing, jitter),
+                        _ => duty.desk.lane.take(now, crew, jitter),
                     }
                     if role == Role::Station {
                         duty.echoes.entry(ground.station).or_default().due = now + ECHO_GAP;
@@ -197,7 +210,7 @@ impl Listed {
         }
         match (role, heard) {
             (Role::Station, Some(heard)) if heard.arrived() => {
-                duty.echoes.entry(*query.to.ip()).or_default().sample(heard.rtt);
+                duty.echoes.entry(*query.to.ip()).or_default().sample(heard);
                 duty.sites[at.1].look.station_depth.get_or_insert(heard.place());
             }
             (Role::Hop | Role::Press, Some(heard)) if heard.expired() => duty.desk.lane.count_error(now),
@@ -292,8 +305,9 @@ impl Listed {
         let branches = self.ground((nth, index)).map(|it| it.slack.max(it.unsounded))?;
         let [latest, before] = duty.echoes.get(&place.anchor()?.address)?.latest;
         // A hop that a flood hides may be far past the last that answers.
-        let moved = site.look.left.filter(|it| matches!(it.evidence, Shown::Hop(_)));
-        let due = latest?.max(before?) + place.length() - moved.map_or(Micros::ZERO, |it| it.nearer);
+        let listed = Some(latest?.max(before?) + place.length());
+        let by_hop = site.look.last_hop().map(|rtt| rtt + place.facts.last_link);
+        let due = if site.look.left.is_some() { by_hop.or(listed) } else { by_hop.max(listed) }?;
         Some(site.look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS)
     }
 

@@ -80,7 +80,7 @@ impl<S: Suite> Fleet<S> {
             plan: &plan,
             is_dense: self.is_dense,
             is_searching: self.is_searching,
-            own_queue_us: micros(estimator.uplink_queue()),
+            own_queue_us: micros(self.own_queue),
             posts: &prospects,
             geometry: &geometry,
             patience: patience + PATIENCE.1,
