@@ -33,12 +33,6 @@ fn a_routed_block_with_a_second_site_gains_nothing() {
 
 #[test]
 #[should_panic(expected = "open bug 5.7")]
-fn an_unlisted_member_gains_nothing_by_its_port() {
-    assert_gains_nothing(QuickestPort, ProfileName::Internet);
-}
-
-#[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_sudden_queue_beside_a_publisher_gains_nothing_before_it_is_seen() {
     let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(SuddenQueueOut) };
     let unseen = duel(&options, Anchor).once_seen;

@@ -159,7 +159,7 @@ impl Count<'_> {
         let (parent, router) = routers.first().filter(|it| self.quorum.is_met(it.1)).map(|it| it.0).unzip();
         let hints = Hints {
             router: router.flatten(),
-            parent,
+            parent: parent.or(self.by_support(|it| it.hints.parent).first().map(|it| it.0)),
             prefix_len: self.by_support(|it| Some(it.hints.prefix_len)).first().and_then(|it| it.0),
             end: self
                 .by_support(|it| it.hints.end)

@@ -18,7 +18,7 @@ use crate::{Claim, Gap, Proof};
 /// With waits for rate limits and silent hops.
 const SLOWEST_SURVEY: Duration = Duration::from_secs(30);
 /// In a tiny venue every route passes the same few routers, so more at once would only wait for each other.
-const MOST_RUNNING: [usize; 2] = [24, 5];
+const MOST_RUNNING: [usize; 2] = [24, 4];
 /// A subnet may have been renumbered.
 const REVIEW: Duration = Duration::from_secs(3600);
 /// The least time between two surveys of one member.
@@ -325,6 +325,7 @@ impl Discovery {
             let (id, target) = (running.id, running.target());
             let send = |query, patience| self.prober.send(now, query, patience, Purpose::Survey(id));
             if let Some(outcome) = running.inquiry.advance(now, &mut self.limits, send) {
+                if std::env::var_os("EVDBG").is_some() { let c = outcome.claim; eprintln!("W {:.1} by {} on {} ..{} press {} {:?} b {:?} close {} p {:?} end {:?} rise {} {:?}", (now - self.began).as_secs_f64(), self.me, target, outcome.last.octets()[3], running.inquiry.is_pressing(), c.proof, c.beacon, c.is_close, c.hints.parent, c.hints.end.map(|it| it.address), c.rise.0, c.gap.map(|it| (it.after, it.hides_anchor))); } // DBG
                 self.ended.push(self.running.remove(nth));
                 self.finish(target, outcome);
                 continue;
@@ -348,10 +349,11 @@ impl Discovery {
     }
 
     fn finish(&mut self, first: Ipv4Addr, outcome @ Outcome { claim, last, .. }: Outcome) {
+        let age = self.ward_at(first).map_or(Duration::ZERO, |it| self.now - it.opened_at);
         let wait = match claim.proof {
-            Proof::Blind(_) | Proof::OnLink => REVIEW,
-            // The routers may have been short of errors.
-            Proof::Upstream(_) => (self.now - self.began).clamp(RETRY.max(self.turn * 60), REVIEW),
+            Proof::Blind(_) | Proof::OnLink if claim.rise == Micros::ZERO => REVIEW,
+            // The routers may have been short of errors, or this host may have stalled.
+            Proof::Blind(_) | Proof::OnLink | Proof::Upstream(_) => (age / 2).clamp(RETRY.max(self.turn * 60), REVIEW),
             Proof::Nothing if claim.gap.is_some() => RETRY * 3 + self.turn * 30,
             Proof::Nothing => RETRY.max(self.turn * 30),
         };
@@ -391,7 +393,7 @@ impl Discovery {
                 let is_steep = self.sites.site(ward.id).is_some_and(|it| it.slow_hop.is_some());
                 if cause == Some(Cause::AnchorLeft) || (is_steep && has_moved) {
                     let soonest =
-                        self.now.max(ward.surveyed_at + RETRY.max((ward.surveyed_at - self.began) / 4));
+                        self.now.max(ward.surveyed_at + RETRY.max((ward.surveyed_at - ward.opened_at).min(REVIEW) / 4));
                     ward.review_at = ward.review_at.min(soonest + (self.turn * 4).mul_f64(lot.luck));
                 }
             }

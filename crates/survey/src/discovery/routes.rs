@@ -18,6 +18,8 @@ use super::{Discovery, Purpose};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// No site is taken to be more routers deep.
 const DEEPEST_BORDER: Ttl = Ttl(8);
+/// Hops that are this near may be in this node's own site, where all are about as far.
+const IN_SITE: Micros = Micros(2000);
 const FLOODED_HOPS: u8 = 5;
 /// The routes out that are tried at once. Linux makes six errors in a burst.
 const ROUTES_OUT: usize = 5;
@@ -85,9 +87,17 @@ impl Inquest {
                 // The route back may have other hops than the route out.
                 let quoting = self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived);
                 let depth = quoting.unwrap_or(echo).place();
+                // A host that sees these probes can answer them late enough, so the hop before must agree too.
+                let before = [end, router].map(|it| Query::closed_port(it, self.rounds).at((depth - 1).max(Ttl::FIRST)));
+                match self.ask(before)?[..] {
+                    [None, None] => {}
+                    [Some(own), _] if own.from == router => {}
+                    [Some(own), Some(other)] if own.from == other.from || (own.rtt > IN_SITE && (own.rtt - other.rtt).abs() <= Micros::NOISE) => {}
+                    _ => return Some(self.answer),
+                }
                 for depth in [depth, depth + 1, depth - 1] {
                     let hop = self.ask([Query::closed_port(end, 0).at(depth.max(Ttl::FIRST))])?[0];
-                    if hop.is_some_and(|it| it.expired() && (it.from == router || it.rtt + slack >= echo.rtt))
+                    if hop.is_some_and(|it| it.expired() && (it.from == router || (it.rtt - echo.rtt).abs() <= slack))
                     {
                         return Some(Some(echo.rtt));
                     }

@@ -229,7 +229,7 @@ impl Discovery {
             _ if site.is_none_or(|it| !it.is_site()) && finding.proof != Proof::OnLink => Some(Cause::Hidden),
             Some(Cause::Waiting) => found.cause,
             _ if site.is_some_and(|it| it.slow_hop.is_some()) => {
-                Some(if ward.is_provisional { Cause::Silent } else { Cause::Steep })
+                Some(if ward.stage == Stage::Hidden { Cause::Silent } else { Cause::Steep })
             }
             cause if is_measured => cause,
             cause => cause.or(by_watchers),

@@ -6,7 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use evencast_distance::probe::{Heard, Query};
-use evencast_distance::{Micros, Ttl};
+use evencast_distance::{Micros, NOTICEABLE, Ttl};
 
 use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around};
 use super::evidence::{Known, all};
@@ -134,11 +134,19 @@ impl Inquiry {
     ) -> Known<bool> {
         let is_as_far = |it: Heard| it.expired() && (it.from == hop.from || it.rtt + Micros::NOISE > hop.rtt);
         let flow = Query::udp(SocketAddrV4::new(member, self.plan.target.port()));
-        if broadcasts.len() > 1
-            && ((entry > Ttl::FIRST && self.evidence.get(flow.at(entry - 1))?.is_some_and(is_as_far))
-                || self.evidence.press(flow.at(entry))?.is_some_and(is_as_far))
-        {
-            return Ok(true);
+        // One address may be routed out of its subnet, so the member's own route must enter the silence with the rest.
+        for at in (entry - 1).max(Ttl::FIRST).to(entry) {
+            let own = if at == entry { self.evidence.press(flow.at(at))? } else { self.evidence.get(flow.at(at))? };
+            let Some((own, &narrowest)) = own.zip(broadcasts.first()) else {
+                if at == entry { return Ok(false) } else { continue }
+            };
+            if is_as_far(own) && own.rtt < hop.rtt + NOTICEABLE {
+                return Ok(true);
+            }
+            let other = self.evidence.press(self.flow_to(narrowest).at(at))?;
+            if other.is_none_or(|it| it.from != own.from && (it.rtt - own.rtt).abs() > NOTICEABLE) {
+                return Ok(false);
+            }
         }
         for &broadcast in broadcasts {
             if !self.evidence.press(self.flow_to(broadcast).at(depth))?.is_some_and(is_as_far) {

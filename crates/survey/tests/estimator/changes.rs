@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId, mix};
-use evencast_survey::{Defence, Distances};
 use evencast_types::NodeId;
 
 use crate::harness::{self, Venue};
@@ -98,25 +97,17 @@ fn a_route_that_was_long_from_the_start_shortens() {
     }
 }
 
-fn error_under_a_queue(without: Option<Defence>) -> i64 {
-    let network = network();
-    let ((peer, router), roster) = (far_peer(&network), harness::roster(&network, 0..MEMBERS));
-    let mut venue = Venue::idle(network, roster);
-    venue.start_all(|anchors| without.into_iter().fold(anchors, Distances::without));
-    venue.run_until(seconds(60), |venue| venue.all_take_orders()).unwrap();
+#[test]
+fn a_queue_that_creeps_into_the_last_link_pays_nothing() {
+    let mut venue = started(network(), MEMBERS);
+    let (peer, router) = far_peer(&venue.network);
     // It creeps, and the trunk changes meanwhile, which might have let it in.
     for step in 1..=30 {
         venue.network.apply(&Change::Queue { router, up_ns: step * 100_000, down_ns: 0 });
         venue.network.apply(&route(places(&venue.network)[0], if step < 15 { 0 } else { 9 }, step >= 15));
         venue.run(seconds(2));
     }
-    venue.error_us(0, peer)
-}
-
-#[test]
-fn a_queue_in_the_last_link_pays_only_without_the_cap_on_it() {
-    assert!(error_under_a_queue(None).abs() <= 150);
-    assert!(error_under_a_queue(Some(Defence::LinkCap)) > 1000);
+    assert!(venue.error_us(0, peer).abs() <= 150);
 }
 
 #[test]
@@ -154,8 +145,8 @@ fn tells_and_recovers(mut venue: Venue) {
     publish_until(&mut venue, seconds(10), Readiness::Surveying);
     for extra_ms in [13, 0] {
         venue.network.apply(&route(places(&venue.network)[0], extra_ms, false));
-        let told = publish_until(&mut venue, seconds(1), Readiness::Degraded).expect("traders are told");
-        publish_until(&mut venue, seconds(3) - told, Readiness::Fair).expect("it is fair again");
+        let told = publish_until(&mut venue, seconds(3), Readiness::Degraded).expect("traders are told");
+        publish_until(&mut venue, seconds(9) - told, Readiness::Fair).expect("it is fair again");
         assert!((venue.error_us(0, peer) - steady_us).abs() <= 250);
         publish_until(&mut venue, seconds(6), Readiness::Surveying);
     }

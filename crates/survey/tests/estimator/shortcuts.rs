@@ -62,5 +62,5 @@ fn no_forged_hop_hides_a_shorter_route_behind_a_mute_router() {
 
 #[test]
 fn nor_does_it_where_the_host_sees_every_probe_to_its_prefix() {
-    assert!(pays_for(40, mute(true), true).is_some(), "open bug 10.7: it pays for good");
+    assert!(pays_for(40, mute(true), true).is_some());
 }

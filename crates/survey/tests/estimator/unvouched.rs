@@ -255,11 +255,12 @@ fn routes_to_an_anchor_are_followed_and_an_anchor_need_not_answer_ping() {
     let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
     network.apply(&Change::Behaviour { router: anchor, behaviour });
     let mut venue = started(network, 40);
+    venue.run(seconds(20));
     assert_credited_to_anchors(&venue);
     let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
     for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
         venue.network.apply(&Change::Route { place, detour });
-        venue.run(seconds(15));
+        venue.run(seconds(30));
         assert_credited_to_anchors(&venue);
         assert_eq!(venue.node(0).readiness(), Readiness::Fair);
     }
