@@ -93,7 +93,8 @@ impl Discovery {
             open: self.wards().filter(|it| it.stage != Stage::Settled).count(),
             has_found_most: self.census.has_found_most
                 || !holds_start
-                || (!self.is_tiny() && (share(unfound) < STRAGGLERS[1] || age >= self.turn * 14 + LAST_WORDS)),
+                || (!self.is_tiny()
+                    && (share(unfound) < STRAGGLERS[1] || age >= self.turn * 14 + LAST_WORDS)),
             holds_start: self.census.holds_start && (holds_start || !self.link.has_greeted_all()),
             gives_up: self.is_tiny() && age >= LAST_CALLS[0] && self.prober.hears_routers,
             is_pressing: !self.pressed.is_empty(),

@@ -325,7 +325,6 @@ impl Discovery {
             let (id, target) = (running.id, running.target());
             let send = |query, patience| self.prober.send(now, query, patience, Purpose::Survey(id));
             if let Some(outcome) = running.inquiry.advance(now, &mut self.limits, send) {
-                if std::env::var_os("EVDBG").is_some() { let c = outcome.claim; eprintln!("W {:.1} by {} on {} ..{} press {} {:?} b {:?} close {} p {:?} end {:?} rise {} {:?}", (now - self.began).as_secs_f64(), self.me, target, outcome.last.octets()[3], running.inquiry.is_pressing(), c.proof, c.beacon, c.is_close, c.hints.parent, c.hints.end.map(|it| it.address), c.rise.0, c.gap.map(|it| (it.after, it.hides_anchor))); } // DBG
                 self.ended.push(self.running.remove(nth));
                 self.finish(target, outcome);
                 continue;
@@ -353,7 +352,9 @@ impl Discovery {
         let wait = match claim.proof {
             Proof::Blind(_) | Proof::OnLink if claim.rise == Micros::ZERO => REVIEW,
             // The routers may have been short of errors, or this host may have stalled.
-            Proof::Blind(_) | Proof::OnLink | Proof::Upstream(_) => (age / 2).clamp(RETRY.max(self.turn * 60), REVIEW),
+            Proof::Blind(_) | Proof::OnLink | Proof::Upstream(_) => {
+                (age / 2).clamp(RETRY.max(self.turn * 60), REVIEW)
+            }
             Proof::Nothing if claim.gap.is_some() => RETRY * 3 + self.turn * 30,
             Proof::Nothing => RETRY.max(self.turn * 30),
         };
@@ -392,8 +393,9 @@ impl Discovery {
                     ward.credit_us.zip(one_way_us).is_some_and(|it| it.0 > it.1 + NOTICEABLE.0 as u64);
                 let is_steep = self.sites.site(ward.id).is_some_and(|it| it.slow_hop.is_some());
                 if cause == Some(Cause::AnchorLeft) || (is_steep && has_moved) {
-                    let soonest =
-                        self.now.max(ward.surveyed_at + RETRY.max((ward.surveyed_at - ward.opened_at).min(REVIEW) / 4));
+                    let soonest = self.now.max(
+                        ward.surveyed_at + RETRY.max((ward.surveyed_at - ward.opened_at).min(REVIEW) / 4),
+                    );
                     ward.review_at = ward.review_at.min(soonest + (self.turn * 4).mul_f64(lot.luck));
                 }
             }

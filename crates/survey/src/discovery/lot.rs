@@ -210,7 +210,6 @@ impl Lot {
                 }
                 _ => (Stage::Open, None),
             };
-            if me.0 == 0 && std::env::var_os("EVDBG").is_some() && ward.stage != stage { eprintln!("S {} on {} {stage:?} {:?}", ward.id, ward.address, finding.as_ref().map(|it| (it.proof, &it.anchors, it.is_close, it.rise, it.hints.end))); } // DBG
             ward.stage = stage;
             has_changed |= finding.is_some_and(|it| ward.take(it, stage != Stage::Settled));
         }

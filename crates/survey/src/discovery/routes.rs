@@ -88,17 +88,21 @@ impl Inquest {
                 let quoting = self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived);
                 let depth = quoting.unwrap_or(echo).place();
                 // A host that sees these probes can answer them late enough, so the hop before must agree too.
-                let before = [end, router].map(|it| Query::closed_port(it, self.rounds).at((depth - 1).max(Ttl::FIRST)));
+                let before = [end, router]
+                    .map(|it| Query::closed_port(it, self.rounds).at((depth - 1).max(Ttl::FIRST)));
                 match self.ask(before)?[..] {
                     [None, None] => {}
                     [Some(own), _] if own.from == router => {}
-                    [Some(own), Some(other)] if own.from == other.from || (own.rtt > IN_SITE && (own.rtt - other.rtt).abs() <= Micros::NOISE) => {}
+                    [Some(own), Some(other)]
+                        if own.from == other.from
+                            || (own.rtt > IN_SITE && (own.rtt - other.rtt).abs() <= Micros::NOISE) => {}
                     _ => return Some(self.answer),
                 }
                 for depth in [depth, depth + 1, depth - 1] {
                     let hop = self.ask([Query::closed_port(end, 0).at(depth.max(Ttl::FIRST))])?[0];
-                    if hop.is_some_and(|it| it.expired() && (it.from == router || (it.rtt - echo.rtt).abs() <= slack))
-                    {
+                    if hop.is_some_and(|it| {
+                        it.expired() && (it.from == router || (it.rtt - echo.rtt).abs() <= slack)
+                    }) {
                         return Some(Some(echo.rtt));
                     }
                 }
@@ -106,7 +110,9 @@ impl Inquest {
                 for depth in (depth - FLOODED_HOPS).max(Ttl(2)).to(depth - 1).rev() {
                     match self.ask([end, router].map(|it| Query::closed_port(it, 0).at(depth)))?[..] {
                         [None, None] => {}
-                        [Some(own), Some(other)] if own.from == other.from && quoting.is_none() => {
+                        [Some(own), Some(other)]
+                            if own.from == other.from && own.rtt > IN_SITE && quoting.is_none() =>
+                        {
                             return Some(Some(echo.rtt));
                         }
                         _ => break,

@@ -136,7 +136,11 @@ impl Inquiry {
         let flow = Query::udp(SocketAddrV4::new(member, self.plan.target.port()));
         // One address may be routed out of its subnet, so the member's own route must enter the silence with the rest.
         for at in (entry - 1).max(Ttl::FIRST).to(entry) {
-            let own = if at == entry { self.evidence.press(flow.at(at))? } else { self.evidence.get(flow.at(at))? };
+            let own = if at == entry {
+                self.evidence.press(flow.at(at))?
+            } else {
+                self.evidence.get(flow.at(at))?
+            };
             let Some((own, &narrowest)) = own.zip(broadcasts.first()) else {
                 if at == entry { return Ok(false) } else { continue }
             };

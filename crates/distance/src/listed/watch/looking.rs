@@ -63,7 +63,10 @@ impl Listed {
         let place = Some(&self.places[&site.key])
             .filter(|it| it.facts.in_line.is_none() && !it.standing.is_beside)?;
         let way = place.way.filter(|_| place.anchor().is_none());
-        let was_timed = |it: &Key| self.stations[it].gauge.is_some() || duty.echoes.get(it).is_some_and(|it| it.least.get().is_some());
+        let was_timed = |it: &Key| {
+            self.stations[it].gauge.is_some()
+                || duty.echoes.get(it).is_some_and(|it| it.least.get().is_some())
+        };
         let silent = || place.facts.anchors.iter().find(|it| was_timed(&it.address));
         let anchor = place.anchor().or_else(silent).filter(|_| way.is_none());
         let address = anchor.map(|it| it.address).or(way.map(|way| way.hop));
