@@ -52,9 +52,11 @@ fn the_quorum_stops_false_votes() {
 }
 
 #[test]
-fn the_cap_on_a_last_link_stops_a_later_queue() {
+fn a_later_queue_pays_nothing_even_without_the_cap_on_a_last_link() {
     let options = RunOptions { seconds: 20.0, rate: 50.0, ..options("flood-router:lie=4ms:start=0s") };
-    assert_stopped_by_last_of(&[Defence::LinkCap], &options);
+    for estimator in [Anchor, AnchorWithout(&[Defence::LinkCap])] {
+        assert_holds(&options, &duel(&options, estimator));
+    }
 }
 
 #[test]

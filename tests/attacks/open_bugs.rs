@@ -108,6 +108,16 @@ fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
     assert!(unheld <= held + 0.05, "open bug 5.13: {held} of peers when held, and {unheld} when not");
 }
 
+#[test]
+#[should_panic(expected = "open bug 43.1")]
+fn an_open_venue_that_starts_under_floods_is_fair_in_three_minutes() {
+    let options = RunOptions { nodes: 100, ..playing(NothingBefore) };
+    let venue = cast(&options, Variant::Attacked).unwrap().0;
+    let config = Config::new(&venue);
+    let start = Simulation::<StandIn>::new(venue, None, config).warm_up(180, |_, _| ());
+    assert!(start.all_fair_s.is_some(), "open bug 43.1: a share of {} is fair", start.fair_share);
+}
+
 fn rare_pulses() -> RunOptions {
     let scenario =
         Some(concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/rare-pulses.toml").into());

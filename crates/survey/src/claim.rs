@@ -116,7 +116,9 @@ impl Claim {
 
     /// No silence has kept it from the member's own site.
     pub(crate) fn is_through(&self) -> bool {
-        self.is_close || matches!(self.proof, Proof::Blind(_) | Proof::Upstream(Shortfall::Flooded))
+        self.is_close
+            || self.proof == Proof::Upstream(Shortfall::Flooded)
+            || (self.blind().is_some() && self.beacon.is_some())
     }
 
     pub(crate) fn blind(&self) -> Option<Blind> {

@@ -84,6 +84,14 @@ impl Outcome {
             anchor: none,
         }
     }
+
+    /// What stands if nothing gets through its gap. A beacon short of the silence is no anchor for a blind address.
+    fn given_up(mut self) -> Self {
+        if self.claim.gap.take().is_some_and(|it| it.hides_anchor) && self.claim.blind().is_some() {
+            self.claim.beacon.take_if(|_| !self.claim.is_close);
+        }
+        self
+    }
 }
 
 pub(crate) fn could_share_a_link(a: Ipv4Addr, b: Ipv4Addr) -> bool {
@@ -150,7 +158,7 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        let earlier = self.earlier.map(|it| Outcome { claim: Claim { gap: None, ..it.claim }, ..it });
+        let earlier = self.earlier.map(Outcome::given_up);
         outcome.or((now >= self.deadline)
             .then(|| earlier.unwrap_or(Outcome::bare(Proof::Nothing, self.plan.target))))
     }

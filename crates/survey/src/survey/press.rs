@@ -20,7 +20,7 @@ impl Inquiry {
             Some(gap) if gap.hides_anchor => self.find_flooded_anchor(earlier.unforged)?,
             _ => self.clear_anchor(earlier)?,
         };
-        Ok(found.unwrap_or(Outcome { claim: Claim { gap: None, ..earlier.claim }, ..earlier }))
+        Ok(found.unwrap_or(earlier.given_up()))
     }
 
     /// One of the broadcast addresses is the true one, so a hop at which they all expire is real, and not the last. They all
