@@ -101,6 +101,8 @@ pub(super) struct Place {
     /// When its gateway, or a router that is known to be near it, last answered.
     pub heard_at: Instant,
     pub way: Option<Way>,
+    /// Where its last trace reached the gateway, whose replies may come back past more routers.
+    pub traced_depth: Option<Ttl>,
     /// The silent depth right before the gateway, if that way ends short of it.
     pub hidden: Option<Ttl>,
     /// The depth of a hop that the way has left, where the next trace starts, and whether that has yet to end.
@@ -194,6 +196,8 @@ pub(super) struct Station {
     pub nearest: Option<Micros>,
     /// The same since the route last changed, by an echo that can be repeated.
     pub quickest_echo: Option<(Micros, Query)>,
+    /// How many of its latest replies have been to the echo that gave the floor.
+    pub repeats: u8,
     /// The fewest routers that a reply has passed since the route last changed.
     pub hops_back: Option<u8>,
     /// The most that a probe has passed on its way there, by its errors.
@@ -213,6 +217,12 @@ impl Station {
     /// The same, less what a quicker branch may save.
     pub fn round_trip(&self, census: &Census) -> Option<Micros> {
         self.floor().min(self.gauge.map(|gauge| gauge.floor - gauge.doubt(census)))
+    }
+
+    /// The echo that gave the floor, while the gauge wants that repeated.
+    pub fn repeat(&self) -> Option<Query> {
+        let (gauge, (rtt, query)) = self.gauge.zip(self.quickest_echo)?;
+        (gauge.wants_a_repeat() && rtt <= gauge.floor + Micros::NOISE).then_some(query)
     }
 
     pub fn has_died(&self) -> bool {
@@ -343,6 +353,7 @@ impl Listed {
             misses: 0,
             heard_at: Instant::ZERO,
             way: None,
+            traced_depth: None,
             hidden: None,
             left_at: None,
             awaits_a_hop: false,

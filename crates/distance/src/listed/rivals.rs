@@ -33,8 +33,9 @@ pub(super) struct Rivals {
 impl Place {
     pub fn seeks_rivals(&self) -> bool {
         let Rivals { sent, heard, candidate, .. } = self.rivals;
-        let is_borne_out =
-            self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
+        // A gateway that answers only echoes may have been met by the slower cable too.
+        let is_borne_out = !self.flows.are_unanswered()
+            && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
         let is_open =
             self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
         is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
@@ -44,7 +45,8 @@ impl Place {
 impl Listed {
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
-        let volley = if self.is_flooded(key) { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
+        let is_flooded = self.is_flooded(key) && self.places[&key].hidden.is_none();
+        let volley = if is_flooded { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
         let place = self.place(key);
         let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
         if let Some((query, ..)) = rivals.candidate {
@@ -75,7 +77,8 @@ impl Listed {
     /// At the depth where the trace's own flow reaches the gateway, which is past any silent hops.
     fn look_beyond(&mut self, key: Key, query: Query) {
         let place = &self.places[&key];
-        let gateway = place.depth.filter(|_| place.way.is_some_and(|way| !way.is_last));
+        let gateway =
+            place.traced_depth.or(place.depth).filter(|_| place.way.is_some_and(|way| !way.is_last));
         self.send(query.at(gateway.unwrap_or_default().max(query.ttl + 1)), Task::BeyondRival(key));
     }
 
@@ -88,8 +91,10 @@ impl Listed {
         if heard.is_none() && *looks < LOOKS_BEYOND {
             return;
         }
-        // A flood could hide another router, so silence will do only where the gateway answers nothing at all.
-        if heard.map_or(place.depth.is_none(), |heard| heard.arrived()) {
+        // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
+        // where the gateway answers at all, silence will do only for as much as a cable may save.
+        let is_a_cable = place.way.and_then(|way| way.rtt).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
+        if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
             place.rivals.least.sample(*rtt);
         }
         place.rivals.candidate = None;

@@ -46,6 +46,8 @@ pub(super) struct Inquest {
     pub rounds: u8,
     due: Instant,
     outside: Vec<Ipv4Addr>,
+    /// The anchor's report of a closed port. It is kept, since the anchor may have only one error for each round.
+    quoting: Option<Heard>,
     /// `None` while a probe is away.
     pub replies: FxHashMap<Query, Option<Option<Heard>>>,
     wanted: Vec<Query>,
@@ -85,7 +87,10 @@ impl Inquest {
         match question {
             Question::Reaches(end, _) => {
                 // The route back may have other hops than the route out.
-                let quoting = self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived);
+                if self.quoting.is_none() {
+                    self.quoting = self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived);
+                }
+                let quoting = self.quoting;
                 let depth = quoting.unwrap_or(echo).place();
                 // A host that sees these probes can answer them late enough, so the hop before must agree too.
                 let before = [end, router]

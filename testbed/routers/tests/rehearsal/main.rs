@@ -7,6 +7,7 @@
 //! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand. `HELD=20` has routers hold back
 //! twenty in a hundred and hosts stall, and `AFTER=10` judges a venue ten seconds after it is fair.
 
+mod cables;
 mod dice;
 mod network;
 mod one_lan;
@@ -488,6 +489,13 @@ fn listed_venues_with_slower_branches_are_fair() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 40.1")]
+fn a_listed_venue_with_five_sites_behind_silent_hops_is_fair_in_half_a_minute() {
+    let misses = misses(1030, 20, Mode::Listed).0;
+    assert!(!misses.iter().any(|it| it.starts_with("slow")), "open bug 40.1: {misses:#?}");
+}
+
+#[test]
 fn a_slow_second_hop_is_not_taken_for_a_queue() {
     assert_fair(&drawn(1024, 20));
     assert_fair(&drawn(1194, 8));
@@ -563,11 +571,10 @@ fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_liar_that_floods_its_own_router_gains_nothing_by_a_slower_cable() {
     let mut gains = misses(9085, 20, Mode::Unequal).0;
     gains.retain(|it| it.starts_with("gain"));
-    assert!(gains.is_empty(), "open bug 5.7: {gains:#?}");
+    assert!(gains.is_empty(), "{gains:#?}");
 }
 
 /// Lateness is left out, since each of these venues has other shapes too.
