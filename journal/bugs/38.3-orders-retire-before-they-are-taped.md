@@ -1,6 +1,6 @@
 # 38.3: Confirmed orders are retired before a stopped tape has them, and their publishers then stay off it
 
-The tape's first tester, a model, found it. Its grade is Loss, and it is open.
+The tape's first tester, a model, found it. Its grade is Loss, and it is fixed.
 
 ## The promise
 
@@ -18,7 +18,7 @@ The only clerk of four members is down for 100 s, and the logs hold 1 MiB. Nobod
 
 With logs of 1,024 MiB, all came. At the default retention the tape would have to stop for as long as the venue takes to fill 16 GiB.
 
-tests/open_bugs/core_finds/orders-retire-before-they-are-taped.py shows it on real daemons.
+A script showed it on real daemons.
 
 ## The cause
 
@@ -27,3 +27,5 @@ By that rule the publisher's next start ends it, for new orders.
 
 The mend is for a publisher to keep its batches until they are final, as it [keeps unconfirmed ones](../keeping-own-orders.md), and to refuse orders when it can keep no more.
 That stops the stream with the tape, so it belongs with the switch that makes `confirmed` mean final.
+
+**Since [the tape decides](../one-answer.md).** A publisher keeps its batches until they are final, and offers them to the clerks again. `orders_that_every_peer_has_retired_during_a_stop_become_final_and_are_no_gap` in `crates/proto/tests/venue/confirmations.rs` shows it.

@@ -52,11 +52,9 @@ fn the_quorum_stops_false_votes() {
 }
 
 #[test]
-fn a_later_queue_pays_nothing_even_without_the_cap_on_a_last_link() {
+fn the_cap_on_a_last_link_stops_a_later_queue() {
     let options = RunOptions { seconds: 20.0, rate: 50.0, ..options("flood-router:lie=4ms:start=0s") };
-    for estimator in [Anchor, AnchorWithout(&[Defence::LinkCap])] {
-        assert_holds(&options, &duel(&options, estimator));
-    }
+    assert_stopped_by_last_of(&[Defence::LinkCap], &options);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! An entry: a certified stretch of blocks with their batches, as a member keeps it and gives it to its peers.
 //!
-//! It holds the batches themselves, because the stream may yet abandon one that is final on the tape.
+//! It holds the batches themselves, because after a power cut they may be in no log.
 
 use bytes::{Buf, BufMut, Bytes};
+use evencast_proto::Final;
 use evencast_proto::batch::Batch;
-use evencast_tape::{Block, Brief, Certified, Ledger, Placed};
+use evencast_tape::{Block, Brief, Certified, Ledger, Placed, decode, encode};
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
@@ -26,13 +27,18 @@ impl Entry {
 
     /// None if `batch_ending` lacks a batch, or has another version of it.
     pub fn from_brief(
-        brief: &Brief,
+        (brief, empty): &(Brief, Vec<Batch>),
         before: &Ledger,
         batch_ending: impl Fn(NodeId, Sequence) -> Option<Batch>,
     ) -> Option<Self> {
+        let empty: FxHashMap<_, _> =
+            empty.iter().map(|it| ((it.header().publisher, it.header().end()), it)).collect();
         let mut by_hash = FxHashMap::default();
         let certified = brief.expand(before, |publisher, end| {
-            let batch = batch_ending(publisher, end)?;
+            let batch = empty
+                .get(&(publisher, end))
+                .map(|&it| it.clone())
+                .or_else(|| batch_ending(publisher, end))?;
             let (hash, instant) = (batch.receipt().hash(), batch.header().instant);
             by_hash.insert(hash, batch).is_none().then_some((hash, instant))
         })?;
@@ -66,7 +72,9 @@ impl Entry {
         let places = self.certified.blocks.iter().flat_map(|block| &block.entries);
         let instants: FxHashMap<_, _> =
             places.map(|it| it.hash).zip(self.batches.iter().map(|it| it.header().instant)).collect();
-        let brief = Brief::of(&self.certified, before, |place| instants[&place.hash]).encode();
+        let empty: Vec<_> =
+            self.batches.iter().filter(|it| it.header().count == 0).map(|it| &it.bytes()[..]).collect();
+        let brief = encode(&(Brief::of(&self.certified, before, |place| instants[&place.hash]), empty));
         let (certified, mut out) = (self.certified.encode(), Vec::new());
         for part in [&brief[..], &certified].into_iter().chain(self.batches.iter().map(|it| &it.bytes()[..]))
         {
@@ -76,8 +84,15 @@ impl Entry {
         (out, 4 + brief.len())
     }
 
-    pub fn decode_brief(mut bytes: Bytes) -> Option<Brief> {
-        Brief::decode(&next_part(&mut bytes)?)
+    /// With its empty batches, since no stream has an opening before it is final.
+    pub fn decode_brief(mut bytes: Bytes) -> Option<(Brief, Vec<Batch>)> {
+        let (brief, empty): (_, Vec<Vec<u8>>) = decode(&next_part(&mut bytes)?)?;
+        Some((brief, empty.into_iter().map(|it| Batch::decode(it.into())).collect::<Option<_>>()?))
+    }
+
+    pub fn as_final(&self) -> Final {
+        let mut batches = self.batches.iter().cloned();
+        Block::as_final(&self.certified.blocks, |_| batches.next())
     }
 
     /// Checks that the batches are those of the blocks, but not the certificate.

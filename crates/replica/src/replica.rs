@@ -13,6 +13,7 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 use crate::archive::{Archive, Reader};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
+use crate::foresight::Foresight;
 use crate::mender::Mender;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
@@ -76,6 +77,7 @@ pub struct Replica<S> {
     base_committee: u32,
     follower: Follower,
     feeder: Feeder,
+    foresight: Foresight,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
     mender: Option<Mender>,
@@ -126,6 +128,7 @@ impl<S: Suite> Replica<S> {
             archive,
             base_committee,
             feeder: Feeder::default(),
+            foresight: Foresight::default(),
             roll_call: None,
             jump: None,
             mender: None,
@@ -194,6 +197,11 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.has_jumped)
     }
 
+    /// A certified ledger that the replica has yet to reach.
+    pub fn take_foresight(&mut self) -> Option<Ledger> {
+        self.foresight.take::<S>(&self.roster).filter(|it| it.blocks() > self.ledger.blocks())
+    }
+
     /// They are not yet synced.
     pub fn take_appended(&mut self) -> Vec<Arc<Certified>> {
         std::mem::take(&mut self.appended)
@@ -205,7 +213,7 @@ impl<S: Suite> Replica<S> {
         match note {
             Note::Ask { number, offset, form, follow } => {
                 let (ask, members) = (Ask { number, offset, form, follow }, self.roster.ids().len());
-                self.feeder.handle_ask(now, self.archive.reader(), members, from, ask, out);
+                self.feeder.handle_ask(now, (self.archive.reader(), &self.ledger), members, from, ask, out);
             }
             Note::Piece { first, next, form, total, offset, bytes } => {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
@@ -217,7 +225,7 @@ impl<S: Suite> Replica<S> {
                         }
                     }
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => {}
+                    _ => self.foresight.handle_piece(from, piece),
                 }
             }
             Note::End { next, will_feed } => {
@@ -226,6 +234,7 @@ impl<S: Suite> Replica<S> {
                 {
                     jump.transfer.ask(now, jump.number, Form::Start, false, out);
                 }
+                self.foresight.handle_end(now, from, next, out);
                 self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
                 self.follower.handle_end(now, from, next, will_feed, out);
                 let called =
@@ -264,6 +273,7 @@ impl<S: Suite> Replica<S> {
         self.fetch_checkpoint(now);
         // The next reader to meet the damage has it tried again.
         let _ = self.mend(now);
+        self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
         has_more
     }
 
@@ -310,11 +320,12 @@ impl<S: Suite> Replica<S> {
                 Ok(Some(entry)) => {
                     let mut places =
                         entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
-                    if form == Form::Whole
-                        && places.peek().is_some()
-                        && places.all(|it| stream.batch_ending(it.publisher, it.end).is_some())
-                    {
-                        self.follower.want_briefs();
+                    if form == Form::Whole && places.peek().is_some() {
+                        if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
+                            self.follower.want_briefs();
+                        } else {
+                            self.foresight.is_needed = true;
+                        }
                     }
                     return self.append(now, entry, Some(peer));
                 }
@@ -326,6 +337,7 @@ impl<S: Suite> Replica<S> {
         if !lacks {
             self.lacking_since = None;
         } else if now >= since + STREAM_PATIENCE && stream.has_room() {
+            self.foresight.is_needed = true;
             self.follower.want_batches(now, &mut self.out);
         } else {
             self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
@@ -339,7 +351,7 @@ impl<S: Suite> Replica<S> {
             return Entry::decode(bytes).map(Some).ok_or(Malformed);
         }
         let brief =
-            Entry::decode_brief(bytes).filter(|it| it.first() == self.ledger.blocks()).ok_or(Malformed)?;
+            Entry::decode_brief(bytes).filter(|it| it.0.first() == self.ledger.blocks()).ok_or(Malformed)?;
         Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
     }
 
@@ -403,13 +415,22 @@ impl<S: Suite> Replica<S> {
     }
 
     fn call_the_roll(&mut self, now: Instant, stream: &impl Stream) {
-        if !self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() && stream.has_started() {
+        // An entry may never fit on the disk, and the clerk's file cannot shrink until the tape has passed it.
+        let is_refused = matches!(self.trouble, Some(Trouble::Disk(_)));
+        if (is_refused || !self.is_caught_up)
+            && self.roll_call.is_none()
+            && self.jump.is_none()
+            && stream.has_started()
+        {
             self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
         }
         let Some(roll_call) = &mut self.roll_call else { return };
         let wanted = self.ledger.blocks();
         roll_call.handle_timeout(now, wanted, &mut self.out);
-        let is_stuck = self.lacking_since.is_some() || self.trouble.is_some();
+        let is_stuck = match is_refused {
+            true => roll_call.is_kept(wanted) || roll_call.offers(wanted).is_empty(),
+            false => self.lacking_since.is_some() || self.trouble.is_some(),
+        };
         if roll_call.has_no_more(wanted)
             || (roll_call.is_old(now) && self.is_level_with_feed && now < self.grown_at + IDLE_PATIENCE)
         {
@@ -420,6 +441,8 @@ impl<S: Suite> Replica<S> {
             self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
             self.roll_call = None;
             self.try_offer(now, offers);
+        } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
+            self.roll_call = None;
         }
     }
 

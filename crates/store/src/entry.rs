@@ -17,6 +17,7 @@ const WORD_BYTES: usize = 53;
 const REFUSED_BYTES: usize = 24;
 /// And one whose chain has gone back.
 const PLACE_BYTES: usize = 40;
+const REWIND_BYTES: usize = size_of::<u16>() + REFUSED_BYTES + PLACE_BYTES;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -24,6 +25,7 @@ const BATCH: u8 = 2;
 const FORK: u8 = 3;
 const WORD: u8 = 4;
 const MEND: u8 = 5;
+const REWIND: u8 = 6;
 const NONE: u64 = u64::MAX;
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 
@@ -76,6 +78,7 @@ impl Entry {
         match &self.record {
             Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().publisher,
             Record::Fork { fork, .. } => fork.publisher(),
+            Record::Rewind { publisher, .. } => *publisher,
             Record::Word(word) => word.publisher,
         }
     }
@@ -84,7 +87,7 @@ impl Entry {
     pub fn batch(&self) -> Option<&Batch> {
         match &self.record {
             Record::Batch { batch, .. } => Some(batch),
-            Record::Signed(_) | Record::Fork { .. } | Record::Word(_) => None,
+            _ => None,
         }
     }
 
@@ -102,6 +105,7 @@ impl Entry {
                 fork.encode(&mut proof);
                 size_of::<u64>() + proof.len()
             }
+            Record::Rewind { .. } => REWIND_BYTES,
             Record::Word(word) => {
                 WORD_BYTES
                     + REFUSED_BYTES * usize::from(word.refused != Refused::default())
@@ -137,24 +141,21 @@ impl Entry {
                 out.put_u64_le(rewind_to.map_or(NONE, |it| it.0));
                 fork.encode(out);
             }
-            Record::Word(Word {
-                publisher,
-                promised,
-                acknowledged,
-                whole_from,
-                settled,
-                missed,
-                refused,
-                rewound_to,
-                bars,
-                is_final,
-            }) => {
-                out.put_u8(WORD);
+            Record::Rewind { publisher, to, refused } => {
+                out.put_u8(REWIND);
                 out.put_u16_le(publisher.0);
-                [promised, acknowledged, whole_from, settled, &missed.from, &missed.to]
+                [refused.after, refused.first, refused.end, to.end]
                     .iter()
                     .for_each(|it| out.put_u64_le(it.0));
-                out.put_slice(&[*bars, *is_final, true].map(u8::from));
+                out.put_slice(&to.hash);
+            }
+            Record::Word(Word { publisher, whole_from, missed, refused, rewound_to, bars }) => {
+                out.put_u8(WORD);
+                out.put_u16_le(publisher.0);
+                [0, 0, whole_from.0, 0, missed.from.0, missed.to.0]
+                    .into_iter()
+                    .for_each(|it| out.put_u64_le(it));
+                out.put_slice(&[u8::from(*bars), 0, 1]);
                 if *refused != Refused::default() {
                     [refused.after, refused.first, refused.end].iter().for_each(|it| out.put_u64_le(it.0));
                 }
@@ -197,24 +198,28 @@ impl Entry {
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
             }
-            WORD if frame.len() >= WORD_BYTES => Record::Word(Word {
-                publisher: NodeId(frame.get_u16_le()),
-                promised: Sequence(frame.get_u64_le()),
-                acknowledged: Sequence(frame.get_u64_le()),
-                whole_from: Sequence(frame.get_u64_le()),
-                settled: Sequence(frame.get_u64_le()),
-                missed: Jump { from: Sequence(frame.get_u64_le()), to: Sequence(frame.get_u64_le()) },
-                bars: flag(frame.get_u8())?,
-                is_final: flag(frame.get_u8())?,
-                // A flag that is no longer read comes first.
-                refused: flag(frame.get_u8()).and_then(|_| refused(&mut frame))?,
-                rewound_to: place(frame)?,
-            }),
+            REWIND if frame.len() == REWIND_BYTES => {
+                let publisher = NodeId(frame.get_u16_le());
+                let [after, first, end, to] = std::array::from_fn(|_| Sequence(frame.get_u64_le()));
+                let to = Place { end: to, hash: frame.try_into().ok()? };
+                Record::Rewind { publisher, to, refused: Refused { after, first, end } }
+            }
+            WORD if frame.len() >= WORD_BYTES => Record::Word(word(frame)?),
             _ => return None,
         };
         *bytes = rest;
         Some(Self { position, back, is_mend: kind == MEND, record })
     }
+}
+
+/// Three of its numbers and two of its flags meant something only in format 2.
+fn word(mut frame: &[u8]) -> Option<Word> {
+    let publisher = NodeId(frame.get_u16_le());
+    let [_, _, whole_from, _, from, to] = std::array::from_fn(|_| Sequence(frame.get_u64_le()));
+    let bars = flag(frame.get_u8())?;
+    frame.advance(2);
+    let refused = refused(&mut frame)?;
+    Some(Word { publisher, whole_from, missed: Jump { from, to }, refused, rewound_to: place(frame)?, bars })
 }
 
 /// The default is written as nothing, and in no other way, since a record's length follows from its content.

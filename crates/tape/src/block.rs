@@ -2,6 +2,7 @@
 
 use evencast_proto::batch::{Batch, Place};
 use evencast_proto::crypto::Hash;
+use evencast_proto::{Closure, Final, Link};
 use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,10 @@ pub struct Block {
     pub hold_us: u32,
     /// In the tape's order.
     pub entries: Vec<Entry>,
+    /// New heads for chains that have had no entry. Their orders stand, but are from before the tape, and in no block.
+    pub inherited: Vec<Row>,
+    /// The chains to which no later block adds, in order of publisher.
+    pub closed: Vec<(NodeId, Closure)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +68,19 @@ impl Block {
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         self.entries.iter().map(|&Entry { publisher, end, hash, .. }| Row { publisher, end, hash })
+    }
+
+    /// What the core is told of `blocks`. `batch_of` is asked for each entry in turn.
+    pub fn as_final(blocks: &[Self], mut batch_of: impl FnMut(&Entry) -> Option<Batch>) -> Final {
+        let link = |it: &Entry| Link { publisher: it.publisher, place: it.place(), batch: batch_of(it) };
+        let inherited = blocks.iter().flat_map(|it| &it.inherited);
+        let heads = inherited.map(|it| Link { publisher: it.publisher, place: it.place(), batch: None });
+        Final {
+            roster: blocks.last().map_or(0, |it| it.roster.number),
+            links: heads.chain(blocks.iter().flat_map(|it| &it.entries).map(link)).collect(),
+            closed: blocks.iter().flat_map(|it| &it.closed).copied().collect(),
+            seams: Vec::new(),
+        }
     }
 
     /// Picks this block's batches from `batches`, in the tape's order. None if one is missing.

@@ -14,16 +14,15 @@ pub trait Links {
     fn header(&self, row: &Row) -> Option<Header>;
 }
 
-/// Whether the batch may come straight after `head`. An opening may, whatever it builds on, since the tape outranks
-/// the stream: final batches stay even if their publisher has passed over them.
+/// Whether the batch may come straight after `head`.
 pub(crate) fn attaches(header: &Header, head: Place) -> bool {
-    header.previous == head || header.is_opening() && header.first >= head.end
+    header.previous == head
 }
 
 /// Whether a walk back from this batch needs no earlier one. Once that is so it stays so, whatever becomes final. So a
 /// row that an honest clerk could decide when it reported can always be decided from that clerk's batches.
 pub(crate) fn is_last_needed(header: &Header, head: Place) -> bool {
-    header.previous.end <= head.end || header.is_opening()
+    header.previous.end <= head.end
 }
 
 /// The batches that lead from `head` to `row`, and their instants. There are none if it is behind the head, or on
@@ -54,7 +53,7 @@ pub(crate) fn entries(
     let by_publisher = || counted.chunk_by(|a, b| a.row.publisher == b.row.publisher);
     let share = MOST_CARRIED.div_ceil(by_publisher().count().max(1));
     let (mut entries, mut missing) = (Vec::new(), Vec::new());
-    for rows in by_publisher() {
+    for rows in by_publisher().filter(|rows| cut.closure(rows[0].row.publisher).is_none()) {
         let (mut head, mut room, first) =
             (cut.head(rows[0].row.publisher).unwrap_or_default(), share, entries.len());
         for (at, counted) in rows.iter().enumerate() {

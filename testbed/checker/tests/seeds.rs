@@ -55,7 +55,7 @@ fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() 
         assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
     }
     let broken: Vec<_> = judge_seeds(true).into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
-    assert!(broken.iter().all(|it| matches!(it, Promise::Once | Promise::Retention)), "{broken:?}");
+    assert!(broken.iter().all(|it| *it == Promise::Once), "{broken:?}");
 }
 
 #[test]
@@ -63,7 +63,8 @@ fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() 
 fn bare_positions_get_revived_orders_and_marked_repeats() {
     let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions: true, ..Setup::default() };
     let verdicts = virtual_time::judge_seeds(1..5, &setup, || ()).unwrap();
-    assert!(verdicts.iter().all(|(_, verdict)| verdict.is_clean()), "open bug 3.1");
+    let broken: Vec<_> = verdicts.into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
+    assert!(broken.is_empty(), "open bug 3.1: {broken:?}");
 }
 
 #[test]
@@ -93,7 +94,7 @@ fn the_products_estimator_breaks_no_promise() {
 }
 
 #[test]
-fn witnesses_that_restart_in_turn_break_no_promise() {
+fn clerks_that_restart_in_turn_break_no_promise() {
     let setup = Setup { nodes: Some(7), is_rolling: true, has_roster_changes: true, ..Setup::default() };
     for (seed, verdict) in virtual_time::judge_seeds(1..5, &setup, || ()).unwrap() {
         assert!(verdict.is_clean() && verdict.tally.lost_disks > 0, "seed {seed}\n{verdict}");

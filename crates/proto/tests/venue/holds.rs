@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use evencast_proto::Production;
 use evencast_proto::notice::Notice;
 use evencast_proto::wire::Frame;
-use evencast_proto::{Production, TapeNews};
 use evencast_types::Now;
 
 use crate::net::{Net, id, ms};
@@ -19,8 +19,7 @@ fn holding() -> Net {
 }
 
 fn notices(net: &mut Net, node: usize) -> Vec<(Now, Notice)> {
-    let news = std::iter::from_fn(|| net.core(node).poll_tape());
-    news.filter_map(|(at, it)| if let TapeNews::Notice(it) = it { Some((at, *it)) } else { None }).collect()
+    std::mem::take(&mut net.nodes[node].notices)
 }
 
 #[test]

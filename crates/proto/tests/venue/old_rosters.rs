@@ -79,6 +79,9 @@ fn a_new_disk_whose_file_lists_it_alone_takes_no_order_while_it_is_cut_off() {
     net.roster = roster(vec![member(0)], Rules::default());
     split(&mut net, &[&[1, 2, 3]]);
     net.run(ms(200));
+    // The ideal tape has one history, so the nodes that are cut off get one of their own.
+    (0..4).for_each(|node| net.kill(node));
+    (net.tape, net.newest_roster) = (None, None);
     replace_disk(&mut net, 0);
     net.run(ms(10_000));
     assert!(net.submit(0, 1, b"order").is_err(), "open bug 4.1");

@@ -2,7 +2,7 @@
 
 mod pending;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Header, Place};
@@ -24,6 +24,12 @@ const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
+    closed: BTreeSet<NodeId>,
+    /// As [`crate::Cut::to_inherit`] last gave it.
+    pub inheritance: Vec<Row>,
+    /// Openings that have lost, and the slot after the last report that can name each. No block can be made from such a
+    /// report without the batch.
+    lost: BTreeMap<Row, (Batch, Slot)>,
     bytes: usize,
     room: usize,
     /// When to ask again for batches that were refused. None if there are none.
@@ -49,6 +55,9 @@ impl Desk {
         let (publishers, timely) = Default::default();
         let mut desk = Self {
             publishers,
+            closed: ledger.cut().closed().map(|(publisher, _)| publisher).collect(),
+            inheritance: Vec::new(),
+            lost: BTreeMap::new(),
             bytes: 0,
             room: MOST_BYTES,
             next_want: None,
@@ -113,8 +122,27 @@ impl Desk {
         self.keep(batch, hash, now, false);
     }
 
+    /// Takes a batch that its publisher has sent to the clerks alone.
+    pub fn offer(&mut self, batch: Batch, hash: Hash, now: WallTime) {
+        let header = *batch.header();
+        // No block shows what was confirmed before the tape, so there the log stands in for it.
+        if self.inheritance.iter().any(|it| it.publisher == header.publisher && it.end > header.previous.end)
+        {
+            return;
+        }
+        let pending = self.publishers.entry(header.publisher).or_default();
+        // What fills the desk may be waiting for this very batch.
+        if self.bytes <= self.room + self.room / 4 {
+            pending.offered = (header.end(), hash);
+            self.hold(batch, hash, now);
+        }
+    }
+
     fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, is_timely: bool) -> bool {
         let Header { publisher, instant, .. } = *batch.header();
+        if self.closed.contains(&publisher) {
+            return false;
+        }
         // A late batch takes the end of its block for its time, so that block must not end before the batch came.
         let earliest = if is_timely { instant } else { self.soonest(arrived) };
         let due = slot::of(if instant > arrived + FARTHEST_AHEAD { earliest } else { earliest.max(instant) });
@@ -127,17 +155,26 @@ impl Desk {
 
     /// A batch that is not yet final.
     pub fn batch(&self, row: &Row) -> Option<&Batch> {
-        self.publishers.get(&row.publisher)?.batch(row).map(|it| it.0)
+        self.publishers.get(&row.publisher)?.batch(row).map(|it| it.0).or_else(|| self.lost(row))
     }
 
     /// The same, if another clerk may see it by now without reading it early.
     pub fn shown(&self, row: &Row) -> Option<&Batch> {
-        self.publishers.get(&row.publisher)?.batch(row).filter(|it| it.1 < self.next).map(|it| it.0)
+        self.publishers
+            .get(&row.publisher)?
+            .batch(row)
+            .filter(|it| it.1 < self.next)
+            .map(|it| it.0)
+            .or_else(|| self.lost(row))
+    }
+
+    fn lost(&self, row: &Row) -> Option<&Batch> {
+        self.lost.get(row).map(|it| &it.0)
     }
 
     /// The batch is not here, and the tape is not past it.
     pub fn lacks(&self, row: &Row) -> bool {
-        self.publishers.get(&row.publisher).is_none_or(|it| it.lacks(row))
+        self.publishers.get(&row.publisher).is_none_or(|it| it.lacks(row)) && self.lost(row).is_none()
     }
 
     /// The end of the publisher's last batch before this one that need not be fetched.
@@ -157,10 +194,17 @@ impl Desk {
 
     /// Drops what a final block has settled.
     pub fn advance(&mut self, block: &Block) {
-        for entry in &block.entries {
-            self.set_head(entry.publisher, entry.place());
+        for row in block.inherited.iter().copied().chain(block.rows()) {
+            self.set_head(row.publisher, row.place());
+        }
+        for &(publisher, _) in &block.closed {
+            self.closed.insert(publisher);
+            let pending = self.publishers.entry(publisher).or_default();
+            self.bytes -= pending.bytes();
+            pending.give_up();
         }
         (self.taped, self.moved) = (slot::of(block.end), self.next);
+        self.lost.retain(|_, it| it.1 + STUCK > self.taped);
     }
 
     fn jump(&mut self, ledger: &Ledger) {
@@ -171,8 +215,15 @@ impl Desk {
     fn set_head(&mut self, publisher: NodeId, head: Place) {
         let pending = self.publishers.entry(publisher).or_default();
         self.bytes -= pending.bytes();
-        pending.set_head(head);
+        for (hash, batch) in pending.set_head(head) {
+            self.lost.insert(Row { publisher, end: batch.header().end(), hash }, (batch, self.next));
+        }
         self.bytes += pending.bytes();
+    }
+
+    /// The next report stands in for all that are undecided, and their batches are named again as late.
+    pub fn retract(&mut self) {
+        self.quiet_since = 0;
     }
 
     /// When [`Self::sighting`] may next have something to say.

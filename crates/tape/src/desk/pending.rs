@@ -41,10 +41,12 @@ pub(super) struct Pending {
     bytes: usize,
     /// Those of `held` that have an ancestor missing. They are not reported, since their row could not be decided.
     orphans: BTreeSet<Key>,
-    /// Those of `held` that are openings, but for one whose missing ancestors have been given up.
+    /// Those of `held` that are openings.
     openings: BTreeSet<Key>,
     /// In how many reports in a row nothing of `held` could attach.
     astray: u32,
+    /// The batch that the publisher has offered last. It names a branch, where clerks hold several.
+    pub offered: Key,
     /// The notices that came in time, and whose batches have not come.
     notices: BTreeSet<(WallTime, Hash)>,
     /// The batch that the node handed over last, and when.
@@ -133,18 +135,29 @@ impl Pending {
         }
     }
 
-    pub fn set_head(&mut self, head: Place) {
+    /// Returns the openings that can no longer attach.
+    pub fn set_head(&mut self, head: Place) -> Vec<(Hash, Batch)> {
         (self.head, self.astray) = (Some(head), 0);
+        let has_lost = |key: &&Key| self.held[*key].batch.header().previous.end < head.end;
+        let keys = Vec::from_iter(self.openings.iter().filter(has_lost).copied());
+        let lost =
+            keys.iter().filter(|it| it.0 > head.end).map(|it| (it.1, self.held[it].batch.clone())).collect();
+        keys.into_iter().for_each(|key| self.remove(key));
         self.drop_while(|key| key.0 <= head.end);
+        lost
     }
 
     fn drop_while(&mut self, is_dropped: impl Fn(&Key) -> bool) {
-        while let Some(first) = self.held.first_entry().filter(|it| is_dropped(it.key())) {
-            self.orphans.remove(first.key());
-            self.openings.remove(first.key());
-            self.bytes -= first.remove().batch.bytes().len() + BYTES_PER_BATCH;
+        while let Some(&first) = self.held.keys().next().filter(|it| is_dropped(it)) {
+            self.remove(first);
         }
         self.adopt(Key::default());
+    }
+
+    fn remove(&mut self, key: Key) {
+        self.orphans.remove(&key);
+        self.openings.remove(&key);
+        self.bytes -= self.held.remove(&key).map_or(0, |it| it.batch.bytes().len() + BYTES_PER_BATCH);
     }
 
     /// With the slot in which it is due.
@@ -169,19 +182,7 @@ impl Pending {
         let Some(held) = self.held.get(&key).filter(|_| !self.orphans.contains(&key)) else { return false };
         let instant = held.batch.header().instant;
         let mut rivals = self.notices.range((instant - RIVALRY, [0; 32])..=(instant, [u8::MAX; 32]));
-        instant >= self.tangled_until
-            && rivals.next().is_none()
-            && self.astray < ASTRAY
-            && self.barrier().is_none_or(|it| key < it)
-    }
-
-    /// An opening closes the epochs before it. So nothing from here on is reported until the batches that this one
-    /// builds on are final. A publisher with no head starts at its first opening.
-    fn barrier(&self) -> Option<Key> {
-        self.openings.iter().copied().find(|key| match self.head {
-            Some(head) => self.held[key].batch.header().previous.end > head.end,
-            None => self.held.range(..key).any(|it| !self.orphans.contains(it.0)),
-        })
+        instant >= self.tangled_until && rivals.next().is_none() && self.astray < ASTRAY
     }
 
     /// Adds the oldest batch that has missed its block, and the newest that every clerk will have by now.
@@ -189,10 +190,9 @@ impl Pending {
         if self.held.is_empty() {
             return;
         }
-        let (mut head, barrier) = (self.head.unwrap_or_default(), self.barrier());
+        let mut head = self.head.unwrap_or_default();
         let (mut oldest, mut newest, mut is_astray) = (None, None, true);
-        let before_barrier = self.held.iter().take_while(|it| Some(*it.0) != barrier);
-        for (&(end, hash), held) in before_barrier.take(FARTHEST_LATE) {
+        for (&(end, hash), held) in self.held.iter().take(FARTHEST_LATE) {
             let header = held.batch.header();
             if !attaches(header, head) {
                 continue;
@@ -209,19 +209,24 @@ impl Pending {
                 newest = Some(row);
             }
         }
-        rows.extend(oldest.into_iter().chain(newest));
+        let (end, hash) = self.offered;
+        let is_offered = self
+            .held
+            .get(&self.offered)
+            .is_some_and(|it| it.due <= slot && !(it.is_timely && it.due >= taped))
+            && !self.orphans.contains(&self.offered)
+            && self.astray < ASTRAY;
+        let offered = is_offered.then_some(Row { publisher, end, hash });
+        rows.extend(BTreeSet::from_iter([oldest, newest, offered].into_iter().flatten()));
         self.astray = if is_astray && slot < taped + STUCK { self.astray + 1 } else { 0 };
         if self.astray >= 2 * ASTRAY {
             self.give_up();
         }
     }
 
-    /// Drops a fork that lost, or batches whose ancestors nobody has. The publisher goes on from its next opening.
-    fn give_up(&mut self) {
-        let head = self.head.unwrap_or_default();
-        let opening = self.openings.iter().copied().find(|it| attaches(self.held[it].batch.header(), head));
-        self.drop_while(|key| Some(*key) != opening);
-        opening.inspect(|it| _ = self.openings.remove(it));
+    /// Drops a fork that lost, or batches whose ancestors nobody has. A publisher that has those offers them all again.
+    pub fn give_up(&mut self) {
+        self.drop_while(|_| true);
         self.astray = 0;
     }
 }
