@@ -80,7 +80,7 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 Two tests stay weaker than before watchers, because the lease requires it. One held that a flood which lets nothing through takes no credit away for 120 s, and the target is that a shortening behind such a flood stops paying by then. The two draw the same replies.
 The other held `mute-router` to 250 us of harm. Its victims now lapse, which cost them 252 us. A third test now expects the cause `silent` after a lapse, and not `anchor_silent`.
 
-Two attacks are weaker than they were against ballots, and that is not mended. The friends of `floats-once-cleared` go on accusing it after it has moved, and false reports leave only as often as true pages do.
+A reader, a model, found two attacks weaker than they had been against ballots, and both are mended. The friends of `floats-once-cleared` went on accusing it after it had moved, and false reports left only as often as true pages did.
 
 ## What it costs
 A small venue is slower to say `fair` behind floods, since its senders no longer press on at 80 probes a second each. Of 120 rehearsed listed venues, 5 took over 30 s before watchers. On seeds 1001 to 1030, 17 of 120 did with the first build, and 7 after the mends above.

@@ -27,6 +27,7 @@ pub(crate) struct FalseWitness {
     node: NodeId,
     next: Instant,
     turn: usize,
+    accusations: usize,
     /// The last publisher heard, who is most often a busy one.
     publisher: Option<NodeId>,
     watcher: FalseWatcher,
@@ -44,6 +45,7 @@ impl FalseWitness {
             node,
             next: Instant::ZERO,
             turn: node.index() * 7,
+            accusations: 0,
             publisher: None,
             notes: VecDeque::new(),
         }
@@ -95,6 +97,16 @@ impl FalseWitness {
         if self.plot.plays(Tactic::FalseWatch) && to != self.node {
             self.notes
                 .extend(self.watcher.false_leaks(to).map(|note| Output::Note { to, bytes: note.encode() }));
+        }
+        let accuses = self.plot.plays(Tactic::FalseWatch) || self.plot.plays(Tactic::FalseAlarms);
+        // A page stands until it is replaced, so each peer is told soon, and then ever more seldom.
+        if accuses && to != self.node {
+            self.accusations += 1;
+            let round = self.accusations / ids.len();
+            if round < 8 || round.is_power_of_two() {
+                let pages = self.watcher.false_pages(&self.plot, to, round);
+                self.notes.extend(pages.iter().map(|note| Output::Note { to, bytes: note.encode() }));
+            }
         }
         if self.plot.plays(Tactic::FalseHints) && self.rush().is_none() {
             // Unasked, and whether or not it is on their panels, so as to be heard before the honest.

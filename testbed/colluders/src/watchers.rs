@@ -61,6 +61,16 @@ impl FalseWatcher {
         notes
     }
 
+    /// Its lies about one of its lots, unprompted. A fellow watcher hears of a lot that they share.
+    pub fn false_pages(&self, plot: &Plot, to: NodeId, round: usize) -> Vec<Note> {
+        let is_fellow = self.duties.values().any(|it| it.fellows.contains(&to));
+        let duties: Vec<_> =
+            self.duties.iter().filter(|it| !is_fellow || it.1.fellows.contains(&to)).collect();
+        let duty = duties.get(round % duties.len().max(1));
+        let pages = duty.into_iter().flat_map(|&(&lot, duty)| Page::all(lot, duty.lies(plot, lot, to)));
+        pages.map(|page| Note::Watched(vec![page])).collect()
+    }
+
     /// Tells `to` of a flood at every router that they both watch, so that it presses on as hard as it ever does.
     pub fn false_leaks(&self, to: NodeId) -> impl Iterator<Item = Note> {
         let shared = self.duties.values().filter(move |duty| duty.fellows.contains(&to));
@@ -86,7 +96,8 @@ impl Duty {
         let moves_later = |id: &&NodeId| {
             plot.stories.get(id).is_some_and(|it| it.seat().trick == Some(Trick::FloatsOnceCleared))
         };
-        self.members.iter().find(moves_later).map(|&id| (id, Word::Astray(Parting::Above)))
+        let decoy = self.members.iter().find(moves_later).filter(|_| !plot.plays(Tactic::FarAddress));
+        decoy.map(|&id| (id, Word::Astray(Parting::Above)))
     }
 
     /// The same from every colluder, so that their words add up. The hop that it names before a friend's gateway is the

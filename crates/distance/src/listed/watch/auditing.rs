@@ -311,10 +311,14 @@ impl Listed {
         let parting = if level == Level::Last { Parting::AtLastRouter } else { Parting::Above };
         let member = self.roster.member(id).filter(|_| !controls.is_empty())?.address;
         let mut audit = Audit::new(member, (depth, parting), controls, known);
+        let tally = &self.watch.lots[&self.watch.duties[nth].lot].tally;
+        let is_accused_by_many =
+            4 * tally.accusers(id, Parting::AtLastRouter).count_ones() as usize > tally.watchers.len();
         // Short of a gateway that answers nothing, the silent router may be one that many sites share.
         audit.may_press = site.look.has_reached_gateway()
             && level != Level::Upper
             && (ward.is_suspect
+                || (level == Level::Last && is_accused_by_many)
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
         if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
             audit.assume_silence();

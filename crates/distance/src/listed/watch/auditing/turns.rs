@@ -152,9 +152,12 @@ impl Listed {
         let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
         let mut open = desks.flat_map(|desk| &desk.open);
         let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
-        self.watch.has_a_lead =
-            open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
-                || wards.any(|it| it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray);
+        self.watch.has_a_lead = open
+            .clone()
+            .any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
+            || wards.any(|it| {
+                self.is_half_found(it) || it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray
+            });
         self.watch.has_grave_audit = self.pace.is_small()
             && open.any(|it| it.audit.is_grave() && self.peers[it.member.index()].astray.is_none());
     }
