@@ -135,6 +135,10 @@ impl Audit {
         self.is_pressing
     }
 
+    pub fn is_for_member(&self, query: Query) -> bool {
+        query.to == self.member
+    }
+
     pub fn is_ready(&self) -> bool {
         self.is_pressing || !self.is_away
     }

@@ -21,6 +21,8 @@ pub(super) struct Ground {
     pub slack: Micros,
     /// And how much a branch to the station may save, while this node is still looking for those.
     pub unsounded: Micros,
+    /// What the credit already leaves out for a quicker branch that has not been met.
+    pub doubt: Micros,
     /// About where the station is on the route.
     pub depth: Option<Ttl>,
     /// The route that this node has traced for itself, if the site has no anchor.

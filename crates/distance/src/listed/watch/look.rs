@@ -447,6 +447,8 @@ impl Look {
         let slack = match self.hop {
             Some(way) if self.arrives == Some(way.depth + 1) => SLIGHT,
             // It may be the station under another address, and the silence past it would cost the whole vouched length.
+            // A slower branch only adds to the hop's round trip, so it excuses no shortfall from an anchor.
+            _ if ground.way.is_none() => TOLERANCE + ground.doubt.max(ground.unsounded),
             _ => TOLERANCE + ground.slack,
         };
         self.short_by(ground) <= slack

@@ -97,6 +97,9 @@ impl Listed {
             forfeit: anchor
                 .map_or(Micros::ZERO, |it| Micros::there_and_back(it.length) - place.facts.last_link),
             slack: self.census.widest(rtt).max(branches.min(Micros(rtt.0 / 5))),
+            doubt: station
+                .and_then(|it| Some(it.floor()? - it.round_trip(&self.census)?))
+                .unwrap_or(self.census.widest(rtt)),
             unsounded: Micros(rtt.0 / 5)
                 * i32::from(self.pace.is_tiny() && station.is_some_and(|it| it.flows.are_wanted())),
             depth: (way.map(|way| way.depth))

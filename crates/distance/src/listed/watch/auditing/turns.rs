@@ -126,7 +126,10 @@ impl Listed {
         let has_leaked = open.audit.handle(query, heard);
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
-            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences.count(crew),
+            // The member's own side may have nothing to leak.
+            None if open.audit.is_pressing() && level == Level::Last && !open.audit.is_for_member(query) => {
+                desk.lane.silences.count(crew)
+            }
             None => {}
         }
         // Both sides are tried, and the member's may take longer than a look would.
