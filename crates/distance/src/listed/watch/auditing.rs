@@ -135,6 +135,14 @@ impl Desk {
 }
 
 impl Site {
+    /// Its router has turned out to be flooded, so audits that took it for mute are worth repeating.
+    fn press_again(&mut self) {
+        self.desk.presses_at = Instant::ZERO;
+        for ward in self.wards.iter_mut().filter(|it| it.presses_at > Instant::ZERO) {
+            (ward.presses_at, ward.due[Level::Last as usize]) = (Instant::ZERO, Instant::ZERO);
+        }
+    }
+
     /// The first hop is the watcher's own router.
     fn has_hop(&self, level: Level) -> bool {
         self.look.last().is_some_and(|last| last > Ttl::FIRST + level as u8)

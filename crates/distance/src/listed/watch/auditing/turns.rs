@@ -123,7 +123,11 @@ impl Listed {
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
         let desk = self.desk(level, at);
         let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
-        let has_leaked = open.audit.handle(query, heard);
+        // A router that was given up as mute has answered after all.
+        let is_revived =
+            now < desk.presses_at && heard.is_some_and(|it| it.expired()) && !open.audit.is_for_member(query);
+        let (has_leaked, was_flooded) =
+            (open.audit.handle(query, heard) || is_revived, desk.lane.is_flooded(now));
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
             // The member's own side may have nothing to leak.
@@ -142,6 +146,9 @@ impl Listed {
         let is_hushed = open.audit.has_shown_silence();
         if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
             self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
+        }
+        if has_leaked && level == Level::Last && !was_flooded {
+            self.watch.duties[at.0].sites[at.1].press_again();
         }
         let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
         hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
@@ -169,7 +176,10 @@ impl Listed {
     pub(in crate::listed) fn handle_leak(&mut self, from: NodeId, id: NodeId, is_last: bool) {
         let Some((at, _)) = self.find_ward(id) else { return };
         if self.watch.lots[&self.watch.duties[at.0].lot].tally.seat_of(from).is_some() {
-            let now = self.now;
+            let (now, site) = (self.now, &mut self.watch.duties[at.0].sites[at.1]);
+            if is_last && !site.desk.lane.is_flooded(now) {
+                site.press_again();
+            }
             self.desk(if is_last { Level::Last } else { Level::Before }, at).lane.hear_of_leak(now, from);
             self.share_leak(from, self.watch.duties[at.0].presses_past().filter(|_| !is_last));
         }
