@@ -245,8 +245,17 @@ impl Listed {
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
+            // A higher hop that another watcher has seen differ is a surer find than any other.
+            let is_keen = match level {
+                Level::Upper => {
+                    let accusers = watch.lots[&duty.lot].tally.accusers(ward.id, Parting::Above);
+                    accusers & !duty.doubted.0 != 0
+                        && ward.astray.is_none_or(|it| it.parting < Parting::Above)
+                }
+                _ => self.is_keen_on(ward),
+            };
             (
-                !(due.is_some() && self.is_keen_on(ward)),
+                !(due.is_some() && is_keen),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),

@@ -20,7 +20,7 @@ use crate::{Cause, Micros};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
-/// Through a flood a shortfall rests on single samples, whose jitter makes it too small by up to this much.
+/// A route that has left its anchor is known by a few samples, whose jitter adds up to this much.
 const ROUGHNESS: Micros = Micros(150);
 /// Watchers see a queue end in about this long.
 const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
@@ -138,8 +138,9 @@ impl Listed {
         let by_figure = || Some(timed(anchor.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        let is_rough = by_hop.is_none() && place.finding.nearer() > Some(SLIGHT);
-        let by_figure = by_figure.map(|figure| figure - ROUGHNESS * i32::from(is_rough));
+        let roughness = ROUGHNESS * i32::from(place.finding.nearer() > Some(SLIGHT));
+        let by_figure = by_figure.map(|figure| figure - roughness * i32::from(by_hop.is_none()));
+        let by_hop = by_hop.map(|hop| hop - roughness);
         let router =
             by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
         Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
