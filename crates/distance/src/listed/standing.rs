@@ -354,7 +354,11 @@ impl Listed {
     /// Whether the first findings may still be to come.
     pub(super) fn awaits_watchers(&self) -> bool {
         let is_early = self.now < self.tally.began + FIRST_WATCH * 2;
-        self.watch.has_grave_audit || (is_early && (self.watch.unconfirmed > 0 || self.watch.has_a_lead))
+        self.watch.has_grave_audit
+            || (is_early
+                && (self.watch.unconfirmed > 0
+                    || self.watch.has_a_lead
+                    || self.now < self.watch.is_news_until))
     }
 
     pub(super) fn review_readiness(&mut self) {

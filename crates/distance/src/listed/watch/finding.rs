@@ -20,8 +20,8 @@ use crate::{Cause, Micros};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
-/// A route that has left its anchor is known by a few samples, whose jitter adds up to this much.
-const ROUGHNESS: Micros = Micros(150);
+/// Other members may hear of a finding this much later.
+const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 /// Watchers see a queue end in about this long.
 const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
 /// At most about this share of the senders need that sample at once.
@@ -138,9 +138,6 @@ impl Listed {
         let by_figure = || Some(timed(anchor.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        let roughness = ROUGHNESS * i32::from(place.finding.nearer() > Some(SLIGHT));
-        let by_figure = by_figure.map(|figure| figure - roughness * i32::from(by_hop.is_none()));
-        let by_hop = by_hop.map(|hop| hop - roughness);
         let router =
             by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
         Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
@@ -225,7 +222,9 @@ impl Listed {
         let lot = peer.place.and_then(|key| self.places[&key].finding.lot);
         let told = lot.and_then(|lot| self.watch.lots[&lot].tally.parting(id)).unwrap_or(peer.told_astray);
         let astray = told.max(self.proven_parting(id));
-        self.revision += u64::from(astray != peer.astray);
+        if astray != peer.astray {
+            (self.revision, self.watch.is_news_until) = (self.revision + 1, self.now + NEWS_TRAVELS);
+        }
         (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (told, astray);
     }
 

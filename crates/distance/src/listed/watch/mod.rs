@@ -122,6 +122,8 @@ pub(super) struct Watch {
     pub has_grave_audit: bool,
     /// Or it has seen a difference that is less sure, or that too few others have seen.
     pub has_a_lead: bool,
+    /// Until then, others may not know of the last member that was found astray.
+    pub is_news_until: Instant,
     due: Option<Instant>,
 }
 
