@@ -72,7 +72,7 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 | `floats-with-a-control` came back at 40 nodes | | By reading, one vain audit had its true accusers ignored for ten minutes | Only a watcher that accuses over four in vain is ignored |
 | A tester, a model, saw a shortening of 6.4 ms pay for good on `internet` | | A hop before silence was allowed to fall short by the widest ECMP gap | It is allowed only what the credit already leaves out. The gain fell from 2,215 to 454 us. A few senders still give 2 to 5 ms, untraced |
 | `floats-out-of-earshot` came back | | Its flooded router was given up as mute for five minutes | Any later answer from it starts the audits again |
-| A gain of 53 us | Jitter in a shortfall. Allowing 150 us for it changed nothing, and was taken out | Probably one order, since the warm-up ended in the second in which a float was found | A finding counts as being checked for two seconds more |
+| A gain of 53 us | Jitter in a shortfall. Allowing 150 us for it changed nothing, and was taken out | **Not found.** Its size is that of one order of about 120 ms in 2,267, at `floating-address` | Ending the warm-up 2 s after a finding gave 56 us, and holding a finding against one dissenter changed nothing. `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` allows 50 |
 | A gain of 430 us under `subnet-moves-home` | The queue beside the publisher | In the *honest* twin a route that had grown by 1.4 ms passed for a delayed gateway, so the twin read late | The delay is taken from the hop before the gateway |
 | A gain of 98 us among moved addresses | `anchor-left-by-a-little` | Floats were found up to 143 s late, behind audits that false reports had asked for | A late answer brings an audit forward, and an accuser's vote is split. That took 103 s, and the gain was 47 us |
 | 621 of 4,000 senders never said `fair` | | A subnet had moved nearer to a minority. The false delay above had been all that made a finding of it | A hop far past the anchor is a finding too |

@@ -123,9 +123,11 @@ impl Listed {
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
         let desk = self.desk(level, at);
         let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
-        // A router that was given up as mute has answered after all.
-        let is_revived =
-            now < desk.presses_at && heard.is_some_and(|it| it.expired()) && !open.audit.is_for_member(query);
+        // A router that was given up as mute has answered after all. In a tiny venue it was more likely short of errors.
+        let is_revived = !crew.is_tiny
+            && now < desk.presses_at
+            && heard.is_some_and(|it| it.expired())
+            && !open.audit.is_for_member(query);
         let (has_leaked, was_flooded) =
             (open.audit.handle(query, heard) || is_revived, desk.lane.is_flooded(now));
         match heard {
