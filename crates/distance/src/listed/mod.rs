@@ -237,8 +237,8 @@ impl Listed {
 
     fn retime(&mut self) {
         self.pace.set(self.now, &mut self.sweeps, self.stations.len(), self.places.len());
-        self.uplink.is_vigilant =
-            self.pace.is_busy() && self.tally.has_listed_neighbours() && self.has_started;
+        let is_vigilant = self.pace.is_busy() && self.tally.has_listed_neighbours() && self.has_started;
+        self.uplink.set_vigilant(self.now, is_vigilant);
     }
 
     fn advance(&mut self, now: Instant) {

@@ -200,6 +200,14 @@ impl Uplink {
         self.swing(now) > SLIGHT && self.poll_timeout() <= now + SHORTEST_GAP
     }
 
+    /// A host that has just become busy does not wait out the rest of an idle one.
+    pub fn set_vigilant(&mut self, now: Instant, is_vigilant: bool) {
+        if is_vigilant && !self.is_vigilant {
+            self.due = self.due.min(now);
+        }
+        self.is_vigilant = is_vigilant;
+    }
+
     /// Asks for a check at once.
     pub fn demand(&mut self) {
         self.check_within(SHORTEST_GAP);
