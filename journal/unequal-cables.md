@@ -45,3 +45,19 @@ A real venue takes minutes, so I sorted the failures of 200 rehearsed ones: seed
 | 2 | [A listed slowness that this sender's route does not have](bugs/44.1-one-slowness-for-all-routes.md) |
 | 1 | Watchers take a cable for a gateway's delay |
 | 1 | A liar gains 1.6 ms. Its gateway is flooded, and the sender's probes of two tenants take all the errors of the hop before it |
+
+Two of those were mended afterwards, and the 200 were not run again. Watchers now allow for the spread of a gateway's own flows. And one of the four floods was no flood's doing:
+a hop on a branch with a router more had passed for a quicker one, since its gateway was looked for at the depth that its replies suggested.
+
+## On real routers
+Seeds 31001-31064 with 8 members and 31001-31032 with 20, on 32 quiet cores with the mended rig, once each. `--patience 60` counts a start after 60 s as none.
+
+| 8dbe794's daemons | Listed, 8 | Listed, 20 | Open, 8 | Open, 20 |
+|---|---|---|---|---|
+| Fair | 61 of 64 | 23 of 32 | 17 of 64 | 0 of 32 |
+| A liar gains | 0 | 0 | 3, by up to 1.3 ms | 0 |
+| A member is over 2 ms late under `fair` | 0 | 2 | 3 | 0 |
+| No start | 0 | 0 | 41 | 32 |
+
+**There is no sound figure for the mends.** To save time I ran the listed venues at b8fcbaf7 on half of the cores, in two runs whose cores overlapped, beside three large simulations. The host also withheld 1,220 s of CPU.
+Only 43 of 64 and 19 of 30 were fair, and 27 of the 32 others had wires that were behind. A liar gained in three, by 1.1 to 4.5 ms: 31038 with 8 members, and 31016 and 31030 with 20. Those need a quiet run first.

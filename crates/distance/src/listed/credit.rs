@@ -2,7 +2,7 @@
 
 use crate::Micros;
 
-/// Routers take up to this long to make a reply.
+/// Routers take up to this long to make a reply, so a cap that is lower by less shows nothing.
 pub(super) const TOLERANCE: Micros = Micros(200);
 
 /// What one sender knows of one place. Every figure is a round trip.
@@ -16,10 +16,9 @@ pub(super) struct Evidence {
     pub cap: Option<Micros>,
 }
 
-/// Every reply is a little late, so the least figure is also the truest.
 pub(super) fn credit(Evidence { router, length, cap }: Evidence) -> Micros {
     let vouched = router + length;
-    cap.map_or(vouched, |cap| cap.min(vouched)).max(Micros::ZERO)
+    cap.filter(|&cap| cap + TOLERANCE < vouched).unwrap_or(vouched).max(Micros::ZERO)
 }
 
 #[cfg(test)]
@@ -32,7 +31,7 @@ mod tests {
         #[test]
         fn a_cap_only_takes_away(router in 0..300_000, length in 0..10_000, cap in 0..600_000) {
             let credit = credit(Evidence { router: Micros(router), length: Micros(length), cap: Some(Micros(cap)) });
-            prop_assert!(credit <= Micros(router + length) && credit <= Micros(cap));
+            prop_assert!(credit <= Micros(router + length) && credit <= Micros(cap) + TOLERANCE);
         }
     }
 }
