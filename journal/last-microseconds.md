@@ -55,3 +55,6 @@ With 1,000 nodes at ba5074e5, on seed 1 of the job `churn`, 0.00054% of copies w
 ## A sender that has just become busy
 On `noisy`, a neighbour's sudden queue won 1.7 ms on average from the busiest publisher. That node had begun to check every 40 ms only after the next check of its idle pace, 2.3 s after the last.
 It now checks at once, and the figure for the best pair is 53 us. On one seed of three another pair still has 620 us.
+
+The same test then showed honest neighbours 680 us late beside a steady queue. A check that its witness seconded counted in full wherever any queue was believed, so each stall probably deepened the margin.
+It now does so only where the queue is believed to vary, and the test passes. Rare bursts on top of a steady queue are therefore missed, as they are with no queue.

@@ -133,9 +133,9 @@ impl Queue {
         readings.sort_unstable_by(|a, b| b.cmp(a));
         let common = readings.get(TO_BE_COMMON - 1).copied();
         let shown = level::highest(&readings, Micros::ZERO).max(common).unwrap_or_default().max(stood);
-        // Two routers are hardly ever late alike. A stall can make them so, but where there is a queue it is the likelier cause.
+        // Two routers are hardly ever late alike. A stall can make them so, but a queue that varies is the likelier cause.
         let is_seconded = witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE);
-        let shown = if is_seconded && self.longest_until(now) > SLIGHT { reading } else { shown };
+        let shown = if is_seconded && self.longest_until(now) > stood + SLIGHT { reading } else { shown };
         let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
         // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
         if believed > SLIGHT && level::recurs(believed, &readings) {
