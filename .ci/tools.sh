@@ -12,6 +12,7 @@ install_packages() {
         [git]=git
         [ip]=iproute2
         [nft]=nftables
+        [openssl]=openssl
         [ping]=iputils-ping
         [ps]=procps
         [python3]=python3

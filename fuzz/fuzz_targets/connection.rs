@@ -25,7 +25,7 @@ static SERVER: LazyLock<Mutex<(Link, Log, TempDir)>> = LazyLock::new(|| {
     let roster = Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap().into();
     let settings = Settings {
         listen: vec![Endpoint::Unix(dir.path().join("api"))],
-        credential: Default::default(),
+        access: Default::default(),
         node,
         roster,
         tape: Default::default(),

@@ -32,9 +32,14 @@ The API is still not encrypted. Clients of protocol 1 send the credential in the
 ## The option is gone
 
 The argument above kept a hole open by default, for the sake of old local clients. Now a node that has a credential asks every client for it. That deleted the guessing from proxies' headers,
-and it costs such clients one upgrade step. `credential_on_socket` still parses, and means nothing. Only the want of encryption is left.
+and it costs such clients one upgrade step. `credential_on_socket` still parses, and means nothing.
+
+## Encryption
+
+The API now [speaks TLS](../tokens-and-tls.md), and a new config cannot leave loopback without it unless its writer says so. That closes the bug. A stored config with a bare listener
+still opens, as every stored config must, and its node logs a warning.
 
 ## Tests
 
 `a_publisher_that_stopped_before_the_subscriber_came_is_reported` and `a_client_of_the_unix_socket_is_asked_for_the_credential`, in crates/api.
-The expected failure in its guards.rs shows that the credential travels in the clear.
+The expected failure in its guards.rs became `whoever_is_on_the_path_cannot_read_the_credential_or_an_order`, which taps a whole session.

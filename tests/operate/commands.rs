@@ -100,7 +100,11 @@ fn mistakes_are_named() {
     assert_has(&venue.fails("config ams.toml"), "exists already");
     assert_has(&venue.fails("venue rekey --config ams.toml"), "`evencast venue found`");
     assert_has(&venue.fails("venue remove lon"), r#"no member has the name or id "lon""#);
-    assert_has(&venue.fails("config open.toml --listen 192.0.2.1:7411"), "needs a credential_file");
+    assert_has(&venue.fails("config open.toml --listen 192.0.2.1:7411"), "in the clear");
+    assert_has(
+        &venue.fails("config open.toml --listen 192.0.2.1:7411 --unencrypted"),
+        "needs a credential_file",
+    );
 
     let key = venue.ok("keygen lon.key");
     assert_has(&venue.fails(&format!("venue add lon 127.0.0.1:7001 {key}")), "same address");

@@ -84,7 +84,13 @@ impl Venue {
         let mut command = Command::new("nsenter");
         command.args(["--user", "--net", "--mount", "--wd", "--preserve-credentials", "--target"]);
         command.arg(self.namespace.id().to_string()).arg(program);
-        for variable in ["EVENCAST_API", "EVENCAST_CONFIG", "EVENCAST_CREDENTIAL_FILE", "NOTIFY_SOCKET"] {
+        for variable in [
+            "EVENCAST_API",
+            "EVENCAST_CA_FILE",
+            "EVENCAST_CONFIG",
+            "EVENCAST_CREDENTIAL_FILE",
+            "NOTIFY_SOCKET",
+        ] {
             command.env_remove(variable);
         }
         command.stdin(Stdio::null());

@@ -62,7 +62,7 @@ async fn main() -> anyhow::Result<()> {
     let keypair = Keypair::ed25519_from_bytes(*secret.as_bytes())?;
     let socket = config.api.listen.iter().find_map(|endpoint| match endpoint {
         Endpoint::Unix(path) => Some(path),
-        Endpoint::Tcp(_) => None,
+        Endpoint::Tcp(_) | Endpoint::Tls { .. } => None,
     });
     let requests = clients::listen(socket.context("the config names no Unix socket")?)?;
     peer::Peer::new(options, roster, me, keypair)?.run(requests).await

@@ -9,6 +9,7 @@ use evencast_store::Reader;
 use evencast_types::{Now, Roster};
 use mio::Registry;
 
+use crate::access::Gate;
 use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
@@ -19,6 +20,7 @@ use crate::steps::Steps;
 
 pub struct Context {
     pub tally: Arc<Tally>,
+    pub gate: Arc<Gate>,
     pub log: Reader,
     pub tape: evencast_replica::Reader,
     pub venue_clock: crate::tape::VenueClock,

@@ -38,7 +38,7 @@ macro_rules! counters {
 counters! {
     /// Connections dropped because there were too many.
     connections_shed,
-    /// Connections with a wrong credential, or from a web page.
+    /// Connections with a wrong credential, with a token that lacks a scope, or from a web page.
     connections_denied,
     orders_submitted,
     orders_refused,

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::IpAddr;
 
+use evencast_config::Scope;
 use evencast_types::NodeId;
 use tungstenite::handshake::server::create_response;
 use tungstenite::http::{Request, Uri, Version};
 
-use crate::credential::Gate;
+use crate::access::{Gate, Pass};
 use crate::mail::{Query, Question};
 
 pub const JSON: &str = "application/json";
@@ -17,6 +18,7 @@ pub const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 pub const OK: &str = "200 OK";
 pub const UNAVAILABLE: &str = "503 Service Unavailable";
 pub const NOT_FOUND: &str = "404 Not Found";
+const FORBIDDEN: &str = "403 Forbidden";
 const BATCH_PATH: &str = "/v1/batch/";
 const BLOCK_PATH: &str = "/v1/block/";
 const STREAM_PATH: &str = "/v1/stream";
@@ -32,7 +34,7 @@ pub enum Route {
     /// The proof of this block.
     Block(u64),
     /// With the value of `Sec-WebSocket-Accept`.
-    Upgrade(String),
+    Upgrade(String, Pass),
     /// Each has a status line and an explanation.
     Denied(&'static str, &'static str),
     Mistaken(&'static str, &'static str),
@@ -46,7 +48,7 @@ pub struct Head {
 }
 
 /// None until all of the head has come.
-pub fn route(input: &[u8], gate: Gate) -> Option<Head> {
+pub fn route(input: &[u8], gate: &Gate) -> Option<Head> {
     let mut headers = [httparse::EMPTY_HEADER; 100];
     let mut request = httparse::Request::new(&mut headers);
     let (route, bytes) = match request.parse(input) {
@@ -60,7 +62,7 @@ pub fn route(input: &[u8], gate: Gate) -> Option<Head> {
     Some(Head { route, bytes, wants_body: request.method != Some("HEAD") })
 }
 
-fn decide(request: &httparse::Request, gate: Gate) -> Route {
+fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     let header = |name: &str| {
         let header = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
         Some(str::from_utf8(header.value).unwrap_or("?"))
@@ -73,7 +75,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     let named = origin.and(header("x-forwarded-host")).unwrap_or(host);
     if origin.is_some_and(|origin| !is_origin_of(origin, named)) {
         return Route::Denied(
-            "403 Forbidden",
+            FORBIDDEN,
             "The Origin header names another site than Host does, and web pages may not use this API. \
              Send no Origin, or have the proxy pass on Host or X-Forwarded-Host with its port.",
         );
@@ -82,7 +84,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     let is_named = !(is_beyond_dns(host) && is_beyond_dns(named));
     if gate.is_open() && is_named {
         return Route::Denied(
-            "403 Forbidden",
+            FORBIDDEN,
             "Without a credential, the host must be localhost or an IP address.",
         );
     }
@@ -90,10 +92,11 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     let credential = authorization
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, credential)| credential);
-    if !gate.admits(credential.unwrap_or_default().trim()) {
+    let pass = gate.pass(credential.unwrap_or_default().trim());
+    if !pass.is_known() {
         return Route::Denied(
             "401 Unauthorized",
-            "Send the node's credential as `Authorization: Bearer CREDENTIAL`.",
+            "Send the node's credential, or a token, as `Authorization: Bearer CREDENTIAL`.",
         );
     }
     // HAProxy checks health with OPTIONS, unless it is told otherwise.
@@ -102,7 +105,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     }
     // A proxy may send the whole URL.
     let target = request.path.and_then(|target| target.split('?').next()?.parse::<Uri>().ok());
-    match target.as_ref().map(Uri::path) {
+    let route = match target.as_ref().map(Uri::path) {
         Some("/status") => Route::Ask(Question::Node(Query::Status)),
         Some("/peers") => Route::Ask(Question::Node(Query::Peers)),
         Some("/fairness") => Route::Ask(Question::Node(Query::Fairness)),
@@ -110,7 +113,8 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match accept_key(request).filter(|_| header("host").is_some()) {
-            Some(key) => Route::Upgrade(key),
+            Some(key) if pass.may_stream() => return Route::Upgrade(key, pass),
+            Some(_) => Route::Denied(FORBIDDEN, "A stream needs a token with the scope `read` or `publish`."),
             None => Route::Mistaken(
                 "400 Bad Request",
                 "Open this path as a WebSocket, version 13. A proxy must speak HTTP/1.1, and pass on the Upgrade \
@@ -127,6 +131,15 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
             NOT_FOUND,
             "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, and /v1/stream for a WebSocket.",
         ),
+    };
+    match route {
+        Route::Ask(Question::Node(_)) if !pass.allows(Scope::Metrics) => {
+            Route::Denied(FORBIDDEN, "This page needs a token with the scope `metrics`.")
+        }
+        Route::Batch { .. } | Route::Block(_) if !pass.allows(Scope::Read) => {
+            Route::Denied(FORBIDDEN, "This page needs a token with the scope `read`.")
+        }
+        route => route,
     }
 }
 

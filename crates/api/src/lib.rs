@@ -4,11 +4,11 @@
 //! and writes new orders straight into the sockets of subscribers that are keeping up. When there are many,
 //! a few writer threads share that work.
 
+mod access;
 mod acks;
 mod connection;
 mod context;
 mod counters;
-mod credential;
 mod encoded;
 mod feed;
 mod history;
@@ -29,6 +29,7 @@ mod steady;
 mod steps;
 mod subscription;
 mod tape;
+mod tls;
 mod wire;
 mod writers;
 
@@ -36,8 +37,8 @@ use std::sync::Arc;
 
 use evencast_store::Reader;
 
+pub use access::Access;
 pub use counters::Counters;
-pub use credential::Credential;
 pub use feed::Feed;
 pub use link::{Link, client_health};
 pub use mail::{Errand, Query};
@@ -52,9 +53,14 @@ pub fn start(
     log: Reader,
     wake_core: impl Fn() + Send + 'static,
 ) -> Result<Link, StartError> {
-    let is_open = settings.credential.gate().is_open();
+    let is_open = settings.access.gate().is_open();
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
+    }
+    for endpoint in settings.listen.iter().filter(|endpoint| endpoint.is_in_the_clear()) {
+        tracing::warn!(
+            "clients of {endpoint} send their credentials in the clear; listen on tls:{endpoint} instead"
+        );
     }
     let clock = Arc::clone(&settings.tape.clock);
     let server = server::Server::bind(settings, log.clone(), Box::new(wake_core))?;

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use crate::credential::{Credential, Gate};
+use crate::access::{Access, Gate};
 use crate::http::{self, Head, Route};
 use crate::mail::{Query, Question};
 
@@ -16,14 +16,14 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// `page` gives none while the daemon is stuck, and `trouble` says why a daemon that runs cannot do its work.
 pub fn serve_pages(
     listener: TcpListener,
-    credential: Credential,
+    access: Access,
     page: impl Fn(Query) -> Option<String> + Send + 'static,
     trouble: impl Fn() -> Option<String> + Send + 'static,
 ) -> io::Result<()> {
     let serve = move || {
         for stream in listener.incoming() {
             // A client that fails has only itself to tell, but a want of descriptors must not spin.
-            if stream.map(|stream| answer(stream, credential.gate(), &page, &trouble)).is_err() {
+            if stream.map(|stream| answer(stream, &access.gate(), &page, &trouble)).is_err() {
                 std::thread::sleep(PATIENCE);
             }
         }
@@ -33,7 +33,7 @@ pub fn serve_pages(
 
 fn answer(
     mut stream: TcpStream,
-    gate: Gate,
+    gate: &Gate,
     page: &impl Fn(Query) -> Option<String>,
     trouble: &impl Fn() -> Option<String>,
 ) -> io::Result<()> {

@@ -10,10 +10,10 @@ use evencast_client::{CloseReason, Endpoint, Health, VERSION, Welcome};
 use evencast_store::Reader;
 use mio::{Events, Interest, Poll, Token};
 
+use crate::access::Access;
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
-use crate::credential::{Credential, Gate};
 use crate::holders::is_roster_behind_log;
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
@@ -33,9 +33,7 @@ const FIRST_CONNECTION: usize = 2;
 pub struct Server {
     poll: Poll,
     listeners: Vec<Listener>,
-    credential: Credential,
-    /// What every connection was made under.
-    gate: Gate,
+    access: Access,
     may_accept: bool,
     /// The last try failed, and that has been logged.
     cannot_accept: bool,
@@ -58,14 +56,15 @@ impl Server {
         let poll = Poll::new()?;
         let mut listeners = Vec::new();
         for endpoint in settings.listen {
-            let mut listener =
-                Listener::bind(&endpoint).map_err(|error| StartError::Listen(endpoint, error))?;
+            let mut listener = Listener::bind(&endpoint, &settings.access)
+                .map_err(|error| StartError::Listen(endpoint, error))?;
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
             listeners.push(listener);
         }
         let shared =
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
         let context = Context {
+            gate: settings.access.gate(),
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             old_orders: OldOrders::new(log.clone(), settings.node),
@@ -92,8 +91,7 @@ impl Server {
         Ok(Self {
             poll,
             listeners,
-            gate: settings.credential.gate(),
-            credential: settings.credential,
+            access: settings.access,
             may_accept: false,
             cannot_accept: false,
             connections: BTreeMap::new(),
@@ -149,7 +147,7 @@ impl Server {
     /// True if there is more to do at once.
     fn turn(&mut self) -> bool {
         self.hear_core();
-        self.follow_credential();
+        self.follow_access();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
         context.clocks = (context.venue_clock)();
@@ -182,10 +180,11 @@ impl Server {
         self.list_subscribers() || is_busy
     }
 
-    fn follow_credential(&mut self) {
-        let gate = self.credential.gate();
-        if gate != std::mem::replace(&mut self.gate, gate) {
-            self.connections.values().for_each(|it| lock(it).handle_new_gate(gate, &mut self.context));
+    fn follow_access(&mut self) {
+        let gate = self.access.gate();
+        if !Arc::ptr_eq(&gate, &self.context.gate) {
+            self.context.gate = gate;
+            self.connections.values().for_each(|it| lock(it).handle_new_gate(&mut self.context));
         }
     }
 
@@ -256,8 +255,8 @@ impl Server {
         let (mut has_accepted, mut has_failed) = (false, false);
         for index in 0..self.listeners.len() {
             let listener = &self.listeners[index];
-            let (key, gate) = (self.next_key, self.gate);
-            match listener.accept().and_then(|stream| Connection::new(key, stream, gate, &self.context)) {
+            let key = self.next_key;
+            match listener.accept().and_then(|stream| Connection::new(key, stream, &self.context)) {
                 Ok(connection) => {
                     has_accepted = true;
                     self.next_key += 1;

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use evencast_client::Endpoint;
 use evencast_types::{NodeId, Roster};
 
-use crate::credential::Credential;
+use crate::access::Access;
 
 #[derive(Clone)]
 pub struct Settings {
     pub listen: Vec<Endpoint>,
-    pub credential: Credential,
+    pub access: Access,
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.
     pub roster: Arc<Roster>,

@@ -6,6 +6,7 @@ use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_client::Endpoint;
@@ -13,20 +14,28 @@ use evencast_sys::host::queues;
 use mio::event::Source;
 use mio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
+use crate::access::Access;
+use crate::tls::{self, TlsStream};
+
 /// The kernel would go on trying for a quarter of an hour, while the connection kept another client out.
 const UNANSWERED_LIMIT: Duration = Duration::from_secs(10);
 
-pub trait Stream: Read + Write + Source + AsRawFd + Send {
-    fn end_output(&self);
+pub trait Stream: Read + Write + AsRawFd + Send {
+    fn end_output(&mut self);
 
     /// Whether its peer has gone without a word, as when its address has changed.
     fn has_vanished(&self) -> bool {
         false
     }
+
+    /// Whether it has bytes of its own for the socket. Any write, even of nothing, sends them.
+    fn holds_output(&self) -> bool {
+        false
+    }
 }
 
 impl Stream for TcpStream {
-    fn end_output(&self) {
+    fn end_output(&mut self) {
         let _ = self.shutdown(Shutdown::Write);
     }
 
@@ -36,20 +45,25 @@ impl Stream for TcpStream {
 }
 
 impl Stream for UnixStream {
-    fn end_output(&self) {
+    fn end_output(&mut self) {
         let _ = self.shutdown(Shutdown::Write);
     }
 }
 
 pub enum Listener {
     Tcp(TcpListener),
+    Tls(TcpListener, Arc<rustls::ServerConfig>),
     Unix(UnixListener, PathBuf),
 }
 
 impl Listener {
-    pub fn bind(endpoint: &Endpoint) -> io::Result<Self> {
+    pub fn bind(endpoint: &Endpoint, access: &Access) -> io::Result<Self> {
         match endpoint {
             Endpoint::Tcp(address) => TcpListener::bind(*address).map(Self::Tcp),
+            Endpoint::Tls { .. } => {
+                let address = endpoint.address().ok_or(io::ErrorKind::AddrNotAvailable)?;
+                Ok(Self::Tls(TcpListener::bind(address)?, tls::config(access)))
+            }
             Endpoint::Unix(path) => {
                 if is_left_by_a_crash(path) {
                     fs::remove_file(path)?;
@@ -64,24 +78,24 @@ impl Listener {
     pub fn endpoint(&self) -> io::Result<Endpoint> {
         match self {
             Self::Tcp(listener) => listener.local_addr().map(Endpoint::Tcp),
+            Self::Tls(listener, _) => {
+                listener.local_addr().map(|it| Endpoint::Tls { host: it.ip().to_string(), port: it.port() })
+            }
             Self::Unix(_, path) => Ok(Endpoint::Unix(path.clone())),
         }
     }
 
     pub fn source(&mut self) -> &mut dyn Source {
         match self {
-            Self::Tcp(listener) => listener,
+            Self::Tcp(listener) | Self::Tls(listener, _) => listener,
             Self::Unix(listener, _) => listener,
         }
     }
 
     pub fn accept(&self) -> io::Result<Box<dyn Stream>> {
         match self {
-            Self::Tcp(listener) => {
-                let (stream, _) = listener.accept()?;
-                stream.set_nodelay(true)?;
-                Ok(Box::new(stream))
-            }
+            Self::Tcp(listener) => Ok(Box::new(accept_tcp(listener)?)),
+            Self::Tls(listener, config) => Ok(Box::new(TlsStream::new(accept_tcp(listener)?, config)?)),
             Self::Unix(listener, _) => Ok(Box::new(listener.accept()?.0)),
         }
     }
@@ -93,6 +107,12 @@ impl Drop for Listener {
             let _ = fs::remove_file(path);
         }
     }
+}
+
+fn accept_tcp(listener: &TcpListener) -> io::Result<TcpStream> {
+    let (stream, _) = listener.accept()?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }
 
 fn is_left_by_a_crash(path: &Path) -> bool {

@@ -53,7 +53,7 @@ mod kind {
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 const FAIRNESS: [Fairness; 3] = [Fairness::Surveying, Fairness::Fair, Fairness::Degraded];
 const FLAGS: [bool; 2] = [false, true];
-const REFUSALS: [Option<Refusal>; 13] = [
+const REFUSALS: [Option<Refusal>; 14] = [
     None,
     Some(Refusal::TooLarge),
     Some(Refusal::IdReused),
@@ -67,14 +67,16 @@ const REFUSALS: [Option<Refusal>; 13] = [
     Some(Refusal::OldId),
     Some(Refusal::Expired),
     Some(Refusal::OutOfTurn),
+    Some(Refusal::Forbidden),
 ];
-const CLOSE_REASONS: [CloseReason; 6] = [
+const CLOSE_REASONS: [CloseReason; 7] = [
     CloseReason::SlowReader,
     CloseReason::ShuttingDown,
     CloseReason::Unauthorized,
     CloseReason::Version,
     CloseReason::BadStream,
     CloseReason::OtherVenue,
+    CloseReason::Forbidden,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

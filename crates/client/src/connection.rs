@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::{TcpStream, ToSocketAddrs, UnixStream};
 use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
-use crate::{CloseReason, Endpoint, Message, Request, Target, VERSION, Welcome};
+use crate::{CloseReason, Endpoint, Message, Request, Target, Trust, VERSION, Welcome, tls};
 
 const READ_BYTES: usize = 16 * 1024;
+/// How a TLS server begins its complaint about bytes that are not TLS.
+pub(crate) const TLS_ALERT: [u8; 2] = [0x15, 0x03];
+pub(crate) const WANTS_TLS: &str = "that port speaks only TLS, so write it as tls:HOST:PORT";
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -40,15 +44,17 @@ pub enum Error {
     OtherTape { number: u64 },
     #[error("the node is of a release that has no tape")]
     NoTape,
+    #[error("{0}")]
+    Tls(String),
 }
 
 impl Error {
     /// Whether connecting again would end the same way.
     pub fn is_final(&self) -> bool {
-        use CloseReason::{BadStream, Diverged, OtherVenue, Unauthorized, Version};
+        use CloseReason::{BadStream, Diverged, Forbidden, OtherVenue, Unauthorized, Version};
         matches!(
             self,
-            Self::Closed(Unauthorized | Version | BadStream | OtherVenue | Diverged { .. })
+            Self::Closed(Unauthorized | Forbidden | Version | BadStream | OtherVenue | Diverged { .. })
                 | Self::Decode(_)
                 | Self::Replaced
                 | Self::OtherVenue { .. }
@@ -56,6 +62,7 @@ impl Error {
                 | Self::UnreadableBlock { .. }
                 | Self::OtherTape { .. }
                 | Self::NoTape
+                | Self::Tls(_)
         )
     }
 }
@@ -66,6 +73,8 @@ pub struct Connection {
     writer: Box<dyn AsyncWrite + Send + Unpin>,
     input: BytesMut,
     output: BytesMut,
+    /// TLS may still hold bytes that it has taken.
+    is_flushed: bool,
     frame: Vec<u8>,
     silence_limit: Duration,
     heard: Instant,
@@ -76,13 +85,16 @@ pub struct Connection {
 impl Connection {
     pub async fn open(target: &Target) -> Result<(Self, Welcome), Error> {
         let limit = target.silence_limit;
+        let dialled =
+            timeout(limit, dial(&target.endpoint, &target.trust)).await.map_err(|_| Error::Silent(limit))?;
         let (reader, writer) =
-            timeout(limit, dial(&target.endpoint)).await.map_err(|_| Error::Silent(limit))??;
+            dialled.map_err(|error| tls::fault(&error).map_or(error.into(), Error::Tls))?;
         let mut connection = Self {
             reader,
             writer,
             input: BytesMut::new(),
             output: binary::PREAMBLE[..].into(),
+            is_flushed: true,
             frame: Vec::new(),
             silence_limit: limit,
             heard: Instant::now(),
@@ -92,9 +104,11 @@ impl Connection {
             version: VERSION,
             credential: target.credential.clone().unwrap_or_default(),
         });
-        match connection.receive().await? {
-            Message::Welcome(welcome) => Ok((connection, welcome)),
-            _ => Err(DecodeError::Value.into()),
+        match connection.receive().await {
+            Ok(Message::Welcome(welcome)) => Ok((connection, welcome)),
+            Ok(_) => Err(DecodeError::Value.into()),
+            Err(_) if connection.input.starts_with(&TLS_ALERT) => Err(Error::Tls(WANTS_TLS.into())),
+            Err(error) => Err(error),
         }
     }
 
@@ -126,12 +140,16 @@ impl Connection {
             if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
                 self.input.reserve(READ_BYTES);
             }
+            let has_output = !(self.output.is_empty() && self.is_flushed);
             tokio::select! {
                 biased;
-                written = self.writer.write(&self.output), if !self.output.is_empty() => match written {
-                    Ok(count) => self.output.advance(count),
+                written = write_or_flush(&mut self.writer, &self.output), if has_output => match written {
+                    Ok(count) => {
+                        self.is_flushed = self.output.is_empty();
+                        self.output.advance(count);
+                    }
                     // The node has gone, but what it said before that is still worth reading.
-                    Err(_) => self.output.clear(),
+                    Err(_) => (self.output, self.is_flushed) = (BytesMut::new(), true),
                 },
                 count = self.reader.read_buf(&mut self.input) => {
                     if count? == 0 {
@@ -162,20 +180,23 @@ impl Connection {
     }
 }
 
+async fn write_or_flush(writer: &mut (impl AsyncWrite + Unpin), output: &[u8]) -> io::Result<usize> {
+    if output.is_empty() { writer.flush().await.map(|()| 0) } else { writer.write(output).await }
+}
+
 type Halves = (Box<dyn AsyncRead + Send + Unpin>, Box<dyn AsyncWrite + Send + Unpin>);
 
-async fn dial(endpoint: &Endpoint) -> io::Result<Halves> {
+/// The bare bytes to and from a node, as for a WebSocket.
+pub async fn dial(endpoint: &Endpoint, trust: &Trust) -> io::Result<Halves> {
     Ok(match endpoint {
         Endpoint::Tcp(address) => {
-            let stream = TcpStream::connect(address).await?;
-            // While the node is down the kernel may give its port to this end, and TCP then joins the socket to itself.
-            if stream.local_addr()? == stream.peer_addr()? {
-                // Lingering would keep the node from its port.
-                stream.set_zero_linger()?;
-                return Err(io::ErrorKind::ConnectionRefused.into());
-            }
-            stream.set_nodelay(true)?;
-            let (reader, writer) = stream.into_split();
+            let (reader, writer) = connect(address).await?.into_split();
+            (Box::new(reader), Box::new(writer))
+        }
+        Endpoint::Tls { host, port } => {
+            let (config, name) = trust.terms_for(host)?;
+            let stream = connect((host.as_str(), *port)).await?;
+            let (reader, writer) = tokio::io::split(TlsConnector::from(config).connect(name, stream).await?);
             (Box::new(reader), Box::new(writer))
         }
         Endpoint::Unix(path) => {
@@ -183,4 +204,16 @@ async fn dial(endpoint: &Endpoint) -> io::Result<Halves> {
             (Box::new(reader), Box::new(writer))
         }
     })
+}
+
+async fn connect(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    // While the node is down the kernel may give its port to this end, and TCP then joins the socket to itself.
+    if stream.local_addr()? == stream.peer_addr()? {
+        // Lingering would keep the node from its port.
+        stream.set_zero_linger()?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }

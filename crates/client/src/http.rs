@@ -1,11 +1,14 @@
 //! A blocking fetch of a node's `/status`, `/peers`, `/metrics` or `/health`.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use crate::{Endpoint, Target};
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::connection::{TLS_ALERT, WANTS_TLS};
+use crate::{Endpoint, Target, Trust, tls};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_BYTES: u64 = 64 << 20;
@@ -21,17 +24,34 @@ pub fn get(target: &Target, path: &str) -> io::Result<Response> {
         target.credential.as_ref().map(|credential| format!("Authorization: Bearer {credential}\r\n"));
     let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n{}\r\n", header.unwrap_or_default());
     match &target.endpoint {
-        Endpoint::Tcp(address) => {
-            let stream = TcpStream::connect_timeout(address, TIMEOUT)?;
-            stream.set_read_timeout(Some(TIMEOUT))?;
-            exchange(stream, &request)
-        }
+        Endpoint::Tcp(address) => exchange(connect(address)?, &request),
+        Endpoint::Tls { host, port } => connect_tls(host, *port, &target.trust)
+            .and_then(|stream| exchange(stream, &request))
+            .map_err(|error| tls::fault(&error).map_or(error, io::Error::other)),
         Endpoint::Unix(path) => {
             let stream = UnixStream::connect(path)?;
             stream.set_read_timeout(Some(TIMEOUT))?;
             exchange(stream, &request)
         }
     }
+}
+
+fn connect(place: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in place.to_socket_addrs()? {
+        outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, TIMEOUT));
+    }
+    let stream = outcome?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    Ok(stream)
+}
+
+fn connect_tls(host: &str, port: u16, trust: &Trust) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
+    let (config, name) = trust.terms_for(host)?;
+    Ok(StreamOwned::new(
+        ClientConnection::new(config, name).map_err(io::Error::other)?,
+        connect((host, port))?,
+    ))
 }
 
 fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<Response> {
@@ -49,6 +69,7 @@ fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<Response
             }
             Ok(Response { status, body: text.split_off(head_bytes) })
         }
+        _ if text.as_bytes().starts_with(&TLS_ALERT) => Err(io::Error::other(WANTS_TLS)),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the answer is not HTTP")),
     }
 }

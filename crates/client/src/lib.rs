@@ -36,8 +36,9 @@ mod spelling;
 mod subscriber;
 mod tape;
 mod target;
+mod tls;
 
-pub use connection::{Connection, Error};
+pub use connection::{Connection, Error, dial};
 pub use cursor::{Cursor, CursorError};
 pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
 pub use evidence::{EvidenceError, SignedBatch};
@@ -52,3 +53,4 @@ pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tel
 pub use subscriber::{Start, Subscriber};
 pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder};
 pub use target::{Endpoint, EndpointError, Target};
+pub use tls::Trust;

@@ -269,6 +269,8 @@ pub enum CloseReason {
     ShuttingDown,
     #[error("the credential is missing or wrong")]
     Unauthorized,
+    #[error("the token lacks a scope: a stream needs `read` or `publish`, and orders and blocks need `read`")]
+    Forbidden,
     #[error("the node speaks another version of the client protocol")]
     Version,
     #[error("a frame was too large, or the stream could not be understood")]

@@ -6,18 +6,28 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
-/// Written `127.0.0.1:7411` or `unix:/run/evencast/api.sock`.
+use crate::Trust;
+
+/// Written `127.0.0.1:7411`, `tls:node.example:7412` or `unix:/run/evencast/api.sock`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Endpoint {
     Tcp(SocketAddr),
+    /// The host is a name or an IP address, which the node's certificate must list.
+    Tls {
+        host: String,
+        port: u16,
+    },
     Unix(PathBuf),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is neither an IP address with a port, such as 127.0.0.1:7411, nor unix:PATH")]
+#[error(
+    "{0:?} is neither an IP address with a port, such as 127.0.0.1:7411, nor tls:HOST:PORT, nor unix:PATH"
+)]
 pub struct EndpointError(String);
 
 impl Endpoint {
@@ -25,8 +35,33 @@ impl Endpoint {
     pub fn is_local(&self) -> bool {
         match self {
             Self::Tcp(address) => address.ip().is_loopback(),
+            Self::Tls { .. } => self.address().is_some_and(|address| address.ip().is_loopback()),
             Self::Unix(_) => true,
         }
+    }
+
+    /// None for a path, and for a name that would have to be looked up.
+    pub fn address(&self) -> Option<SocketAddr> {
+        match self {
+            Self::Tcp(address) => Some(*address),
+            Self::Tls { host, port } if host == "localhost" => Some((Ipv4Addr::LOCALHOST, *port).into()),
+            Self::Tls { host, port } => Some(SocketAddr::new(host.parse().ok()?, *port)),
+            Self::Unix(_) => None,
+        }
+    }
+
+    /// Whether another host could read what is sent to it.
+    pub fn is_in_the_clear(&self) -> bool {
+        matches!(self, Self::Tcp(_)) && !self.is_local()
+    }
+
+    fn parse_tls(place: &str) -> Option<Self> {
+        if let Ok(address) = place.parse::<SocketAddr>() {
+            return Some(Self::Tls { host: address.ip().to_string(), port: address.port() });
+        }
+        let (host, port) = place.split_once(':')?;
+        ServerName::try_from(host).ok()?;
+        Some(Self::Tls { host: host.into(), port: port.parse().ok()? })
     }
 }
 
@@ -42,6 +77,7 @@ impl FromStr for Endpoint {
     fn from_str(text: &str) -> Result<Self, EndpointError> {
         let endpoint = match text.split_once(':') {
             Some(("unix", path)) => (!path.is_empty()).then(|| Self::Unix(path.into())),
+            Some(("tls", place)) => Self::parse_tls(place),
             Some(("localhost", port)) => {
                 port.parse().ok().map(|port: u16| Self::Tcp((Ipv4Addr::LOCALHOST, port).into()))
             }
@@ -55,6 +91,8 @@ impl fmt::Display for Endpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Tcp(address) => address.fmt(f),
+            Self::Tls { host, port } if host.contains(':') => write!(f, "tls:[{host}]:{port}"),
+            Self::Tls { host, port } => write!(f, "tls:{host}:{port}"),
             Self::Unix(path) => write!(f, "unix:{}", path.display()),
         }
     }
@@ -78,18 +116,24 @@ impl From<Endpoint> for String {
 #[derive(Clone)]
 pub struct Target {
     pub endpoint: Endpoint,
+    /// The node's credential, or one of its tokens.
     pub credential: Option<String>,
+    pub trust: Trust,
     /// A node sends two heartbeats a second. A connection that is silent for this long is given up.
     pub silence_limit: Duration,
 }
 
 impl Target {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, credential: None, silence_limit: Duration::from_secs(3) }
+        Self { endpoint, credential: None, trust: Trust::default(), silence_limit: Duration::from_secs(3) }
     }
 
     pub fn with_credential(self, credential: impl Into<String>) -> Self {
         Self { credential: Some(credential.into()), ..self }
+    }
+
+    pub fn with_trust(self, trust: Trust) -> Self {
+        Self { trust, ..self }
     }
 }
 

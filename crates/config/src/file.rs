@@ -55,6 +55,11 @@ impl Source<'_> {
         FileError { line: Some(line), ..FileError::new(self.path, cause) }
     }
 
+    /// Where a path that this file names leads.
+    pub fn beside(&self, path: PathBuf) -> PathBuf {
+        self.path.parent().unwrap_or(Path::new("")).join(path)
+    }
+
     /// The version is judged first, since a later version may have keys that this one refuses.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, FileError> {
         toml::from_str(self.text).map_err(|error| {

@@ -39,8 +39,16 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
 
 /// As `write_key`, with the owner, group, mode and access list of the key file at `model_path`. So whoever can read that one can read this.
 pub fn write_key_like(path: &Path, key: &SecretKey, model_path: &Path) -> Result<(), FileError> {
+    write_like(path, model_path, |path| write_key(path, key))
+}
+
+pub(crate) fn write_like(
+    path: &Path,
+    model_path: &Path,
+    write: impl FnOnce(&Path) -> Result<(), FileError>,
+) -> Result<(), FileError> {
     let model = fs::metadata(model_path).map_err(|error| FileError::new(model_path, error))?;
-    write_key(path, key)?;
+    write(path)?;
     let shared = chown(path, Some(model.uid()), Some(model.gid()))
         .and_then(|()| copy_access_list(model_path, &fs::File::open(path)?));
     shared.and_then(|()| fs::set_permissions(path, model.permissions())).map_err(|error| {

@@ -1,6 +1,7 @@
 //! The files that an operator writes: the venue file, a node's config and its key.
 
 mod access;
+mod api;
 mod edit;
 mod file;
 mod in_force;
@@ -14,9 +15,11 @@ mod request;
 mod signed;
 mod site;
 mod tape;
+mod token;
 mod venue;
 mod written;
 
+pub use api::{ApiConfig, read_credential, write_new_credential};
 pub use edit::VenueEdit;
 pub use file::{FileError, beside, replace};
 pub use in_force::{
@@ -25,7 +28,7 @@ pub use in_force::{
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
-pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
+pub use node::{LogConfig, NodeConfig, SendPath, SenderConfig};
 pub use post::PostConfig;
 pub use posts::{
     add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders, trust_venue_lenders,
@@ -33,5 +36,6 @@ pub use posts::{
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
+pub use token::{Scope, Token, TokenEdit, TokenHash};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

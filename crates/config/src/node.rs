@@ -10,11 +10,9 @@ use nix::unistd::getegid;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
+use crate::api::{ApiConfig, WrittenApi};
 use crate::file::{self, FileError, Source, VERSION};
 use crate::key::read_key;
-
-const MIN_CREDENTIAL_BYTES: usize = 16;
-const MAX_CREDENTIAL_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct NodeConfig {
@@ -31,14 +29,6 @@ pub struct NodeConfig {
     pub api: ApiConfig,
     pub log: LogConfig,
     pub sender: SenderConfig,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct ApiConfig {
-    /// Each serves the binary stream, WebSocket, status and metrics.
-    pub listen: Vec<Endpoint>,
-    /// Required if any listener is not on loopback.
-    pub credential_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,12 +54,6 @@ pub enum SendPath {
     Udp,
 }
 
-impl Default for ApiConfig {
-    fn default() -> Self {
-        Self { listen: vec![Endpoint::default()], credential_file: None }
-    }
-}
-
 impl Default for LogConfig {
     fn default() -> Self {
         Self { retention_mib: 16 * 1024 }
@@ -80,27 +64,6 @@ impl Default for SenderConfig {
     fn default() -> Self {
         Self { threads: None, link_mbit_s: 10_000, path: SendPath::Auto }
     }
-}
-
-impl ApiConfig {
-    /// What clients must present, if anything.
-    pub fn credential(&self) -> Result<Option<String>, FileError> {
-        let Some(path) = &self.credential_file else { return Ok(None) };
-        let text = file::read_secret(path)?;
-        let credential = text.trim();
-        let fits = (MIN_CREDENTIAL_BYTES..=MAX_CREDENTIAL_BYTES).contains(&credential.len());
-        if !fits || !credential.bytes().all(|byte| byte.is_ascii_graphic()) {
-            let length = format!("{MIN_CREDENTIAL_BYTES} to {MAX_CREDENTIAL_BYTES}");
-            let cause = format!("a credential is one line of {length} ASCII characters, with no spaces");
-            return Err(FileError::new(path, cause));
-        }
-        Ok(Some(credential.to_owned()))
-    }
-}
-
-/// Puts a random credential in a new, private file.
-pub fn write_new_credential(path: &Path) -> Result<(), FileError> {
-    file::write_secret(path, &(hex::encode(rand::random::<[u8; 24]>()) + "\n"))
 }
 
 impl LogConfig {
@@ -206,16 +169,6 @@ struct Written {
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct WrittenApi {
-    listen: Option<Vec<Spanned<Endpoint>>>,
-    credential_file: Option<PathBuf>,
-    /// Stored configs have it. A credential is now asked of every client.
-    #[serde(default, rename = "credential_on_socket")]
-    _credential_on_socket: bool,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(deny_unknown_fields)]
 struct WrittenLog {
     retention_mib: Option<Spanned<u32>>,
 }
@@ -247,27 +200,13 @@ impl Written {
         let retention_mib = source.within(&self.log.retention_mib, "retention_mib", 1..=32 * 1024)?;
         let sender = self.sender.check(source)?;
 
-        let api = self.api;
-        let exposed = api.listen.iter().flatten().find(|endpoint| !endpoint.get_ref().is_local());
-        if let (Some(address), None) = (exposed, &api.credential_file) {
-            let cause = format!("{} is not on loopback, so [api] needs a credential_file", address.get_ref());
-            return Err(source.error(address.span(), cause));
-        }
-
-        let beside = |path: PathBuf| source.path.parent().unwrap_or(Path::new("")).join(path);
-        let place = |endpoint: Spanned<Endpoint>| match endpoint.into_inner() {
-            Endpoint::Unix(path) => Endpoint::Unix(beside(path)),
-            other => other,
-        };
+        let beside = |path| source.beside(path);
         let default = NodeConfig::new(beside(self.key_file), beside(self.venue_file), beside(self.data_dir));
         Ok(NodeConfig {
             posts_file: self.posts_file.map(beside),
             bind: self.bind,
             signed_only: self.signed_only,
-            api: ApiConfig {
-                listen: api.listen.map_or(default.api.listen, |all| all.into_iter().map(place).collect()),
-                credential_file: api.credential_file.map(beside),
-            },
+            api: self.api.check(source)?,
             log: LogConfig { retention_mib: retention_mib.unwrap_or(default.log.retention_mib) },
             sender,
             ..default

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::api::ApiConfig;
 use crate::file::{self, FileError, Source, VERSION};
-use crate::node::{ApiConfig, SenderConfig, WrittenSender};
+use crate::node::{SenderConfig, WrittenSender};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct PostConfig {

@@ -1,10 +1,11 @@
-//! What a reload does with the daemon's own config: it takes up a new credential, and names what needs a restart.
+//! What a reload does with the daemon's own config: it takes up its credential, tokens and certificate, and names what needs a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use evencast_api::Credential;
-use evencast_config::{FileError, NodeConfig, PostConfig, read_key};
+use evencast_api::Access;
+use evencast_config::{ApiConfig, FileError, NodeConfig, PostConfig, Token, read_key};
+use rustls::sign::CertifiedKey;
 use serde_json::Value;
 
 /// A config, and the secrets that it names, as they are on disk.
@@ -12,32 +13,37 @@ pub struct Reading {
     /// By their names in the file, such as `api.listen`.
     settings: BTreeMap<String, Value>,
     credential: Option<String>,
+    tokens: Vec<Token>,
+    certificate: Result<Option<CertifiedKey>, FileError>,
 }
 
 impl Reading {
     pub fn of_node(path: &Path) -> Result<Self, FileError> {
-        let mut config = NodeConfig::read(path)?;
-        let credential = config.api.credential()?;
-        config.api.credential_file = None;
-        Self::new(&config, &config.key_file, credential)
+        let config = NodeConfig::read(path)?;
+        let fixed = NodeConfig { api: config.api.listeners_alone(), ..config };
+        Self::new(&fixed, config.api)?.with_key(&fixed.key_file)
     }
 
     pub fn of_post(path: &Path) -> Result<Self, FileError> {
         let mut config = PostConfig::read(path)?;
-        let credential = config.credential()?;
-        config.credential_file = None;
-        Self::new(&config, &config.key_file, credential)
+        let api = ApiConfig { credential_file: config.credential_file.take(), ..ApiConfig::default() };
+        Self::new(&config, api)?.with_key(&config.key_file)
     }
 
-    fn new(
-        config: &impl serde::Serialize,
-        key_file: &Path,
-        credential: Option<String>,
-    ) -> Result<Self, FileError> {
-        let key = read_key(key_file)?.public().to_string();
-        let mut settings = BTreeMap::from([("the key".to_owned(), key.into())]);
-        flatten(String::new(), serde_json::to_value(config).unwrap_or_default(), &mut settings);
-        Ok(Self { settings, credential })
+    fn new(fixed: &impl serde::Serialize, api: ApiConfig) -> Result<Self, FileError> {
+        let mut settings = BTreeMap::new();
+        flatten(String::new(), serde_json::to_value(fixed).unwrap_or_default(), &mut settings);
+        Ok(Self {
+            settings,
+            credential: api.credential()?,
+            certificate: api.certificate(),
+            tokens: api.tokens,
+        })
+    }
+
+    fn with_key(mut self, key_file: &Path) -> Result<Self, FileError> {
+        self.settings.insert("the key".into(), read_key(key_file)?.public().to_string().into());
+        Ok(self)
     }
 }
 
@@ -57,19 +63,23 @@ pub struct ConfigWatch {
     /// As at the start.
     settings: BTreeMap<String, Value>,
     has_credential: bool,
-    pub credential: Credential,
+    pub access: Access,
 }
 
 impl ConfigWatch {
     pub fn open(path: &Path, read: fn(&Path) -> Result<Reading, FileError>) -> Result<Self, FileError> {
-        let Reading { settings, credential } = read(path)?;
-        let (has_credential, credential) = (credential.is_some(), Credential::new(credential.as_deref()));
-        Ok(Self { path: path.into(), read, settings, has_credential, credential })
+        let Reading { settings, credential, tokens, certificate } = read(path)?;
+        let access = Access::default();
+        if let Some(credential) = &credential {
+            access.admit_only(credential, &tokens);
+        }
+        certificate?.into_iter().for_each(|it| access.show(it));
+        Ok(Self { path: path.into(), read, settings, has_credential: credential.is_some(), access })
     }
 
     /// Returns why the config as it stands is not wholly in use.
     pub fn reload(&mut self) -> Option<String> {
-        let Reading { settings, credential } = match (self.read)(&self.path) {
+        let Reading { settings, credential, tokens, certificate } = match (self.read)(&self.path) {
             Ok(reading) => reading,
             Err(error) => return Some(format!("the old config and credential stay, because {error}")),
         };
@@ -77,13 +87,21 @@ impl ConfigWatch {
         let mut changed: Vec<_> =
             names.into_iter().filter(|&name| settings.get(name) != self.settings.get(name)).collect();
         match credential {
-            Some(credential) if self.credential.replace(&credential) => {
+            Some(credential) if self.access.admit_only(&credential, &tokens) => {
                 self.has_credential = true;
-                tracing::info!("took up the new credential, and closed the clients that came before it");
+                tracing::info!(
+                    "took up the credential and {} tokens, and closed the clients that they do not allow",
+                    tokens.len()
+                );
             }
             // The listeners of the start may be beyond loopback.
             None if self.has_credential => changed.push("the removal of the credential"),
             _ => {}
+        }
+        // After the tokens, so that a bad certificate cannot keep a withdrawn one alive.
+        match certificate {
+            Ok(certificate) => certificate.into_iter().for_each(|it| self.access.show(it)),
+            Err(error) => return Some(format!("the old certificate stays, because {error}")),
         }
         (!changed.is_empty()).then(|| format!("restart it to take up {}", changed.join(", ")))
     }

@@ -66,7 +66,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let settings = evencast_api::Settings {
         tape: TapeView { reader: tape_reader.clone(), clock: Arc::new(move || for_clients.read()) },
         listen: config.api.listen.clone(),
-        credential: config_watch.credential.clone(),
+        access: config_watch.access.clone(),
         node: me,
         roster: Arc::clone(&roster),
     };

@@ -65,4 +65,6 @@ pub enum Refusal {
     Expired,
     #[error("the order that it was to follow was refused")]
     OutOfTurn,
+    #[error("the token does not have the scope `publish`")]
+    Forbidden,
 }

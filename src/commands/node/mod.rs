@@ -5,8 +5,8 @@ const NODE_HELP: &str = "\
 Example:
   evencast node --config /etc/evencast/node.toml
 
-The venue file is read again when it changes. SIGHUP reads it at once, and the credential too. SIGTERM and
-Ctrl-C stop the node once the orders that it has taken are out. Set EVENCAST_LOG to off, error, warn, info or debug.";
+The venue file is read again when it changes. SIGHUP reads it at once, with the credential, tokens and certificate.
+SIGTERM and Ctrl-C stop the node once the orders that it has taken are out. Set EVENCAST_LOG to off, error, warn, info or debug.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -15,6 +15,7 @@ mod signing;
 pub mod status;
 mod suggest;
 pub mod text;
+mod token;
 mod trial;
 mod venue;
 
@@ -42,6 +43,8 @@ pub enum Command {
     Venue(venue::Args),
     /// Write a node's config
     Config(setup::Config),
+    /// Add, list and withdraw the tokens that let clients in
+    Token(token::Args),
     /// Check a node's files, or a venue file, without starting anything
     Validate(setup::Validate),
     /// Check that this host can run a fair node, and say how to fix what is wrong
@@ -67,6 +70,7 @@ impl Command {
             Self::Pubkey(args) => args.run()?,
             Self::Venue(args) => args.run()?,
             Self::Config(args) => args.run()?,
+            Self::Token(args) => args.run()?,
             Self::Validate(args) => args.run()?,
             Self::Fairness(args) => args.run()?,
             Self::Peers(args) => args.run()?,
@@ -87,7 +91,7 @@ pub fn fetch(target: &Target, path: &str) -> anyhow::Result<String> {
         .with_context(|| format!("no node answers at {endpoint} (--api names another)"))?;
     match response.status {
         200 => Ok(response.body),
-        401 => bail!("the node at {endpoint} wants its credential (--credential-file)"),
+        401 => bail!("the node at {endpoint} wants its credential or a token (--credential-file)"),
         other => bail!("the node at {endpoint} answered {other}: {}", text::plain(response.body.trim())),
     }
 }

@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use evencast_client::{Endpoint, Target};
 use evencast_config::{
     NodeConfig, Venue, generate_key, read_key, read_newest_venue, read_venue_file, write_key,
@@ -53,7 +53,8 @@ const CONFIG_HELP: &str = "\
 Examples:
   evencast config
   evencast config /etc/evencast/node.toml --data-dir /var/lib/evencast
-  evencast config --listen 127.0.0.1:7411 --listen 10.0.0.5:7411 --credential-file api.credential";
+  evencast config --listen 127.0.0.1:7411 --listen tls:10.0.0.5:7412 --credential-file api.credential \\
+      --tls-certificate-file api.crt --tls-key-file api.key";
 
 #[derive(clap::Args)]
 #[command(after_help = CONFIG_HELP)]
@@ -73,12 +74,21 @@ pub struct Config {
     /// The local address, if the one in the roster is translated to it
     #[arg(long, value_name = "ADDRESS:PORT")]
     bind: Option<SocketAddrV4>,
-    /// Where clients connect: ADDRESS:PORT or unix:PATH. It may be repeated
+    /// Where clients connect: ADDRESS:PORT, tls:ADDRESS:PORT or unix:PATH. It may be repeated
     #[arg(long, value_name = "ENDPOINT", default_values_t = [Endpoint::default()])]
     listen: Vec<Endpoint>,
     /// What every client must present; needed off loopback. If the file is missing, a new credential is put in it
     #[arg(long, value_name = "FILE")]
     credential_file: Option<PathBuf>,
+    /// For a tls: listener, the node's certificate and then its chain, in PEM form
+    #[arg(long, value_name = "FILE")]
+    tls_certificate_file: Option<PathBuf>,
+    /// That certificate's private key, in PEM form
+    #[arg(long, value_name = "FILE")]
+    tls_key_file: Option<PathBuf>,
+    /// Allow a listener off loopback with no TLS, as inside a tunnel
+    #[arg(long)]
+    unencrypted: bool,
 }
 
 impl Config {
@@ -99,6 +109,8 @@ impl Config {
         );
         config.bind = self.bind;
         config.api.credential_file = self.credential_file.as_deref().map(place).transpose()?;
+        config.api.tls_certificate_file = self.tls_certificate_file.as_deref().map(place).transpose()?;
+        config.api.tls_key_file = self.tls_key_file.as_deref().map(place).transpose()?;
         // Otherwise a node with a new disk would run a file from which somebody has cut the signers.
         config.signed_only = read_venue_file(&home.join(&config.venue_file))
             .is_ok_and(|it| it.is_draft() || it.roster.number() > 0);
@@ -107,6 +119,11 @@ impl Config {
             other => Ok(other),
         };
         config.api.listen = self.listen.into_iter().map(place_endpoint).collect::<Result<_, _>>()?;
+        if let Some(bare) = config.api.listen.iter().find(|it| it.is_in_the_clear() && !self.unencrypted) {
+            bail!(
+                "{bare} would carry credentials in the clear; write tls:{bare}, or add --unencrypted if a tunnel protects it"
+            );
+        }
         config.write(&self.file)?;
         if let Some(missing) = self.credential_file.filter(|file| !file.exists()) {
             evencast_config::write_new_credential(&missing)?;
@@ -151,6 +168,7 @@ impl NodeFiles {
         })?;
         evencast_config::read_posts(&config.posts_file())?;
         config.api.credential()?;
+        config.api.certificate()?;
         check_socket_places(&config)?;
         evencast_store::check_owner(&config.log_dir(), roster.name(), member.id)?;
         Ok(Self { config, roster, chain, member })

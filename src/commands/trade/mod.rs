@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_client::{Endpoint, Target};
+use evencast_client::{Endpoint, Target, Trust};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -46,21 +46,22 @@ impl Command {
 /// Which node to talk to.
 #[derive(clap::Args)]
 pub struct NodeArgs {
-    /// The node's client API: ADDRESS:PORT or unix:PATH
+    /// The node's client API: ADDRESS:PORT, tls:HOST:PORT or unix:PATH
     #[arg(long, value_name = "ENDPOINT", env = "EVENCAST_API", default_value_t)]
     api: Endpoint,
-    /// A file that holds the node's credential, if it has one
+    /// A file that holds the node's credential or a token, if it asks for one
     #[arg(long, value_name = "FILE", env = "EVENCAST_CREDENTIAL_FILE")]
     credential_file: Option<PathBuf>,
+    /// For tls:, the certificates to trust [default: those that this host trusts]
+    #[arg(long, value_name = "FILE", env = "EVENCAST_CA_FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 impl NodeArgs {
     pub fn target(&self) -> anyhow::Result<Target> {
-        let api = evencast_config::ApiConfig {
-            credential_file: self.credential_file.clone(),
-            ..Default::default()
-        };
-        Ok(Target { credential: api.credential()?, ..Target::new(self.api.clone()) })
+        let credential = self.credential_file.as_deref().map(evencast_config::read_credential).transpose()?;
+        let trust = self.ca_file.as_ref().map(Trust::from_file).transpose()?.unwrap_or_default();
+        Ok(Target { credential, trust, ..Target::new(self.api.clone()) })
     }
 
     fn explain<T>(&self, outcome: Result<T, evencast_client::Error>) -> anyhow::Result<T> {

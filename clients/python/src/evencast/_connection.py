@@ -5,6 +5,7 @@ import http.client
 import os
 import select
 import socket
+import ssl
 import struct
 import threading
 import time
@@ -13,7 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from . import _wire
+from . import _tls, _wire
 from ._errors import Rejected
 
 DEFAULT_ENDPOINT = "127.0.0.1:7411"
@@ -27,6 +28,7 @@ class Target:
     endpoint: str | None
     credential: str | None = field(repr=False)
     silence_limit_s: float
+    ca_file: _tls.CaFile = None
 
     def dial(self) -> socket.socket:
         endpoint = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
@@ -39,9 +41,9 @@ class Target:
                 stream.close()
                 raise
             return stream
-        host, _, port = endpoint.rpartition(":")
-        if not (host and port.isdecimal()):
-            raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor unix:PATH")
+        host, _, port = endpoint.removeprefix("tls:").rpartition(":")
+        if not (host and port.isdecimal()) or "/" in host:
+            raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor tls:HOST:PORT nor unix:PATH")
         stream = socket.create_connection((host.strip("[]"), int(port)), self.silence_limit_s)
         # While the node is down the kernel may give its port to this end, which joins the socket to itself.
         if stream.getsockname() == stream.getpeername():
@@ -50,13 +52,15 @@ class Target:
             stream.close()
             raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED))
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return stream
+        return _tls.secure(stream, host.strip("[]"), self.ca_file) if endpoint.startswith("tls:") else stream
 
 
-def get_page(path: str, endpoint: str | None, credential: str | None) -> tuple[int, str]:
+def get_page(
+    path: str, endpoint: str | None, credential: str | None, ca_file: _tls.CaFile = None
+) -> tuple[int, str]:
     """The HTTP status and the body."""
     connection = http.client.HTTPConnection("localhost")
-    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S).dial()
+    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S, ca_file).dial()
     try:
         connection.request(
             "GET", path, headers={"Authorization": f"Bearer {credential}"} if credential else {}
@@ -80,7 +84,7 @@ class Connection:
         self._is_decoded = True
         # What the next `send` writes first.
         self.output = bytearray()
-        self._is_sending = False
+        self._is_in_transit = False
         self._closed: _wire.Closed | None = None
         self._process = os.getpid()
         self._socket = target.dial()
@@ -92,8 +96,10 @@ class Connection:
             welcome = self.receive()
             if not isinstance(welcome, _wire.Welcome):
                 raise Rejected("this is no Evencast node")
-        except BaseException:
+        except BaseException as error:
             self.close()
+            if isinstance(error, OSError) and b"".join(self._input).startswith(_tls.ALERT):
+                raise Rejected("that port speaks only TLS, so write it as tls:HOST:PORT") from None
             raise
         self.welcome = welcome
 
@@ -101,7 +107,8 @@ class Connection:
         # A forked child holds the socket too, and must neither keep it open nor end it.
         if self._process == os.getpid():
             with suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
+                # Beneath TLS, whose own method would let another thread read and write in the clear.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
         self._socket.close()
 
     def wake_on(self, descriptor: int) -> None:
@@ -111,17 +118,18 @@ class Connection:
     def send(self, frames: bytes = b"") -> None:
         """Never blocks: what the socket does not take now goes with a later call."""
         self.output += frames
-        if not self.output or self._is_sending or self._process != os.getpid():
+        if not self.output or self._is_in_transit or self._process != os.getpid():
             return
-        self._is_sending = True
+        self._is_in_transit = True
         try:
-            del self.output[: self._socket.send(self.output)]
-        except BlockingIOError:
+            while self.output:
+                del self.output[: self._socket.send(self.output)]
+        except _tls.WOULD_BLOCK:
             pass
-        except ConnectionError:
+        except (ConnectionError, ssl.SSLError):
             # The node has gone, but what it said before that is still worth reading.
             self.output.clear()
-        self._is_sending = False
+        self._is_in_transit = False
 
     def receive(self) -> _wire.Message:
         while not self.messages:
@@ -133,8 +141,8 @@ class Connection:
         """Adds to `messages` what comes within the timeout. Returns early if `send` could go on."""
         if self._closed:
             raise self._closed.error()
-        if self._is_sending or self._process != os.getpid():
-            raise ConnectionError("a write was interrupted, or the process has forked")
+        if self._is_in_transit or self._process != os.getpid():
+            raise ConnectionError("a read or a write was interrupted, or the process has forked")
         if self._is_decoded and not self._fill(timeout_s):
             return
         if not self._input[-1]:
@@ -158,10 +166,14 @@ class Connection:
         is_overdue = time.monotonic() - self._heard >= self._silence_limit_s
         if dict(self._poll.poll(0 if is_overdue else timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
             reads = map(self._socket.recv, _ONE_READ)
-            with suppress(BlockingIOError):
+            # TLS reads in Python, where a handler can run and lose the bytes. That ends the connection.
+            self._is_in_transit = isinstance(self._socket, ssl.SSLSocket)
+            with suppress(*_tls.WOULD_BLOCK):
                 # One step reads the bytes and stores them, so no handler can run between the two.
                 self._input += reads
                 self._is_decoded = False
+            self._is_in_transit = False
+            if not self._is_decoded:
                 return True
         if is_overdue:
             raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s")

@@ -37,6 +37,7 @@ class Refusal(StrEnum):
     OLD_ID = auto()
     EXPIRED = auto()
     OUT_OF_TURN = auto()
+    FORBIDDEN = auto()
 
 
 # Not frozen, because that would treble the cost of making one.

@@ -11,6 +11,7 @@ from ._errors import NoEvidence
 from ._in_force import read_keys
 from ._roster import KeyEnd
 from ._signature import is_signed
+from ._tls import CaFile
 
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64
@@ -47,10 +48,15 @@ class KeyEnded(NoEvidence):
 
 
 def fetch_batch(
-    publisher: int, sequence: int, endpoint: str | None = None, *, credential: str | None = None
+    publisher: int,
+    sequence: int,
+    endpoint: str | None = None,
+    *,
+    credential: str | None = None,
+    ca_file: CaFile = None,
 ) -> bytes:
     """Asks a node for the batch that holds an order, exactly as its publisher signed it."""
-    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential)
+    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential, ca_file)
     if status != http.client.OK:
         raise NoEvidence(body)
     return base64.b64decode(body, validate=True)

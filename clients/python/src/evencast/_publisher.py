@@ -19,6 +19,7 @@ from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
+from ._tls import CaFile
 from ._wire import steady
 
 _MAX_PENDING_ORDERS = 1 << 16
@@ -35,9 +36,14 @@ class Publisher:
     """
 
     def __init__(
-        self, endpoint: str | None = None, *, credential: str | None = None, silence_limit_s: float = 3.0
+        self,
+        endpoint: str | None = None,
+        *,
+        credential: str | None = None,
+        ca_file: CaFile = None,
+        silence_limit_s: float = 3.0,
     ) -> None:
-        self._target = Target(endpoint, credential, silence_limit_s)
+        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         connection = Connection(self._target)
         connection.send(steady())
         self._link: Connection | Attempt = connection

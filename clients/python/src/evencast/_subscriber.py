@@ -10,6 +10,7 @@ from ._cursor import Cursor
 from ._errors import Rejected
 from ._events import Disconnected, Event, Heartbeat, Order
 from ._node_clock import NodeClock, SteadyClock
+from ._tls import CaFile
 
 # Even a poll waits so long for the node's time, or the caller's own pause would pass for the way to the node.
 _NEAR_ANSWER_S = 0.001
@@ -30,13 +31,14 @@ class Subscriber:
         *,
         start: Literal["now", "beginning"] | Mapping[int, int] | Mapping[str, Any] = "now",
         credential: str | None = None,
+        ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if isinstance(start, str) and start not in ("now", "beginning"):
             raise ValueError(f"start is 'now', 'beginning' or a cursor, not {start!r}")
         self._cursor = Cursor({} if isinstance(start, str) else start)
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
-        self._target = Target(endpoint, credential, silence_limit_s)
+        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._is_closed = self._is_receiving = self._wants_time = False
         self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()

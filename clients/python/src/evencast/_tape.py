@@ -11,6 +11,7 @@ from ._blocks import Block, Lacking, Part, TapeStopped, Taping
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
 from ._errors import Rejected, TooOld
 from ._events import Disconnected
+from ._tls import CaFile
 
 _LONGEST_WAIT_S = 0.5
 
@@ -29,11 +30,12 @@ class Tape:
         start: int | None = None,
         parent: str | None = None,
         credential: str | None = None,
+        ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
-        self._target = Target(endpoint, credential, silence_limit_s)
+        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._parent, self._is_closed = parent, False
         connection = Connection(self._target)
         try:

@@ -39,7 +39,15 @@ _TAPE = 0x0F
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
-_CLOSE_REASONS = ("slow_reader", "shutting_down", "unauthorized", "version", "bad_stream", "other_venue")
+_CLOSE_REASONS = (
+    "slow_reader",
+    "shutting_down",
+    "unauthorized",
+    "version",
+    "bad_stream",
+    "other_venue",
+    "forbidden",
+)
 
 _HEAD = struct.Struct("<IB")
 _ORDER_HEAD = struct.Struct("<IBHQ16sQQB16s")

@@ -29,6 +29,7 @@ pub fn forward(endpoint: &str, subscribers: usize) -> Outcome<()> {
                 streams.push(Box::new(stream));
             }
         }
+        Endpoint::Tls { .. } => return Err("the forwarder does not speak TLS".into()),
         Endpoint::Unix(path) => {
             let listener = UnixListener::bind(path)?;
             println!("{} {endpoint}", socket.local_address()?);
@@ -75,6 +76,7 @@ pub fn publish(address: &str, orders: &Orders) -> Outcome<Tally> {
 pub fn subscribe(endpoint: &str) -> Outcome<Tally> {
     let stream: Box<dyn Read> = match endpoint.parse()? {
         Endpoint::Tcp(address) => Box::new(TcpStream::connect(address)?),
+        Endpoint::Tls { .. } => return Err("the forwarder does not speak TLS".into()),
         Endpoint::Unix(path) => Box::new(UnixStream::connect(path)?),
     };
     println!("ready");

@@ -9,12 +9,14 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
+use evencast_config::Scope;
+use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
+use crate::access::Pass;
 use crate::acks::Acks;
 use crate::context::Context;
 use crate::counters::Tally;
-use crate::credential::Gate;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
@@ -62,7 +64,7 @@ enum Input {
 pub struct Connection {
     key: usize,
     stream: Box<dyn Stream>,
-    gate: Gate,
+    pass: Pass,
     wants_body: bool,
     phase: Phase,
     phase_began: Instant,
@@ -91,12 +93,12 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(key: usize, mut stream: Box<dyn Stream>, gate: Gate, context: &Context) -> io::Result<Self> {
-        context.registry.register(&mut stream, Token(key), Interest::READABLE)?;
+    pub fn new(key: usize, stream: Box<dyn Stream>, context: &Context) -> io::Result<Self> {
+        context.registry.register(&mut SourceFd(&stream.as_raw_fd()), Token(key), Interest::READABLE)?;
         Ok(Self {
             key,
             stream,
-            gate,
+            pass: context.gate.pass(""),
             wants_body: true,
             phase: Phase::Opening,
             phase_began: context.now,
@@ -150,7 +152,7 @@ impl Connection {
         }
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
-        self.write(now).is_err() || !is_done || !self.wire.buffers.output.is_empty()
+        self.write(now).is_err() || !is_done || self.has_output()
     }
 
     /// Does a bounded amount of work. True if there is more to do at once.
@@ -184,11 +186,13 @@ impl Connection {
         }
         let was_full = !self.wants_input(context);
         self.write(context.now)?;
-        self.watch_for_room(context)?;
-        if self.phase == Phase::Closing && self.wire.buffers.output.is_empty() {
+        if self.phase == Phase::Closing && !self.has_output() {
             self.stream.end_output();
-            self.enter(Phase::Draining, context.now);
+            if !self.has_output() {
+                self.enter(Phase::Draining, context.now);
+            }
         }
+        self.watch_for_room(context)?;
         let is_drained = self.phase == Phase::Draining && self.input == Input::Ended;
         if is_drained {
             self.enter(Phase::Over, context.now);
@@ -215,12 +219,22 @@ impl Connection {
         }
     }
 
-    /// A client that got in by the old credential must show the new one.
-    pub fn handle_new_gate(&mut self, gate: Gate, context: &mut Context) {
-        self.gate = gate;
-        if self.is_streaming() {
-            self.close(CloseReason::Unauthorized, context);
+    /// A client stays only if it would be let in now, to do what it is doing.
+    pub fn handle_new_gate(&mut self, context: &mut Context) {
+        self.pass = context.gate.renew(&self.pass);
+        if let Some(reason) = self.denial().filter(|_| self.is_streaming()) {
+            self.close(reason, context);
         }
+    }
+
+    fn denial(&self) -> Option<CloseReason> {
+        let is_reading = self.is_subscribed() || self.tape.is_some();
+        let is_allowed = if is_reading { self.pass.allows(Scope::Read) } else { self.pass.may_stream() };
+        (!is_allowed).then_some(if self.pass.is_known() {
+            CloseReason::Forbidden
+        } else {
+            CloseReason::Unauthorized
+        })
     }
 
     pub fn handle_health(&mut self, health: Health) {
@@ -359,11 +373,16 @@ impl Connection {
         Ok(count > 0)
     }
 
+    fn has_output(&self) -> bool {
+        !self.wire.buffers.output.is_empty() || self.stream.holds_output()
+    }
+
     fn write(&mut self, now: Instant) -> io::Result<()> {
-        let output = &mut self.wire.buffers.output;
-        if output.is_empty() {
+        if !self.has_output() {
+            self.blocked_since = None;
             return Ok(());
         }
+        let output = &mut self.wire.buffers.output;
         match self.stream.write(output) {
             Ok(count) => {
                 output.drain(..count);
@@ -380,11 +399,11 @@ impl Connection {
     /// A Unix socket reports room each time its client reads, so a standing interest in room would wake
     /// this thread once for every hand-over.
     fn watch_for_room(&mut self, context: &Context) -> io::Result<()> {
-        let needs_room = !self.wire.buffers.output.is_empty();
+        let needs_room = self.has_output();
         if needs_room == std::mem::replace(&mut self.awaits_room, needs_room) {
             return Ok(());
         }
         let interest = if needs_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-        context.registry.reregister(&mut self.stream, Token(self.key), interest)
+        context.registry.reregister(&mut SourceFd(&self.socket()), Token(self.key), interest)
     }
 }

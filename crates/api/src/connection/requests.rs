@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
+use evencast_config::Scope;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
@@ -125,7 +126,7 @@ impl Connection {
             return true;
         }
         let head = &input[..input.len().min(MAX_GREETING_BYTES)];
-        let Some(http::Head { route, bytes, wants_body }) = http::route(head, self.gate) else {
+        let Some(http::Head { route, bytes, wants_body }) = http::route(head, &context.gate) else {
             return false;
         };
         input.advance(bytes);
@@ -151,7 +152,7 @@ impl Connection {
                 let (status, body) = tape::proof_page(&context.tape, number);
                 self.respond(status, http::TEXT, &body, context);
             }
-            Route::Upgrade(_) if !room::for_stream(context.streams, self.socket()) => {
+            Route::Upgrade(..) if !room::for_stream(context.streams, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(
                     http::UNAVAILABLE,
@@ -160,7 +161,8 @@ impl Connection {
                     context,
                 );
             }
-            Route::Upgrade(accept) => {
+            Route::Upgrade(accept, pass) => {
+                self.pass = pass;
                 http::switch_protocols(&mut self.wire.buffers.output, &accept);
                 self.wire.upgrade();
                 self.welcome(context);
@@ -187,6 +189,12 @@ impl Connection {
             (Incoming::Broken, _) | (_, Phase::Greeting) => {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
+            }
+            (Incoming::Request(Request::Subscribe { .. } | Request::Tape { .. }), _)
+                if !self.pass.allows(Scope::Read) =>
+            {
+                context.tally.connections_denied.add(1);
+                self.close(CloseReason::Forbidden, context);
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
                 (self.terms, self.has_sent_terms) = (terms, true);
@@ -229,9 +237,10 @@ impl Connection {
     }
 
     fn greet(&mut self, version: u16, credential: &str, context: &mut Context) {
-        if !self.gate.admits(credential) {
+        self.pass = context.gate.pass(credential);
+        if let Some(reason) = self.denial() {
             context.tally.connections_denied.add(1);
-            self.close(CloseReason::Unauthorized, context);
+            self.close(reason, context);
         } else if version != VERSION {
             self.close(CloseReason::Version, context);
         } else if !room::for_stream(context.streams, self.socket()) {
@@ -255,7 +264,9 @@ impl Connection {
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
         context.tally.orders_submitted.add(1);
-        let order = if std::mem::take(&mut self.was_invalid) && self.terms.follows {
+        let order = if !self.pass.allows(Scope::Publish) {
+            Err(Refusal::Forbidden)
+        } else if std::mem::take(&mut self.was_invalid) && self.terms.follows {
             Err(Refusal::OutOfTurn)
         } else if order.len() > MAX_ORDER_BYTES {
             Err(Refusal::TooLarge)

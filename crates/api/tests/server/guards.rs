@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use evencast_api::{Credential, Settings, StartError};
+use evencast_api::{Access, Settings, StartError};
 use evencast_client::binary::{PREAMBLE, encode_request};
 use evencast_client::{CloseReason, Connection, Error, OrderId, Publisher, Request, Target};
 use proptest::collection::vec;
@@ -194,23 +194,11 @@ async fn a_full_node_names_its_limit_and_still_answers_operators() {
     assert!(Connection::open(&rig.target).await.is_ok());
 }
 
-#[tokio::test]
-#[should_panic(expected = "open bug 3.16")]
-async fn whoever_is_on_the_path_cannot_read_the_credential() {
-    let tap = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = evencast_client::Endpoint::Tcp(tap.local_addr().unwrap());
-    let target = Target { credential: Some(CREDENTIAL.into()), ..Target::new(endpoint) };
-    tokio::spawn(async move { Connection::open(&target).await.is_ok() });
-    let mut seen = Vec::new();
-    tap.accept().await.unwrap().0.read_to_end(&mut seen).await.unwrap();
-    assert!(!seen.windows(CREDENTIAL.len()).any(|it| it == CREDENTIAL.as_bytes()), "open bug 3.16");
-}
-
 /// A proxy that only passes bytes on looks like any other client of the socket.
 #[tokio::test]
 async fn a_client_of_the_unix_socket_is_asked_for_the_credential() {
     let mut rig = Rig::unix();
-    rig.settings.credential = Credential::new(Some(CREDENTIAL));
+    rig.settings.access = Access::new(Some(CREDENTIAL));
     rig.restart();
     assert!(matches!(Connection::open(&rig.target).await, Err(Error::Closed(CloseReason::Unauthorized))));
     let knowing = Target { credential: Some(CREDENTIAL.into()), ..rig.target.clone() };
@@ -221,10 +209,10 @@ async fn a_client_of_the_unix_socket_is_asked_for_the_credential() {
 async fn a_replaced_credential_ends_the_connections_that_it_let_in() {
     let rig = Rig::tcp(Some(CREDENTIAL));
     let inside = Publisher::connect(rig.target.clone()).await.unwrap();
-    assert!(!rig.settings.credential.replace(CREDENTIAL));
+    assert!(!rig.settings.access.admit_only(CREDENTIAL, &[]));
     assert!(inside.publish("before").await.is_ok());
 
-    assert!(rig.settings.credential.replace("another-credential"));
+    assert!(rig.settings.access.admit_only("another-credential", &[]));
     assert!(inside.publish("after").await.is_err());
     assert_eq!(rig.core().submissions, 1);
     assert!(matches!(Connection::open(&rig.target).await, Err(Error::Closed(CloseReason::Unauthorized))));

@@ -1,5 +1,6 @@
 //! The server and the client library together, over real sockets and a real log. The test plays the core.
 
+mod access;
 mod crowd;
 mod damage;
 mod feed;

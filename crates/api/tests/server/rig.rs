@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use evencast_api::{Credential, Link, Settings};
+use evencast_api::{Access, Link, Settings};
 use evencast_client::{Endpoint, Event, Order, Subscriber, Target};
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
@@ -67,7 +67,7 @@ impl Rig {
         let roster = Arc::new(Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap());
         let settings = Settings {
             listen: vec![endpoint(directory.path())],
-            credential: Credential::new(credential),
+            access: Access::new(credential),
             node: ME,
             roster,
             tape: Default::default(),
@@ -76,6 +76,7 @@ impl Rig {
         let target = Target {
             endpoint: link.endpoints()[0].clone(),
             credential: credential.map(String::from),
+            trust: Default::default(),
             silence_limit: PATIENCE,
         };
         let (link, sequences) = (Some(link), HashMap::new());

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_api::{Credential, Query};
+use evencast_api::{Access, Query};
 use evencast_config::PostConfig;
 use evencast_distance::Estimator;
 use evencast_proto::post::{ClockState, Post, PostSetup};
@@ -63,7 +63,7 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     let shared = Arc::new(Shared::new(wire)?);
     let sender =
         Sender::new(plan, Arc::clone(&shared.wire), |_| {}).context("cannot start a sending thread")?;
-    let board = serve_status(config, config_watch.credential.clone())?;
+    let board = serve_status(config, config_watch.access.clone())?;
 
     let clocks = Clocks::new(parts.wall_step_ns);
     let now = clocks.read();
@@ -134,7 +134,7 @@ fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status 
     }
 }
 
-fn serve_status(config: &PostConfig, credential: Credential) -> anyhow::Result<Arc<Board>> {
+fn serve_status(config: &PostConfig, access: Access) -> anyhow::Result<Arc<Board>> {
     let listener =
         TcpListener::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let board = Arc::<Board>::default();
@@ -147,6 +147,6 @@ fn serve_status(config: &PostConfig, credential: Credential) -> anyhow::Result<A
         }
     };
     let trouble = move || judged.load().as_ref()?.1.trouble();
-    evencast_api::serve_pages(listener, credential, page, trouble)?;
+    evencast_api::serve_pages(listener, access, page, trouble)?;
     Ok(board)
 }

@@ -8,7 +8,7 @@ use evencast_client::{Endpoint, Target, binary};
 use futures_util::{SinkExt, StreamExt};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixStream};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 
@@ -36,10 +36,8 @@ impl Bridge {
 }
 
 async fn dial(client: UnixStream, node: Arc<Target>) -> anyhow::Result<()> {
-    match &node.endpoint {
-        Endpoint::Tcp(address) => carry(client, TcpStream::connect(address).await?, &node).await,
-        Endpoint::Unix(path) => carry(client, UnixStream::connect(path).await?, &node).await,
-    }
+    let (reader, writer) = evencast_client::dial(&node.endpoint, &node.trust).await?;
+    carry(client, tokio::io::join(reader, writer), &node).await
 }
 
 /// Until either side ends.

@@ -1,0 +1,173 @@
+"""Tokens and TLS at a real node, through the library, a stock WebSocket client and the commands."""
+
+import json
+import signal
+import ssl
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+import pytest
+from test_other_interfaces import hear
+from venue import PATIENCE_S, Venue
+from websockets.exceptions import InvalidStatus
+from websockets.sync.client import ClientConnection, connect
+
+from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, fetch_batch
+from evencast._connection import get_page
+
+SCOPES = ("metrics", "read", "publish")
+
+
+class Secure(Venue):
+    """One node whose TCP port speaks TLS. Each scope has a token of its name."""
+
+    def __init__(self) -> None:
+        super().__init__(1)
+        self.endpoint = f"tls:{self.tcp(0)}"
+        self.certify("api")
+        (self.directory / "0.toml").unlink()
+        self.run(
+            f"config 0.toml --key-file 0.key --data-dir 0 --listen unix:0.sock --listen {self.endpoint} "
+            "--tls-certificate-file api.crt --tls-key-file api.key"
+        )
+        for scope in SCOPES:
+            self.run(f"token add {scope} --scope {scope} --config 0.toml")
+
+    def certify(self, name: str, host: str | None = None) -> None:
+        command = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node "
+            f"-addext subjectAltName=IP:{host or self.tcp(0).split(':')[0]} "
+            f"-keyout {name}.key -out {name}.crt"
+        )
+        subprocess.run(command.split(), cwd=self.directory, check=True, capture_output=True)
+
+    def as_(self, token: str) -> dict[str, Any]:
+        file = self.directory / ("0.credential" if token == "operator" else f"{token}.token")
+        return {"credential": file.read_text().strip(), "ca_file": self.directory / "api.crt"}
+
+    def await_ready(self, node: int) -> None:
+        with Publisher(self.endpoint, silence_limit_s=PATIENCE_S, **self.as_("publish")) as publisher:
+            assert publisher.wait_ready(PATIENCE_S)
+
+    def page(self, path: str, token: str) -> tuple[int, str]:
+        return get_page(path, self.endpoint, **self.as_(token))
+
+    def stream(self, token: str) -> ClientConnection:
+        return connect(
+            f"wss://{self.tcp(0)}/v1/stream",
+            ssl=ssl.create_default_context(cafile=self.directory / "api.crt"),
+            additional_headers={"Authorization": f"Bearer {self.as_(token)['credential']}"},
+            proxy=None,
+        )
+
+    def command(self, words: str, token: str, ca_file: str = "api.crt", api: str = "") -> tuple[int, str]:
+        words += f" --api {api or self.endpoint} --credential-file {token}.token --ca-file {ca_file}"
+        done = subprocess.run(
+            [self.binary, *words.split()],
+            cwd=self.directory,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+        )
+        return done.returncode, done.stdout + done.stderr
+
+    def reload(self, is_done: Callable[[], object]) -> None:
+        self.processes[0].send_signal(signal.SIGHUP)
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            with suppress(Rejected):
+                if is_done():
+                    return
+            time.sleep(0.05)
+        raise TimeoutError("the reload did nothing")
+
+
+@pytest.fixture
+def node() -> Iterator[Secure]:
+    with Secure() as running:
+        yield running
+
+
+def test_each_token_does_what_its_scope_allows_and_nothing_else(node: Secure) -> None:
+    with (
+        Tape(node.endpoint, **node.as_("read")) as tape,
+        Publisher(node.endpoint, **node.as_("publish")) as publisher,
+    ):
+        pending = [publisher.submit(bytes([it]) * 4096) for it in range(200)]
+        sequence = [it.confirmed() for it in pending][-1]
+        orders = (order for block in tape for order in block.orders)
+        assert [next(orders).data for _ in pending] == [bytes([it]) * 4096 for it in range(200)]
+    assert fetch_batch(1, sequence, node.endpoint, **node.as_("read"))
+    with Publisher(node.endpoint, **node.as_("read")) as publisher, pytest.raises(Refused) as refused:
+        publisher.publish(b"not mine to send")
+    assert refused.value.reason is Refusal.FORBIDDEN
+    for client, token in (Subscriber, "publish"), (Tape, "publish"), (Publisher, "metrics"):
+        with pytest.raises(Rejected, match="forbidden"):
+            client(node.endpoint, **node.as_(token))
+
+    needs = dict.fromkeys(["/metrics", "/status", "/peers", "/fairness", "/sites"], "metrics")
+    needs |= dict.fromkeys(["/v1/block/0", f"/v1/batch/1/{sequence}"], "read")
+    for token in *SCOPES, "operator":
+        assert node.page("/health", token)[0] in (200, 503)
+        for path, scope in needs.items():
+            assert node.page(path, token)[0] == (200 if token in (scope, "operator") else 403), (path, token)
+
+
+def test_the_websocket_and_the_commands_keep_to_the_same_scopes(node: Secure) -> None:
+    for token, published, taped in ("read", "refused", "taping"), ("publish", "confirmed", "closed"):
+        with node.stream(token) as socket:
+            socket.send(json.dumps({"type": "publish", "id": "2a", "text": "buy"}))
+            assert hear(socket, "refused", "confirmed")["type"] == published
+            socket.send(json.dumps({"type": "tape"}))
+            assert hear(socket, "taping", "closed")["type"] == taped
+    with pytest.raises(InvalidStatus, match="403"):
+        node.stream("metrics")
+    for words, scope in ("peers", "metrics"), ("tape --from 0 --count 1", "read"), ("publish a", "publish"):
+        for token in SCOPES:
+            code, said = node.command(words, token)
+            assert code == 0 if token == scope else code == 1 and "scope" in said, (words, token, said)
+
+
+def test_a_reload_adds_and_withdraws_tokens_and_leaves_other_clients_alone(node: Secure) -> None:
+    with (
+        Tape(node.endpoint, **node.as_("read")) as tape,
+        node.stream("read") as withdrawn,
+        node.stream("publish") as kept,
+    ):
+        node.run("token remove read --config 0.toml")
+        node.run("token add desk --scope read,publish --config 0.toml")
+        # A renewal that has gone wrong must not keep a token alive.
+        (node.directory / "api.key").write_text("")
+        node.reload(lambda: "old certificate stays" in node.page("/status", "metrics")[1])
+        assert hear(withdrawn, "closed")["reason"] == "unauthorized"
+        with pytest.raises(Rejected, match="unauthorized"):
+            list(tape)
+        assert node.page("/health", "read")[0] == 401
+        assert node.command("publish a", "desk")[0] == 0
+        kept.send(json.dumps({"type": "publish", "id": "2a", "text": "buy"}))
+        assert hear(kept, "confirmed", "closed")["type"] == "confirmed"
+    assert node.run("token list --config 0.toml").splitlines()[-2:] == [
+        "publish publish",
+        "desk read,publish",
+    ]
+
+
+def test_a_certificate_must_be_trusted_and_name_the_host_and_a_reload_renews_it(node: Secure) -> None:
+    def assert_rejected(cause: str, ca_file: str = "api.crt", endpoint: str = node.endpoint) -> None:
+        with pytest.raises(Rejected, match=cause):
+            Tape(endpoint, **node.as_("read") | {"ca_file": node.directory / ca_file})
+        for words in "tape", "tape --proof 0":
+            code, said = node.command(words, "read", ca_file, endpoint)
+            assert code == 1 and cause in said, said
+
+    node.certify("other")
+    assert_rejected("not trusted", ca_file="other.crt")
+    assert_rejected("speaks only TLS", endpoint=node.tcp(0))
+    node.certify("api", host="127.0.0.2")
+    node.reload(lambda: "not valid for" in node.command("peers", "metrics")[1])
+    assert_rejected("not valid for")
+    node.certify("api")
+    node.reload(lambda: node.page("/metrics", "metrics")[0] == 200)
