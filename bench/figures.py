@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Measures every figure that the docs give, and writes them down.
+"""Measures the set of figures from which docs/figures.md takes its tables.
 
     bench/figures.py list 'attack-*'    the commands, with their cores and minutes
     bench/figures.py plan               when each job would start, and on which cores
     bench/figures.py run                the whole set, into out/figures
-    bench/figures.py write              docs/figures.md, from out/figures
+    bench/figures.py write              every table, as out/figures/tables.md
 
 The set takes under 45 minutes on an otherwise idle machine of 32 cores and 120 GB. Build first:
 
@@ -55,7 +55,6 @@ def parse() -> argparse.Namespace:
         default=ROOT / "target/release/evencast",
         metavar="FILE",
     )
-    parser.add_argument("--docs", type=Path, default=ROOT / "docs", metavar="DIR")
     parser.add_argument(
         "--commit",
         default=head(ROOT),
@@ -86,7 +85,7 @@ def write(arguments: argparse.Namespace) -> int:
     results = Results(arguments.results, order.JOBS, arguments.commit)
     if len(results.missing) == len(order.JOBS):
         raise ValueError(f"{arguments.results} has no result of {arguments.commit}")
-    page.write(results, arguments.docs)
+    page.write(results, arguments.results)
     if results.missing:
         print("with no result of this commit:", *results.missing, file=sys.stderr)
     return 1 if results.missing else 0

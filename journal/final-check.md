@@ -9,7 +9,7 @@ The records hold 1,905,232 confirmed orders and 66,630,598 deliveries. Runs A an
 B ran its 1,800 s of faults and recovered. `load.py` then replays each node's log over a bare binary stream, which does not reconnect. Node 1 closed that stream after 2 s and 46,065 orders, so `load.py` exited with 2 and replayed no other node.
 
 - The checker therefore reports 92,245 breaches of D1, 12 of D2 and 87,436 of D9. All are orders that this one cut replay lacks. B's other subscribers, among them node 1's own, broke nothing.
-- The likeliest cause is a `slow_reader` close at the edge of retention, which [the client API](../docs/client-api.md#subscribing) allows. The log kept 1 MiB, and the last order that was recorded was 199 s old. Just before, the replay had waited 1.3 s while the node said that its disk was not sound, as it would at a damaged segment.
+- The likeliest cause is a `slow_reader` close at the edge of retention, which [the client API](../docs/trading.md#subscribing) allows. The log kept 1 MiB, and the last order that was recorded was 199 s old. Just before, the replay had waited 1.3 s while the node said that its disk was not sound, as it would at a damaged segment.
 - A crash of that node is not ruled out. On that exit, `load.py` neither flushes the replay's last lines nor saves the nodes' logs, so any `closed` frame was lost. The README's known issues name no such close.
 - So B says nothing of what its logs held at the end. The run was not repeated.
 
@@ -102,7 +102,7 @@ They were a `gap` over a young order, a missing and a false `key_replaced`, a cr
 
 ## What the checker checks
 
-The ids are those of the list of promises that this round began with, and the names are those of [the guarantees](../docs/guarantees.md#promises).
+The ids are those of the list of promises that this round began with, and the names are those of [the guarantees](../docs/guarantees.md#delivery).
 
 | Promise | What `check.py` holds against the record | What it leaves out |
 |---|---|---|
@@ -132,4 +132,4 @@ The ids are those of the list of promises that this round began with, and the na
   So are what a replay leaves out (C16), crashes of `subscribe --cursor` (C17), cursors passed between languages (C18), limits and malformed frames (C19 to C21), evidence (C25, C26), the examples (C27, C28), and TCP and credentials (C2).
   The WebSocket and the binary stream (C22 to C24) were checked only by being used.
 - **Upgrades** (S12), and real disks. The logs were in memory, and `shim.c` made the disk faults.
-- **The [known issues](../README.md#known-issues).** The faults keep to the conditions of the guarantees, and at most one node is without its disk at a time. Most open bugs need more than that, so these runs say nothing against them.
+- **The [known issues](../docs/known-issues.md).** The faults keep to the conditions of the guarantees, and at most one node is without its disk at a time. Most open bugs need more than that, so these runs say nothing against them.

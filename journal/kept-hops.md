@@ -9,7 +9,7 @@ And a site that had once been timed counted as timed for ever. Bugs [10.1](bugs/
 ## The rule
 The one proof that a hop is on the way is that a probe for the gateway expires there. A flood lets about one such probe in a hundred through, and a way that has left the hop lets none. So the sender sends a thousand, which is a **siege**.
 If none is answered, a hop that answers no ping is dropped. One that does is dropped if the ways to it and to the gateway are seen to part. Otherwise the sender cannot tell, and says so.
-[The docs](../docs/distance.md#when-a-way-is-cut) have the steps, and the code is in `listed/kept.rs`.
+[The docs](../crates/distance/README.md#when-a-way-is-cut) have the steps, and the code is in `listed/kept.rs`.
 
 A site that moves to a hop at another distance waits again. One whose way ends sooner than before, and not at its gateway, keeps that lower credit and counts as late, since it may only be cut.
 

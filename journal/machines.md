@@ -307,7 +307,7 @@ figure with † does not count. Their commands and results are in `bench/measure
 ### The last runs on several machines
 
 These two tables stood on the figures page, and **are of f05a0a4**. They left it when [the set was cut to one machine](figure-set.md). Their commands are in
-`bench/measured/machines.py`, and their results in `bench/results.tar.xz`, as of cc668a7. [The lab's page](../docs/lab.md#many-machines) shows how to make such a run.
+`bench/measured/machines.py`, and their results in `bench/results.tar.xz`, as of cc668a7. [The lab's page](../testbed/README.md#many-machines) shows how to make such a run.
 
 #### 512 real daemons on several machines
 

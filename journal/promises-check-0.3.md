@@ -29,7 +29,7 @@ and shares no code with the first. Both read the same record, so a fault in the 
 | Retention | No gap covers a young confirmed order. | Both |
 | Innocence | Nobody is told of an equivocation, or of a fork by a node that has never lost a disk. | Both |
 | Recovery | Each node's last health shows no fault but `degraded`. The second judge wants that from 5 s after the last order, with no further wait. | Both |
-| NewHolder, Proof, CutOff, CatchUp, NeverEarly, Surveying | As [the checker](../docs/guarantees.md#the-checker) defines them. | The first |
+| NewHolder, Proof, CutOff, CatchUp, NeverEarly, Surveying | As [the checker](../testbed/README.md#the-checker) defines them. | The first |
 
 A record from a trial on a slightly earlier build was spoilt in seven ways, and both judges caught all seven. A delivery was dropped, doubled or altered, two were swapped, a confirmed order was withdrawn,
 a number was given a second meaning, and a node that had kept its disk forked.

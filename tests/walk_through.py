@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Runs the commands of docs/walk-through.md, and checks that they print what the page shows.
+"""Runs the manual's `sh` blocks, and checks that they print what its `text` blocks show.
 
+Commands that need a real host are in `bash` blocks, which are not run.
 It takes the path of an `evencast` binary, and that of the directory which holds docs/ and examples/.
 """
 
@@ -12,6 +13,8 @@ import tempfile
 from pathlib import Path
 
 PATIENCE_S = 900
+# The pages that a reader follows in one shell. The first command of each walk opens that shell.
+WALKS = [["first-venue.md"], ["governing.md", "posts.md"]]
 
 
 def pattern_of(shown: str) -> str:
@@ -21,27 +24,28 @@ def pattern_of(shown: str) -> str:
     return "".join(re.escape(fixed) + it for fixed, it in zip(parts[::2], [*varying, ""], strict=True))
 
 
-def main(binary: Path, root: Path) -> None:
-    blocks = re.findall(r"```(sh|text)\n(.*?)```", (root / "docs/walk-through.md").read_text(), re.DOTALL)
-    (_, opening), *steps = blocks
-    with tempfile.NamedTemporaryFile("w") as script:
+def walk(binary: Path, root: Path, pages: list[str]) -> None:
+    manual = "".join((root / "docs" / page).read_text() for page in pages)
+    (_, opening), *steps = re.findall(r"```(sh|text)\n(.*?)```", manual, re.DOTALL)
+    with tempfile.NamedTemporaryFile("w") as script, tempfile.TemporaryDirectory() as scratch:
         # A failure before `&&` would not end the script.
         commands = (
             re.sub(r"^( *evencast .*) && ", r"\1\n", text, flags=re.M) if kind == "sh" else "echo; echo ===\n"
             for kind, text in steps
         )
+        script.write("set -e\ntrap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n")
         script.writelines(commands)
         script.flush()
         run = subprocess.run(
             ["timeout", "--signal=KILL", str(PATIENCE_S), *opening.split(), script.name],
             cwd=root,
-            env={**os.environ, "PATH": f"{binary.parent}:{os.environ['PATH']}"},
+            env={**os.environ, "PATH": f"{binary.parent}:{os.environ['PATH']}", "TMPDIR": scratch},
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
         )
     if run.returncode:
-        sys.exit(f"{run.stdout}\n{run.stderr[-4000:]}\nthe walk-through ended with {run.returncode}")
+        sys.exit(f"{run.stdout}\n{run.stderr[-4000:]}\nthe walk through {pages} ended with {run.returncode}")
     shown = [text for kind, text in steps if kind == "text"]
     faults = [
         f"{printed}\nthe page shows a line that is not above: {line}"
@@ -51,7 +55,12 @@ def main(binary: Path, root: Path) -> None:
     ]
     if faults:
         sys.exit("\n".join(faults))
-    print(f"the walk-through ran, and printed what its {len(shown)} examples show")
+    print(f"the walk through {pages} ran, and printed what its {len(shown)} examples show")
+
+
+def main(binary: Path, root: Path) -> None:
+    for pages in WALKS:
+        walk(binary, root, pages)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-const MANUAL: &str = include_str!("../docs/test-network.md");
+const MANUAL: &str = include_str!("../testbed/README.md");
 
 /// The code block that starts with `start`.
 fn example(start: &str) -> &'static str {

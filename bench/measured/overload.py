@@ -46,7 +46,7 @@ TABLES = [
         "overload-*",
         "Fifty daemons share one core, and real clients offer them orders. The three troubles come at 75% of "
         "the capacity, and last 4 s. The three seeds run side by side, with no simulation beside them. "
-        "[Overload](overload.md) defines the measures.",
+        "testbed/README.md defines the measures.",
         ["", "Measured", "Target"],
         [
             ["Capacity, orders/s", Cell("overload-*", "capacity", whole, least=0), ""],

@@ -1,4 +1,4 @@
-"""Writes the figures page and the README's picture."""
+"""Writes a page with every table, and a picture of when each peer reads."""
 
 from pathlib import Path
 
@@ -29,8 +29,7 @@ many were run. Bold misses its target. A figure with † does not count, since a
 or added too much delay. The whole set runs in 45 minutes on one machine of 32 cores, so many venues are
 smaller than their targets ask for, and each table says so. Real daemons have the cores that their table
 names to themselves. Simulations run on the others only beside the real routers and the check of promises.
-[The test network](test-network.md) defines the measures and profiles, and [the threat model](threat-model.md)
-explains the attacks.
+testbed/README.md explains the measures, the profiles and the attacks.
 """
 
 LEFT_OUT = """\
@@ -39,9 +38,9 @@ LEFT_OUT = """\
 These targets are not measured here, since they do not fit on one machine in that time. The journal has
 their last figures, which are of earlier commits.
 
-- [Real daemons on several machines](../journal/machines.md#the-tables-of-the-large-runs): 512 and 4,000
+- Real daemons on several machines, in journal/machines.md: 512 and 4,000
   daemons, a continent that is cut off, and posts under attack.
-- [Other simulations, and the clients' hand-over](../journal/figure-set.md#what-was-dropped): bursts while
+- Other simulations, and the clients' hand-over, in journal/figure-set.md: bursts while
   nodes die, relays that die, each attack's gain on `internet` and `routed`, open venues and posts on
   `internet`, and larger sizes of the venues above.
 """
@@ -64,9 +63,9 @@ def shortfall(results: Results) -> list[str]:
     return [f"\nThis commit has no result for {count}: {names}.\n"] if results.missing else []
 
 
-def write(results: Results, docs: Path) -> None:
+def write(results: Results, folder: Path) -> None:
     sections = [f"## {table.title}\n\n{section(table, results)}" for table in TABLES]
     text = "\n".join([INTRODUCTION.format(commit=results.commit), *sections, LEFT_OUT])
-    (docs / "figures.md").write_text("".join([text, *shortfall(results)]))
+    (folder / "tables.md").write_text("".join([text, *shortfall(results)]))
     for picture in results.outputs(simulated.PICTURE.name):
-        (docs / "head-start.svg").write_text(picture["svg"])
+        (folder / "head-start.svg").write_text(picture["svg"])

@@ -44,8 +44,8 @@ TABLES = [
     Table(
         "Promises under faults",
         "check-*",
-        "The checker records what traders send and what clients get back, and counts each breach of [a "
-        "promise](guarantees.md) and each crash. Meanwhile nodes are killed, paused and cut off, disks "
+        "The checker records what traders send and what clients get back, and counts each breach of a "
+        "promise and each crash. Meanwhile nodes are killed, paused and cut off, disks "
         "are lost and clocks step, over a network that loses 5% of its packets. Members also join, leave "
         "and change their keys. A node refuses orders while it is cut off or starting, so not every "
         "order is confirmed. The real run plays one seed.",

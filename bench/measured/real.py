@@ -58,7 +58,7 @@ REAL_ROUTERS = Table(
     "Venues on real Linux routers",
     "routers-*",
     "Each venue has 8 or 20 daemons, some of them liars, on a network that is drawn from a seed. "
-    "These seeds were not used in development. [Real routers](real-routers.md) says when a venue is unfair. "
+    "These seeds were not used in development. testbed/README.md says when a venue is unfair. "
     f"Counts are over all venues, and times are the worst. {AT_ONCE} venues ran at once, and the last column "
     "counts the unfair ones whose wires fell behind. *Untold* counts those in which a late member's node "
     "did not say so. The targets are for 64 venues of each kind, so **the open venues are too few**.",

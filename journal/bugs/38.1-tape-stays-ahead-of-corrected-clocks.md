@@ -1,6 +1,6 @@
 # 38.1: Once the clerks' clocks have been fast, every order is late, and nothing says so
 
-The tape's first tester, a model, found it. Its grade is Wrong, and `status` now tells of it. The rest is [a stated limit](../../docs/clerks.md#wrong-clocks).
+The tape's first tester, a model, found it. Its grade is Wrong, and `status` now tells of it. The rest is [a stated limit](../../docs/known-issues.md#a-client-can-get-a-wrong-answer).
 
 ## The promise
 

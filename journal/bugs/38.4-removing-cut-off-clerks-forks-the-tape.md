@@ -18,7 +18,7 @@ When the removed clerks were a quorum by themselves, the rest [waited 10 s and w
 ## The fix
 
 The rest now ask every remaining member where its tape ends (6a38a4c6). The trial then shows no difference, and the tape goes on about 10 s after the cut has healed.
-The price is that one dead member which has not been removed keeps such a tape stopped, as [the manual says](../../docs/clerks.md#changing-the-clerks).
+The price is that one dead member which has not been removed keeps such a tape stopped, as [the manual says](../../crates/clerk/README.md#handing-over).
 
 A first fix, 9c38c9e7, counted the members that had a session, and forked just as before on real daemons, because a session outlives a partition.
 tests/record/removed_clerks.py fails on that commit, and passes after the second. CI does not run it.

@@ -124,7 +124,7 @@ nor with a branch past the anchor, which no probe of the sender's shows. Racing 
 | Sitting behind a slow router and loading one's own, for 1 to 4 ms. Most of the rehearsed gains that are left look like this | I weighed having each sender measure the rise on its own way. But for a sender in the same site the hop before is its own router, and a long uplink of its own then looks the same. Every sender in a remote site would make its city late |
 | Playing routers from a routed prefix, or behind a router that forwards broadcasts, in an open venue. Replaying a router that is not Linux | The liar then draws the very replies that an honest site would. Only a listed gateway tells them apart |
 | Choosing a port, in an open venue | Only listed senders race their ports. Giving that to the survey [was tried](#racing-the-ports-of-surveyed-peers), and did not end the gain. Crediting the whole of a slow branch instead would pay a liar whose port is quick on the way out and slow on the way back |
-| Moving an address along its subnet's own way, in a listed venue too | [No probe can show it](../../docs/threat-model.md#what-still-pays) |
+| Moving an address along its subnet's own way, in a listed venue too | [No probe can show it](../../docs/known-issues.md#a-member-can-read-early) |
 | A sudden queue or a shorter route, until it is seen. A queue above the last link, or behind a false fact | They are bounded by the routers' budget of probes, or look like a longer link |
 
 I did not look into a joiner's choice of panel, nor run 4,000 nodes again.

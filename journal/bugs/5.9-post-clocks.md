@@ -26,7 +26,7 @@ Members' own clocks are outside that proof if they are right, and the owner's po
 `members_with_good_clocks_tell_an_owner_of_an_offset_that_its_posts_source_does_not_report` shows. The polls must not move a post's copies, since the members of one town could then have theirs sent sooner by saying that they are late.
 
 ## Open: lies and queues through posts
-A post credits what its probes time, so a lie that fools a node's probes ([5.7](../../docs/threat-model.md#what-still-pays)) fools a post's. A dense fleet caps the credit, and a sparse one does not.
+A post credits what its probes time, so a lie that fools a node's probes ([5.7](../../docs/known-issues.md#a-member-can-read-early)) fools a post's. A dense fleet caps the credit, and a sparse one does not.
 I put the cap on every fleet. These figures are simulated, from one run each of 40 listed `internet` nodes with 4 posts, under `false-fact:lie=30ms`.
 
 | Through posts | As released | Every fleet capped |

@@ -2,7 +2,7 @@
 
 A tester, a model, found it on real daemons, before the tape's release. Its grade is Loss, and it is fixed.
 
-**The promise.** By [the clerks' page](../../docs/clerks.md#starting-again), a clerk with an empty disk waits for every clerk, or for every member if over two thirds of the clerks have one. No fault of a disk needs an operator.
+**The promise.** By [the clerks' page](../../crates/clerk/README.md#starting), a clerk with an empty disk waits for every clerk, or for every member if over two thirds of the clerks have one. No fault of a disk needs an operator.
 
 **How it shows.** Run this in an empty folder, inside `unshare --map-root-user --net bash`.
 

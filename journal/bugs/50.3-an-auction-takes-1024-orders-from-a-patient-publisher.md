@@ -2,9 +2,9 @@
 
 A tester, a model, found it on real daemons. No order is lost, but orders miss their auction with no warning.
 
-**The promise.** With [auctions](../../docs/tape.md#auctions), an order waits half a step longer on average. A publisher may send 50,000 orders a second.
+**The promise.** With [auctions](../../docs/trading.md#auctions), an order waits half a step longer on average. A publisher may send 50,000 orders a second.
 
-**How it shows.** Set up [a venue on one machine](../../docs/running-a-node.md#a-venue-on-one-machine), and run the first line before the nodes start.
+**How it shows.** Set up [a venue on one machine](../../docs/first-venue.md), and run the first line before the nodes start.
 
 ```sh
 printf '\n[tape]\nauction_ms = 1000\n' >> venue.toml

@@ -84,10 +84,8 @@ fn every_metric_in_the_alert_rules_and_the_manual_is_served() {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         words.filter(|word| word.starts_with("evencast_") && !word.ends_with('_')).map(String::from).collect()
     };
-    let used = names(concat!(
-        include_str!("../../packaging/alerts.yml"),
-        include_str!("../../docs/running-a-node.md")
-    ));
+    let used =
+        names(concat!(include_str!("../../packaging/alerts.yml"), include_str!("../../docs/reference.md")));
     assert!(used.len() > 15);
     assert_eq!(used.difference(&names(&page)).collect::<Vec<_>>(), Vec::<&String>::new());
     assert_has(&page, r#"evencast_sender_lateness_seconds_bucket{le="0.00025"}"#);

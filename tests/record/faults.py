@@ -135,7 +135,7 @@ def remove(n, away=None):
 
 
 def restart_if_asked():
-    """As docs/clerks.md tells the signers to, once too few clerks are left to hand over."""
+    """As docs/governing.md tells the signers to, once too few clerks are left to hand over."""
 
     def tapes():
         return [status(n).get("tape") for n in members]

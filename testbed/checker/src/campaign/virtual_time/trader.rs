@@ -1,4 +1,4 @@
-//! A trader in virtual time. It retries as `docs/client-api.md` tells a client to.
+//! A trader in virtual time. It retries as `docs/trading.md` tells a client to.
 
 use evencast_types::{NodeId, Refusal};
 
