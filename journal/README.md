@@ -1,7 +1,7 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are those of the time.
-Today's are in [docs/figures.md](../docs/figures.md).
+The latest of each is in [docs/figures.md](../docs/figures.md).
 
 Three commits serve as yardsticks. **1ba8039** is [the baseline](baseline.md), the first that ran from a cold start to a report. **fd5f396** is release 0.1.0, and **44c44f3** is 0.2.0.
 The commits between 44c44f3 and **6bcc127** were joined into that one, so some ids that these files name are gone.
@@ -22,3 +22,4 @@ The commits between 44c44f3 and **6bcc127** were joined into that one, so some i
 | The daemon | [daemon](daemon.md), [the-host-is-not-as-assumed](the-host-is-not-as-assumed.md), [ordinary-hosts](ordinary-hosts.md), [seeing-fairness](seeing-fairness.md), [verdicts](verdicts.md), [one-claim](one-claim.md), [the-demo](the-demo.md), [placing-a-fault](placing-a-fault.md) |
 | Clients | [retries-and-refusals](retries-and-refusals.md), [saved-cursors](saved-cursors.md), [positions](positions.md), [steady-clocks](steady-clocks.md), [resuming-the-command](resuming-the-command.md), [clients-second-reading](clients-second-reading.md), [the-race](the-race.md), [order-book](order-book.md), [terms-of-an-order](terms-of-an-order.md), [signals-in-python](signals-in-python.md) |
 | The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [simulator-cost](simulator-cost.md), [lab](lab.md), [machines](machines.md) |
+| The documents | [the-manual](the-manual.md) |

@@ -1,6 +1,6 @@
 # 23.6: A node that crashes just after showing a false version tells its subscriber no `fork`
 
-The sixth core tester, a model, found it. Its grade is Wrong, and it is open. It is a way round the fixes for 2.9 and 19.3, and no regression: d957075 has it too. It takes a key that signs two versions.
+The sixth core tester, a model, found it. Its grade is Wrong, and it is now fixed. It was a way round the fixes for 2.9 and 19.3, and no regression: d957075 has it too. It takes a key that signs two versions.
 
 ## The promise
 
