@@ -14,6 +14,7 @@ install_packages() {
         [nft]=nftables
         [openssl]=openssl
         [ping]=iputils-ping
+        [prometheus]=prometheus
         [ps]=procps
         [python3]=python3
         [systemd-analyze]=systemd

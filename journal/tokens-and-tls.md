@@ -38,6 +38,10 @@ An order without the scope is refused as `forbidden`, and its connection stays. 
 - A config with only TLS listeners is refused. The host's own commands would otherwise need a name that the certificate lists, and the authority's file.
 - Python's `SSLSocket.recv` is Python code, so a signal's handler can raise between the read and the store. The client then gives the connection up and resumes, as it already did after an interrupted write.
 
+## Files as people save them
+
+A config with tokens, a certificate, its key and a credential were each rewritten in 10 to 28 ways, such as with a byte order mark or Windows line ends. Of those 59 files, 50 gave the same result, and the other nine were empty or invalid and got a message with the cause.
+
 ## What is left
 
 A post's status page has no TLS and no tokens. Its credential opens nothing but that page. Handshakes run on the API's thread, so a flood of them delays confirmations.

@@ -31,3 +31,18 @@ tests:
           - exp_labels: { instance: a, severity: ticket }
             exp_annotations:
               summary: The way from a to some peers has an MTU under 1,280; `evencast peers` marks them
+  - name: one clerk of four is down, and a venue of three has all of its own
+    interval: 1m
+    input_series:
+      - { series: "evencast_clerks{instance='a'}", values: "4+0x5" }
+      - { series: "evencast_clerks_up{instance='a'}", values: "3+0x5" }
+      - { series: "evencast_clerks_needed{instance='a'}", values: "3+0x5" }
+      - { series: "evencast_clerks{instance='b'}", values: "3+0x5" }
+      - { series: "evencast_clerks_up{instance='b'}", values: "3+0x5" }
+      - { series: "evencast_clerks_needed{instance='b'}", values: "3+0x5" }
+    alert_rule_test:
+      - alertname: EvencastNoClerkToSpare
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "a hears only 3 clerks, so the tape cannot lose another" }

@@ -22,6 +22,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The tape at {{ $labels.instance }} has stopped, or is far behind; `evencast status` says why"
+      - alert: EvencastNoClerkToSpare
+        expr: evencast_clerks_up <= evencast_clerks_needed and evencast_clerks_up < evencast_clerks
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} hears only {{ $value }} clerks, so the tape cannot lose another"
       - alert: EvencastClerkIdle
         expr: evencast_clerk_idle == 1
         for: 2m

@@ -12,6 +12,7 @@ use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
 use crate::estimates::EstimatesFile;
+use crate::horizon::Horizon;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
 use crate::shared::Shared;
@@ -39,6 +40,7 @@ pub struct NodeChores {
     pub estimates: EstimatesFile,
     /// This node's entry in the roster with which it started.
     pub member: Member,
+    pub horizon: Horizon,
     pub fleet: FleetWatch,
     /// The keys whose tables are yet to be made here. With none, the core makes each when it needs it.
     pub unprepared: Option<Vec<PublicKey>>,
@@ -79,7 +81,10 @@ impl Chores {
                 }
                 self.follow_chain();
                 self.save_estimates();
-                self.node.iter_mut().for_each(|node| node.fleet.look(&self.shared));
+                if let Some(node) = &mut self.node {
+                    node.fleet.look(&self.shared);
+                    self.shared.oldest.store(Arc::new(node.horizon.oldest(clock::mono())));
+                }
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 self.set_dead_hosts_aside();
                 self.count_uplinks();

@@ -22,6 +22,7 @@ mod dispatch;
 mod driver;
 mod estimates;
 mod gate;
+mod horizon;
 mod links;
 mod logging;
 mod mailbox;

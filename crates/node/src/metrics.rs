@@ -1,16 +1,19 @@
 //! A node's status in Prometheus's text format. No text of a user's goes into it.
 
 use std::fmt::{Display, Write};
+use std::ops::Range;
 
 use evencast_distance::Readiness;
 use evencast_proto::fairness::Claim;
 use evencast_proto::fairness::Summary;
+use evencast_proto::wire::WIRE_VERSION;
+use evencast_types::WallTime;
 use serde::Serialize;
 
-use crate::status::{LATENESS_BOUNDS_US, Lateness, Status};
+use crate::status::{LATENESS_BOUNDS_US, Lateness, Status, TimeToFinal};
 
 pub fn render(status: &Status) -> String {
-    let Status { health, totals, .. } = status;
+    let Status { health, totals, tape, .. } = status;
     let mut page = Page::default();
     let flags = [
         ("taking_orders", "1 unless every new order is refused", health.refusal.is_none()),
@@ -54,19 +57,30 @@ pub fn render(status: &Status) -> String {
     for (name, help, is_set) in flags {
         page.gauge(name, help, u8::from(is_set));
     }
-    page.gauge(
-        "tape_lag_seconds",
-        "How long ago the tape's last block ended",
-        status.tape.lag_ms as f64 / 1e3,
+    page.build(status.uptime_s);
+    page.gauge("roster_number", "Of the roster in force", status.roster_number.unwrap_or(0));
+    page.tape(tape.first..tape.next, tape.lag_ms, status.oldest.tape_ns);
+    page.timestamp("log_oldest", "When the oldest batch of orders in the log arrived", status.oldest.log_ns);
+    page.histogram(
+        "time_to_final_seconds",
+        "From each order's instant until this node had its block",
+        TimeToFinal::BOUNDS_MS.map(|ms| f64::from(ms) / 1e3),
+        &tape.time_to_final.orders,
+        tape.time_to_final.sum_s,
     );
-    page.gauge("tape_blocks", "The number of the tape's next block", status.tape.next);
+    page.gauge("clerks", "Clerks in office", tape.clerks);
+    page.gauge(
+        "clerks_up",
+        "Clerks in office that have answered this node lately",
+        tape.clerks - tape.clerks_down.len(),
+    );
+    page.gauge("clerks_needed", "How many clerks must sign a block", tape.quorum);
     page.gauge("hold_seconds", "From a batch's close until its instant", status.tape.hold_us as f64 / 1e6);
     page.gauge(
         "clerk_idle",
         "1 while the node is a clerk and does not vote",
         u8::from(status.tape.clerk.as_ref().is_some_and(|it| !it.voting)),
     );
-    page.gauge("uptime_seconds", "Since the node started", status.uptime_s);
     page.gauge("members", "In the roster, this node included", status.members);
     page.gauge(
         "members_surveyed",
@@ -154,17 +168,62 @@ impl Page {
         }
     }
 
+    pub fn build(&mut self, uptime_s: u64) {
+        self.describe(
+            "build_info",
+            "gauge",
+            "Always 1, with the release and its version of the wire as labels",
+        );
+        self.sample(
+            &format!("build_info{{version=\"{}\",wire=\"{WIRE_VERSION}\"}}", env!("CARGO_PKG_VERSION")),
+            1,
+        );
+        self.gauge("uptime_seconds", "Since the start", uptime_s);
+    }
+
+    pub fn tape(&mut self, blocks: Range<u64>, lag_ms: u64, oldest: Option<WallTime>) {
+        self.gauge("tape_lag_seconds", "How long ago the tape's last block ended", lag_ms as f64 / 1e3);
+        self.gauge("tape_first_block", "The number of the oldest block that is held", blocks.start);
+        self.gauge("tape_blocks", "The number of the tape's next block", blocks.end);
+        self.timestamp("tape_oldest", "When the oldest block that is held ended", oldest);
+    }
+
+    fn timestamp(&mut self, name: &str, help: &str, time: Option<WallTime>) {
+        let seconds = time.map_or(f64::NAN, |time| time.as_nanos() as f64 / 1e9);
+        self.gauge(
+            &format!("{name}_timestamp_seconds"),
+            &format!("{help}, or NaN if there is none"),
+            seconds,
+        );
+    }
+
     pub fn lateness(&mut self, lateness: &Lateness) {
-        const NAME: &str = "sender_lateness_seconds";
-        self.describe(NAME, "histogram", "How long after its booked time each timed copy had left");
-        let bounds =
-            LATENESS_BOUNDS_US.iter().map(|&us| (us as f64 / 1e6).to_string()).chain(["+Inf".into()]);
-        let mut count = 0;
-        for (bound, copies) in bounds.zip(lateness.copies) {
-            count += copies;
-            self.sample(&format!("{NAME}_bucket{{le=\"{bound}\"}}"), count);
+        self.histogram(
+            "sender_lateness_seconds",
+            "How long after its booked time each timed copy had left",
+            LATENESS_BOUNDS_US.map(|us| us as f64 / 1e6),
+            &lateness.copies,
+            lateness.sum_ns as f64 / 1e9,
+        );
+    }
+
+    /// `counts` has one more than `bounds`, for the rest.
+    fn histogram(
+        &mut self,
+        name: &str,
+        help: &str,
+        bounds: impl IntoIterator<Item = f64>,
+        counts: &[u64],
+        sum: f64,
+    ) {
+        self.describe(name, "histogram", help);
+        let bounds = bounds.into_iter().map(|bound| bound.to_string()).chain(["+Inf".into()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(counts) {
+            total += count;
+            self.sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), total);
         }
-        self.sample(&format!("{NAME}_sum"), lateness.sum_ns as f64 / 1e9);
-        self.sample(&format!("{NAME}_count"), count);
+        self.sample(&format!("{name}_sum"), sum);
+        self.sample(&format!("{name}_count"), total);
     }
 }

@@ -166,6 +166,7 @@ impl Reporter {
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             config_error: view.shared.config_error.load().as_deref().cloned(),
             tape: view.tape.status(core),
+            oldest: **view.shared.oldest.load(),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
             costs: view.dispatch.outgoing().sender.costs(),

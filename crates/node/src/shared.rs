@@ -4,11 +4,12 @@ use std::net::SocketAddrV4;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use evencast_proto::post::FleetPlan;
 use evencast_sys::host::WakeFd;
 use evencast_types::{NodeId, Roster};
 
+use crate::horizon::Oldest;
 use crate::mailbox::Mailbox;
 use crate::sender::Wire;
 use crate::waker::Waker;
@@ -37,6 +38,7 @@ pub struct Shared {
     /// From peers, for the chores, which `chores_waker` wakes.
     pub roster_notes_in: Notes,
     pub roster_notes_out: Notes,
+    pub oldest: ArcSwap<Oldest>,
     pub letters: Mailbox,
     pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
@@ -65,6 +67,7 @@ impl Shared {
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),
             roster_notes_out: Notes::default(),
+            oldest: Default::default(),
             letters: Mailbox::default(),
             chores_waker: WakeFd::new()?,
             estimates,

@@ -19,6 +19,7 @@ use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces};
 use crate::estimates::EstimatesFile;
+use crate::horizon::Horizon;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
@@ -63,6 +64,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
     let (tape_reader, log_ends) =
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
+    let horizon = Horizon::new(Some(log.reader()), tape_reader.clone());
     let settings = evencast_api::Settings {
         tape: TapeView { reader: tape_reader.clone(), clock: Arc::new(move || for_clients.read()) },
         listen: config.api.listen.clone(),
@@ -121,7 +123,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         letters,
         links,
         uplinks,
-        node: Some(NodeChores { estimates, member, fleet, unprepared: parts.prepares_keys.then(Vec::new) }),
+        node: Some(NodeChores {
+            estimates,
+            member,
+            horizon,
+            fleet,
+            unprepared: parts.prepares_keys.then(Vec::new),
+        }),
     };
     let time_source = TimeSource::new(parts.clock_error);
     let checkers = Checkers::new(tuning::checkers(&plan));

@@ -9,8 +9,9 @@ use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use crate::horizon::Oldest;
 pub use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
-pub use crate::tape::{ClerkStatus, TapeStatus};
+pub use crate::tape::{ClerkStatus, TapeStatus, TimeToFinal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -73,6 +74,8 @@ pub struct Status {
     pub roster_alarm: Option<String>,
     #[serde(default)]
     pub tape: TapeStatus,
+    #[serde(default)]
+    pub oldest: Oldest,
     pub fleet: FleetStatus,
     /// Why the posts file as it stands is not in use.
     pub posts_error: Option<String>,

@@ -11,6 +11,8 @@ use evencast_types::{Instant, NodeId, Now, WallTime};
 const ASK_EVERY: Duration = Duration::from_secs(4);
 /// For clerks that have yet to answer.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// Three rounds, so that two lost questions do not count against a clerk.
+const HEARD_FOR: Duration = Duration::from_secs(13);
 const ANSWER_LIFE: Duration = Duration::from_secs(30);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: i64 = 10_000;
@@ -64,6 +66,10 @@ impl VenueTime {
         if bounds.low_ns <= bounds.high_ns {
             self.answers.insert(clerk, bounds);
         }
+    }
+
+    pub fn hears(&self, now: Instant, clerk: NodeId) -> bool {
+        self.answers.get(&clerk).is_some_and(|answer| now < answer.at + HEARD_FOR)
     }
 
     /// What to add to this host's wall clock. It stays as it was while half of the clerks are not heard.

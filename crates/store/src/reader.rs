@@ -7,7 +7,7 @@ use evencast_proto::batch::{Batch, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Refused, Unreadable, Visit, Word};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
@@ -103,6 +103,18 @@ impl Reader {
             _ => None,
         };
         self.shared.state.lock().index.forks.values().filter_map(fork).collect()
+    }
+
+    /// When the first retained batch arrived. It may read the disk.
+    pub fn oldest_arrival(&self) -> Option<WallTime> {
+        let mut position = self.shared.state.lock().start();
+        loop {
+            let entry = self.shared.entry(position).ok()??;
+            match entry.record {
+                Record::Batch { arrived, .. } => return Some(arrived),
+                _ => position = entry.after(),
+            }
+        }
     }
 
     pub fn stats(&self) -> Stats {

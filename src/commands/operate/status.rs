@@ -117,6 +117,10 @@ fn tape(tape: &TapeStatus) -> String {
     if tape.awaited > 0 {
         text += &format!("; it is still fetching {} of the earlier ones", tape.awaited);
     }
+    if !tape.clerks_down.is_empty() {
+        let up = tape.clerks - tape.clerks_down.len();
+        text += &format!("; {up} of its {} clerks answer, and it needs {}", tape.clerks, tape.quorum);
+    }
     if tape.ahead_ms >= 1000 {
         text += &format!(
             "; the clerks' clocks were ahead, so every order is late for {} s more",

@@ -69,7 +69,9 @@ def _status(home: Path, api: Table, venue: str) -> Table:
         place = f"unix:{home / endpoint.removeprefix('unix:')}" if endpoint.startswith("unix:") else endpoint
         with suppress(OSError, ValueError, http.client.HTTPException):
             credential = (
-                (home / api["credential_file"]).read_text().strip() if "credential_file" in api else None
+                (home / api["credential_file"]).read_text("utf-8-sig").strip()
+                if "credential_file" in api
+                else None
             )
             status = json.loads(get_page("/status", place, credential)[1])
             if status.get("venue") == venue:

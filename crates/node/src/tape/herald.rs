@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{SyncSender, TrySendError};
 
 use evencast_proto::Final;
+use evencast_proto::batch::Batch;
 use evencast_replica::Reader;
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence};
@@ -45,11 +46,11 @@ impl Herald {
         Self { archive, core, untold: VecDeque::new(), next, start: Some((ledger.clone(), ends)) }
     }
 
-    /// True if it has told the core anything.
-    pub fn tell(&mut self, ledger: &Ledger) -> bool {
+    /// True if it has told the core anything. `on_read` sees each batch that has become final since the start.
+    pub fn tell(&mut self, ledger: &Ledger, on_read: impl FnMut(&Batch)) -> bool {
         let mut has_told = false;
         if self.untold.is_empty() {
-            self.read(ledger);
+            self.read(ledger, on_read);
         }
         while let Some(news) = self.untold.pop_front() {
             if let Err(TrySendError::Full(news)) = self.core.try_send(news) {
@@ -70,7 +71,7 @@ impl Herald {
         !self.untold.is_empty()
     }
 
-    fn read(&mut self, ledger: &Ledger) {
+    fn read(&mut self, ledger: &Ledger, on_read: impl FnMut(&Batch)) {
         if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next) {
             return self.queue(at_start.as_final());
         }
@@ -89,6 +90,8 @@ impl Herald {
             if news.links.is_empty() {
                 return;
             }
+        } else {
+            news.links.iter().filter_map(|link| link.batch.as_ref()).for_each(on_read);
         }
         self.queue(news);
     }

@@ -16,7 +16,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 use super::clerking::Clerking;
 use super::herald::Herald;
 use super::seconds::Seconds;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice};
+use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice};
 use crate::clocks::Clocks;
 
 const TURN: Duration = Duration::from_millis(20);
@@ -55,6 +55,7 @@ struct Keeper {
     clerking: Clerking,
     seconds: Seconds,
     herald: Herald,
+    time_to_final: TimeToFinal,
     terms: Terms,
     time: VenueTime,
     claims: Claims,
@@ -111,6 +112,7 @@ pub(super) fn run(
             accused: Vec::new(),
         },
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
+        time_to_final: TimeToFinal::default(),
         clerking: Clerking::default(),
         seconds: Seconds::default(),
         setup,
@@ -275,7 +277,10 @@ impl Keeper {
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
-        if self.herald.tell(self.replica.ledger()) {
+        let wall = self.replica.is_caught_up().then(|| self.setup.clocks.read().wall);
+        let count =
+            |batch: &Batch| wall.into_iter().for_each(|wall| self.time_to_final.add(wall, batch.header()));
+        if self.herald.tell(self.replica.ledger(), count) {
             self.desk.shared.waker.wake();
         }
         let has_more = has_more || has_batches || self.herald.has_unread(self.replica.ledger());
@@ -382,6 +387,12 @@ impl Keeper {
             ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),
+            clerks_down: bench
+                .iter()
+                .flat_map(|it| it.ids())
+                .filter(|&id| id != self.setup.me && !self.time.hears(now, id))
+                .collect(),
+            time_to_final: self.time_to_final.clone(),
             feed: self.replica.feed(),
             clerk: self.clerking.status(),
             clock_offset_us: self.setup.clocks.venue_offset_ns() / 1000,

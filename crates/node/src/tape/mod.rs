@@ -29,7 +29,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence};
 use crate::shared::Shared;
 
 pub use keeper::Setup;
-pub use status::{ClerkStatus, TapeStatus};
+pub use status::{ClerkStatus, TapeStatus, TimeToFinal};
 
 /// Past this, notes in either direction are lost, as on a wire.
 const MOST_NOTES: usize = 8192;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use evencast_proto::batch::Header;
 use evencast_replica::{Reader, STOPPED_AFTER};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub struct TapeStatus {
     /// How many clerks are in office, and how many of them a block needs.
     pub clerks: usize,
     pub quorum: usize,
+    /// Those that have not answered this node lately.
+    pub clerks_down: Vec<NodeId>,
+    pub time_to_final: TimeToFinal,
     /// The peer that sends it new blocks. None while its own clerk does.
     pub feed: Option<NodeId>,
     /// None unless the node is a clerk.
@@ -44,6 +48,26 @@ pub struct ClerkStatus {
     pub voting: bool,
     /// Why it does not vote.
     pub detail: Option<String>,
+}
+
+/// From each order's instant until this node had its block. Blocks that it had to catch up with do not count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TimeToFinal {
+    /// Up to each of [`Self::BOUNDS_MS`], and then the rest.
+    pub orders: [u64; TimeToFinal::BOUNDS_MS.len() + 1],
+    pub sum_s: f64,
+}
+
+impl TimeToFinal {
+    pub const BOUNDS_MS: [u32; 14] =
+        [50, 75, 100, 150, 200, 300, 400, 500, 600, 800, 1000, 2000, 5000, 30_000];
+
+    pub(super) fn add(&mut self, now: WallTime, batch: &Header) {
+        let wait = now - batch.instant;
+        let bucket = Self::BOUNDS_MS.partition_point(|&ms| Duration::from_millis(ms.into()) < wait);
+        self.orders[bucket] += u64::from(batch.count);
+        self.sum_s += wait.as_secs_f64() * f64::from(batch.count);
+    }
 }
 
 impl TapeStatus {
