@@ -59,7 +59,7 @@ class Book:
         trades: list[Trade] = []
         for order in block.orders:
             id = f"{order.publisher}:{order.id:x}"
-            if id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
+            if not order.void and id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
                 self.ids[id] = block.end_ns
                 name, is_buy = f"{order.publisher}:{order.sequence}", parsed[1] == b"buy"
                 trades += self.match(block.number, name, is_buy, int(parsed[2]), int(parsed[3]))

@@ -208,6 +208,8 @@ impl Peer {
                 arrival,
                 batch: None,
                 repeat: false,
+                expired: false,
+                conditions: Default::default(),
                 bytes,
             };
             Message::Event(Event::Order(order))

@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use evencast_client::Message;
 use evencast_types::OrderId;
 
+use crate::expiries::Expiries;
+
 /// Every own sequence number below these is accepted, and confirmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Watermarks {
@@ -12,40 +14,54 @@ pub struct Watermarks {
     pub confirmed: u64,
 }
 
+#[derive(Clone, Copy)]
+pub struct Awaited {
+    pub sequence: u64,
+    pub id: OrderId,
+    pub may_expire: bool,
+}
+
 /// Both queues are sorted by sequence number.
 #[derive(Default)]
 pub struct Acks {
     /// Submissions that the core has yet to answer.
     pub unanswered: usize,
-    unaccepted: VecDeque<(u64, OrderId)>,
-    unconfirmed: VecDeque<(u64, OrderId)>,
+    unaccepted: VecDeque<Awaited>,
+    unconfirmed: VecDeque<Awaited>,
+    pub expiries: Expiries,
 }
 
 impl Acks {
     pub fn open_orders(&self) -> usize {
-        self.unanswered + self.unaccepted.len() + self.unconfirmed.len()
+        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + self.expiries.waiting()
     }
 
-    pub fn expect(&mut self, id: OrderId, sequence: u64) {
-        insert(&mut self.unaccepted, (sequence, id));
+    pub fn expect(&mut self, order: Awaited) {
+        insert(&mut self.unaccepted, order);
     }
 
     pub fn release(&mut self, marks: Watermarks, mut emit: impl FnMut(Message)) {
-        while let Some((sequence, id)) = self.unaccepted.pop_front_if(|(at, _)| *at < marks.accepted) {
-            emit(Message::Accepted { id, sequence });
-            insert(&mut self.unconfirmed, (sequence, id));
+        while let Some(order) = self.unaccepted.pop_front_if(|it| it.sequence < marks.accepted) {
+            emit(Message::Accepted { id: order.id, sequence: order.sequence });
+            insert(&mut self.unconfirmed, order);
         }
-        while let Some((sequence, id)) = self.unconfirmed.pop_front_if(|(at, _)| *at < marks.confirmed) {
-            emit(Message::Confirmed { id, sequence });
+        while let Some(Awaited { sequence, id, may_expire }) =
+            self.unconfirmed.pop_front_if(|it| it.sequence < marks.confirmed)
+        {
+            if may_expire {
+                self.expiries.add(id, sequence);
+            } else {
+                emit(Message::Confirmed { id, sequence });
+            }
         }
     }
 }
 
 /// Only a retry, which has its first attempt's number, goes anywhere but the back.
-fn insert(queue: &mut VecDeque<(u64, OrderId)>, entry: (u64, OrderId)) {
-    if queue.back().is_none_or(|last| last.0 <= entry.0) {
+fn insert(queue: &mut VecDeque<Awaited>, entry: Awaited) {
+    if queue.back().is_none_or(|last| last.sequence <= entry.sequence) {
         queue.push_back(entry);
     } else {
-        queue.insert(queue.partition_point(|other| other.0 <= entry.0), entry);
+        queue.insert(queue.partition_point(|other| other.sequence <= entry.sequence), entry);
     }
 }

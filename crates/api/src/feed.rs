@@ -224,6 +224,8 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         arrival,
         batch: Some(hash),
         repeat: false,
+        expired: order.conditions.has_expired(instant.max(arrived)),
+        conditions: order.conditions,
         bytes: batch.bytes().slice_ref(order.bytes),
     })
 }

@@ -10,6 +10,7 @@ mod context;
 mod counters;
 mod credential;
 mod encoded;
+mod expiries;
 mod feed;
 mod history;
 mod holders;

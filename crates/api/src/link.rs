@@ -116,12 +116,16 @@ impl Link {
         for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
         {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
-                || expires.is_some_and(|moment| moment < clock::mono());
+                || expires.is_some_and(|moment| moment < clock::mono())
+                || terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
-                let errand =
-                    Errand { is_retry: terms.is_retry, only_asks: is_expired || finding != Finding::Absent };
+                let errand = Errand {
+                    is_retry: terms.is_retry,
+                    only_asks: is_expired || finding != Finding::Absent,
+                    conditions: terms.conditions,
+                };
                 let outcome = order.and_then(|order| match submit(id, &order, errand) {
                     // A library never makes an id twice, and it may only seem old to a clock that is wrong.
                     Err(Refusal::OldId) if tells_its_age(id) => {
@@ -138,7 +142,12 @@ impl Link {
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            self.answers.push(Answer { connection, id, outcome });
+            self.answers.push(Answer {
+                connection,
+                id,
+                outcome,
+                may_expire: terms.conditions.expires.is_some(),
+            });
         }
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);

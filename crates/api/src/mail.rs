@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use evencast_client::Terms;
-use evencast_types::{Instant, OrderId, Refusal};
+use evencast_types::{Conditions, Instant, OrderId, Refusal};
 
 use crate::old_orders::Finding;
 
@@ -54,10 +54,12 @@ pub struct Errand {
     pub is_retry: bool,
     /// It may be found, but not published. If it is not found, the answer is `Expired`.
     pub only_asks: bool,
+    pub conditions: Conditions,
 }
 
 pub(crate) struct Answer {
     pub connection: usize,
     pub id: OrderId,
     pub outcome: Result<u64, Refusal>,
+    pub may_expire: bool,
 }

@@ -168,7 +168,7 @@ mod tests {
         look_up(&mut old, now);
         let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
         old.search = Some(Search { end: Sequence::MAX, sought });
-        old.handle_answer(&Answer { connection: 0, id: OrderId(9), outcome: Ok(101) });
+        old.handle_answer(&Answer { may_expire: false, connection: 0, id: OrderId(9), outcome: Ok(101) });
         old.handle_tick(later);
         old.look_up(later, true, OrderId(9), b"order");
         while old.take_turn(later) {}

@@ -7,7 +7,7 @@ use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOr
 use evencast_replica::{Entry, Proof, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::Placed;
-use evencast_types::Now;
+use evencast_types::{Now, Void};
 
 use crate::http;
 use crate::wire::Wire;
@@ -87,7 +87,8 @@ impl Reading {
                     self.parts.push_back(Block { more: true, ..std::mem::replace(&mut part, whole.clone()) });
                     bytes = 0;
                 }
-                bytes += order.bytes.len() + ORDER_OVERHEAD_BYTES;
+                bytes +=
+                    order.bytes.len() + ORDER_OVERHEAD_BYTES * if order.conditions.is_none() { 1 } else { 2 };
                 part.orders.push(order);
             }
             self.parts.push_back(part);
@@ -112,6 +113,8 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
             instant: batch.header().instant,
             time: *time,
             late: *late,
+            void: order.conditions.has_expired(*time).then_some(Void::Expired),
+            conditions: order.conditions,
             bytes: batch.bytes().slice_ref(order.bytes),
         })
     });

@@ -1,7 +1,7 @@
 //! The binary stream: after [`PREAMBLE`], frames of a `u32` length, a type byte and little-endian fields.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime};
 
 use crate::tape::message as tape;
 use crate::{
@@ -36,6 +36,7 @@ mod kind {
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
+    pub const EXPIRED: u8 = 0x23;
     pub const SUBSCRIBED: u8 = 0x30;
     pub const ORDER: u8 = 0x31;
     pub const LIVE: u8 = 0x32;
@@ -47,6 +48,8 @@ mod kind {
     pub const KEY_REPLACED: u8 = 0x38;
     pub const HASHED_ORDER: u8 = 0x39;
     pub const AHEAD: u8 = 0x3a;
+    /// Those of the next frame's order. A client that does not know them skips them.
+    pub const CONDITIONS: u8 = 0x3b;
 }
 
 // A value's code is its place in its table, so these only ever grow at the end.
@@ -123,6 +126,9 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_u64_le(terms.deadline.unwrap_or(WallTime::NEVER).as_nanos());
             put_code(out, &FLAGS, terms.follows);
             put_code(out, &FLAGS, terms.is_retry);
+            if !terms.conditions.is_none() {
+                terms.conditions.encode(out);
+            }
         }),
         Request::Publish { id, order } => frame(out, kind::PUBLISH, |out| {
             out.put_u128(id.0);
@@ -166,6 +172,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             deadline: Some(WallTime::from_nanos(body.try_get_u64_le()?)).filter(|&it| it != WallTime::NEVER),
             follows: get_code(body, &FLAGS)?,
             is_retry: get_code(body, &FLAGS)?,
+            conditions: if body.is_empty() { Conditions::NONE } else { get_conditions(body)? },
         }),
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
@@ -198,6 +205,8 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         }),
         Message::Accepted { id, sequence } => acknowledgement(out, kind::ACCEPTED, id, sequence),
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
+        Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
+        Message::Conditions { expired, conditions } => encode_conditions(*expired, conditions, out),
         Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
             out.put_u128(id.0);
             put_code(out, &REFUSALS, Some(*reason));
@@ -259,8 +268,18 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
     }
 }
 
+fn encode_conditions(expired: bool, conditions: &Conditions, out: &mut Vec<u8>) {
+    frame(out, kind::CONDITIONS, |out| {
+        put_code(out, &FLAGS, expired);
+        conditions.encode(out);
+    });
+}
+
 /// A client that has sent no [`History`] may not know the frame that has a `batch`.
 pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
+    if !order.conditions.is_none() {
+        encode_conditions(order.expired, &order.conditions, out);
+    }
     frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
         out.put_u16_le(order.publisher.0);
         out.put_u64_le(order.sequence);
@@ -285,6 +304,10 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         }),
         kind::ACCEPTED => Message::Accepted { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONFIRMED => Message::Confirmed { id: get_id(body)?, sequence: body.try_get_u64_le()? },
+        kind::EXPIRED => Message::Expired { id: get_id(body)?, sequence: body.try_get_u64_le()? },
+        kind::CONDITIONS => {
+            Message::Conditions { expired: get_code(body, &FLAGS)?, conditions: get_conditions(body)? }
+        }
         kind::REFUSED => Message::Refused {
             id: get_id(body)?,
             reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
@@ -315,6 +338,8 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             arrival: get_code(body, &ARRIVALS)?,
             batch: (kind == kind::HASHED_ORDER).then(|| body.try_get_u128()).transpose()?.map(BatchHash),
             repeat: false,
+            expired: false,
+            conditions: Conditions::NONE,
             bytes: std::mem::take(body),
         }),
         kind::LIVE => Event::Live,
@@ -366,12 +391,16 @@ pub(crate) fn frame(out: &mut Vec<u8>, kind: u8, fields: impl FnOnce(&mut Vec<u8
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
-fn put_code<T: PartialEq>(out: &mut Vec<u8>, table: &[T], value: T) {
+pub(crate) fn put_code<T: PartialEq>(out: &mut Vec<u8>, table: &[T], value: T) {
     out.push(table.iter().position(|entry| *entry == value).expect("every value has a code") as u8);
 }
 
-fn get_code<T: Copy>(body: &mut Bytes, table: &[T]) -> Result<T, DecodeError> {
+pub(crate) fn get_code<T: Copy>(body: &mut Bytes, table: &[T]) -> Result<T, DecodeError> {
     table.get(usize::from(body.try_get_u8()?)).copied().ok_or(DecodeError::Value)
+}
+
+pub(crate) fn get_conditions(body: &mut Bytes) -> Result<Conditions, DecodeError> {
+    Conditions::decode(body).ok_or(DecodeError::Value)
 }
 
 fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {

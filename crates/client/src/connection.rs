@@ -10,7 +10,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::binary::{self, DecodeError};
-use crate::{CloseReason, Endpoint, Message, Request, Target, VERSION, Welcome};
+use crate::{CloseReason, Conditions, Endpoint, Event, Message, Request, Target, VERSION, Welcome};
 
 const READ_BYTES: usize = 16 * 1024;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -67,6 +67,8 @@ pub struct Connection {
     input: BytesMut,
     output: BytesMut,
     frame: Vec<u8>,
+    /// Whether the next order has expired, and its conditions.
+    conditions: Option<(bool, Conditions)>,
     silence_limit: Duration,
     heard: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
@@ -84,6 +86,7 @@ impl Connection {
             input: BytesMut::new(),
             output: binary::PREAMBLE[..].into(),
             frame: Vec::new(),
+            conditions: None,
             silence_limit: limit,
             heard: Instant::now(),
             alarm: Box::pin(sleep(limit)),
@@ -154,6 +157,13 @@ impl Connection {
         while let Some(frame) = binary::split_frame(&mut self.input)? {
             match binary::decode_message(frame) {
                 Ok(Message::Closed { reason }) => return Err(Error::Closed(reason)),
+                Ok(Message::Conditions { expired, conditions }) => {
+                    self.conditions = Some((expired, conditions))
+                }
+                Ok(Message::Event(Event::Order(mut order))) if self.conditions.is_some() => {
+                    (order.expired, order.conditions) = self.conditions.take().unwrap_or_default();
+                    return Ok(Some(Message::Event(Event::Order(order))));
+                }
                 Err(DecodeError::UnknownType(_)) => {}
                 other => return Ok(Some(other?)),
             }

@@ -94,6 +94,8 @@ mod verify {
         pub sequence: u64,
         #[serde(serialize_with = "hex_id")]
         pub id: OrderId,
+        #[serde(flatten)]
+        pub conditions: crate::Conditions,
         #[serde(flatten, serialize_with = "order_body")]
         pub bytes: Bytes,
     }
@@ -126,6 +128,7 @@ mod verify {
             let orders = batch.orders().map(|order| SignedOrder {
                 sequence: order.sequence.0,
                 id: order.id,
+                conditions: order.conditions,
                 bytes: batch.bytes().slice_ref(order.bytes),
             });
             let verified = Verified {

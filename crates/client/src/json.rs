@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use evencast_types::{Arrival, NodeId, OrderId, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, WallTime};
 use serde::Deserialize;
 
 use crate::{BatchHash, Event, History, LastOrder, Meant, Order, Positions, Request, Terms};
@@ -27,7 +27,7 @@ pub enum DecodeError {
     #[error("`tape` takes `from`, which is a block's number, and nothing else")]
     Tape,
     #[error(
-        "`deadline_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
+        "`deadline_ns`, `expires_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
     )]
     Terms,
 }
@@ -43,6 +43,7 @@ struct Fields {
     from: Option<Origin>,
     cursor: Option<BTreeMap<u16, u64>>,
     deadline_ns: Option<WallTime>,
+    expires_ns: Option<WallTime>,
     follows: Option<bool>,
     retry: Option<bool>,
     venue: Option<String>,
@@ -102,7 +103,11 @@ pub fn meant(text: &str) -> Meant {
         Ok(Type::Terms) => Meant::Terms,
         Ok(Type::Publish) => Meant::Publish,
         // It is no JSON, as with a deadline of `NaN`, or its type is misspelt.
-        Err(_) if ["\"terms\"", "\"deadline_ns\""].iter().any(|word| text.contains(word)) => Meant::Terms,
+        Err(_)
+            if ["\"terms\"", "\"deadline_ns\"", "\"expires_ns\""].iter().any(|word| text.contains(word)) =>
+        {
+            Meant::Terms
+        }
         Err(_) if text.contains("\"publish\"") => Meant::Publish,
         _ => Meant::Other,
     }
@@ -111,6 +116,7 @@ pub fn meant(text: &str) -> Meant {
 pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let fields: Fields = serde_json::from_str(text)?;
     let Fields { deadline_ns: deadline, follows, retry, .. } = fields;
+    let conditions = Conditions { expires: fields.expires_ns };
     match fields {
         Fields { r#type: Type::History, venue: Some(venue), last, from: None, cursor: None, .. } => {
             Ok(Request::History(History { venue, last: last.unwrap_or_default() }))
@@ -122,10 +128,12 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             r#type: Type::Terms, id: None, text: None, base64: None, from: None, cursor: None, ..
         } => {
             let [follows, is_retry] = [follows, retry].map(Option::unwrap_or_default);
-            Ok(Request::Terms(Terms { deadline, follows, is_retry }))
+            Ok(Request::Terms(Terms { deadline, follows, is_retry, conditions }))
         }
         Fields { r#type: Type::Terms, .. } => Err(DecodeError::Terms),
-        _ if deadline.is_some() || follows.or(retry).is_some() => Err(DecodeError::Terms),
+        _ if deadline.is_some() || follows.or(retry).is_some() || !conditions.is_none() => {
+            Err(DecodeError::Terms)
+        }
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
         Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {
@@ -223,6 +231,8 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
                 arrival,
                 batch,
                 repeat: false,
+                expired: false,
+                conditions: Conditions::NONE,
                 bytes,
             })
         }

@@ -14,7 +14,7 @@
 //! println!("confirmed as number {}", published.sequence);
 //! loop {
 //!     if let Event::Order(order) = subscriber.next().await?
-//!         && !order.repeat
+//!         && !(order.repeat || order.expired)
 //!     {
 //!         println!("{} from node {}: {:?}", order.sequence, order.publisher, order.bytes);
 //!     }
@@ -39,7 +39,7 @@ mod target;
 
 pub use connection::{Connection, Error};
 pub use cursor::{Cursor, CursorError};
-pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
+pub use evencast_types::{Arrival, Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime};
 pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::TapeMessage;
@@ -66,6 +66,8 @@ pub struct Terms {
     pub follows: bool,
     /// The order gets the number of an earlier one with its id and bytes, even if that is over 90 s old.
     pub is_retry: bool,
+    /// The node signs these with the order.
+    pub conditions: Conditions,
 }
 
 /// From a node to a client.
@@ -85,11 +87,22 @@ pub enum Message {
         id: OrderId,
         sequence: u64,
     },
+    /// In place of `Confirmed`: the order is on the tape, but only after its expiry, so it is void.
+    Expired {
+        #[serde(serialize_with = "hex_id")]
+        id: OrderId,
+        sequence: u64,
+    },
     /// This attempt published nothing. An earlier attempt with the same id may have.
     Refused {
         #[serde(serialize_with = "hex_id")]
         id: OrderId,
         reason: Refusal,
+    },
+    /// On the binary stream, before an order that has conditions. A [`Connection`](crate::Connection) joins the two.
+    Conditions {
+        expired: bool,
+        conditions: Conditions,
     },
     /// Where the subscription starts.
     Subscribed {
@@ -210,6 +223,11 @@ pub struct Order {
     /// [`Event::Abandoned`] passes over it. The library sets this, and a node never sends it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeat: bool,
+    /// Its instant, or its arrival here, is after its expiry. The tape has the last word.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub expired: bool,
+    #[serde(flatten)]
+    pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
 }

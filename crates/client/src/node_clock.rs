@@ -133,6 +133,8 @@ mod tests {
             arrival,
             batch: None,
             repeat: false,
+            expired: false,
+            conditions: Default::default(),
             bytes,
         });
         clock.handle_event(at(local_ms), &mut order);

@@ -2,10 +2,14 @@
 
 use bytes::{Bytes, BytesMut};
 use evencast_client::{
-    BatchHash, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, binary, json,
+    BatchHash, Conditions, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, binary, json,
 };
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
+
+fn conditions() -> impl Strategy<Value = Conditions> {
+    any::<Option<u64>>().prop_map(|nanos| Conditions { expires: nanos.map(WallTime::from_nanos) })
+}
 
 fn requests() -> impl Strategy<Value = Request> {
     let positions = btree_map(any::<u16>().prop_map(NodeId), any::<u64>(), 0..20);
@@ -15,9 +19,14 @@ fn requests() -> impl Strategy<Value = Request> {
         (any::<u16>(), ".*").prop_map(|(version, credential)| Request::Hello { version, credential }),
         (any::<u128>(), vec(any::<u8>(), 0..300))
             .prop_map(|(id, order)| Request::Publish { id: OrderId(id), order: order.into() }),
-        (proptest::option::of(0..u64::MAX), any::<bool>(), any::<bool>()).prop_map(
-            |(nanos, follows, is_retry)| {
-                Request::Terms(Terms { deadline: nanos.map(WallTime::from_nanos), follows, is_retry })
+        (proptest::option::of(0..u64::MAX), any::<bool>(), any::<bool>(), conditions()).prop_map(
+            |(nanos, follows, is_retry, conditions)| {
+                Request::Terms(Terms {
+                    deadline: nanos.map(WallTime::from_nanos),
+                    follows,
+                    is_retry,
+                    conditions,
+                })
             }
         ),
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),

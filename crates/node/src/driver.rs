@@ -247,11 +247,11 @@ impl Driver {
 
     fn take_submissions(&mut self, now: Now) -> bool {
         let Pieces { core, link, .. } = &mut self.pieces;
-        link.take_submissions(|id, order, Errand { is_retry, only_asks }| {
+        link.take_submissions(|id, order, Errand { is_retry, only_asks, conditions }| {
             let sequence = match is_retry.then(|| core.recall(id, order)).flatten() {
                 Some(known) => known?,
                 None if only_asks => return Err(Refusal::Expired),
-                None => core.submit(now, id, order)?,
+                None => core.submit_with(now, id, order, &conditions)?,
             };
             self.submitted = self.submitted.max(sequence + 1);
             Ok(sequence.0)

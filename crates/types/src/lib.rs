@@ -1,6 +1,7 @@
 //! Time, identities and the roster: the vocabulary of Evencast.
 
 mod clerks;
+mod conditions;
 mod key_span;
 mod lenders;
 mod order;
@@ -10,6 +11,7 @@ mod site;
 mod time;
 
 pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
+pub use conditions::{Conditions, Void};
 pub use key_span::{Ending, KeyEnd, KeySpan};
 pub use lenders::{LEAST_LENDERS, MOST_LENDERS};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};

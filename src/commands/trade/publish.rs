@@ -30,11 +30,11 @@ Examples:
 In a pipe, the last line needs its line end too, since its writer may have died.
 
 While the node is catching up, surveying, cut off or overloaded, orders wait for it
-in turn, until their timeout. Shorten that for orders that go stale, or pass --fail-fast.
+in turn, until their timeout. Pass --expires-in for orders that go stale, or --fail-fast.
 
 Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
-and otherwise 1: something was refused or not sent. A retry that cannot reach the
-node is unknown.";
+and otherwise 1: something was refused, not sent or expired. A retry that cannot
+reach the node is unknown.";
 
 const UNKNOWN_OUTCOME: u8 = 3;
 const MAX_UNREPORTED_ORDERS: usize = 1 << 16;
@@ -61,6 +61,9 @@ pub struct Args {
     /// How long to wait for each order's outcome
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=60))]
     timeout: u32,
+    /// Have the tape void an order that gets its place later than this, such as 0.3. Allow for the venue's hold
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    expires_in: Option<Duration>,
     /// Give up on an order at its first refusal
     #[arg(long)]
     fail_fast: bool,
@@ -171,6 +174,9 @@ impl Args {
                 (_, Some(id)) => submission.retry_of(id).with_timeout(retry_deadline - Instant::now()),
                 _ => submission,
             };
+            if let Some(expiry) = self.expires_in {
+                submission = submission.expires_in(expiry);
+            }
             if let Some(rate) = self.rate {
                 let now = Instant::now();
                 if due > now {
@@ -245,6 +251,9 @@ impl Args {
         let line = match outcome {
             Ok(Published { sequence, .. }) => json!({"type": success, "id": id, "sequence": sequence}),
             Err(PublishError::Refused(reason)) => json!({"type": "refused", "id": id, "reason": reason}),
+            Err(PublishError::Expired { sequence }) => {
+                json!({"type": "expired", "id": id, "sequence": sequence})
+            }
             Err(PublishError::NotSent) => json!({"type": "not_sent", "id": id}),
             Err(PublishError::Unknown { last_refusal, .. }) => {
                 json!({"type": "unknown", "id": id, "last_refusal": last_refusal})
@@ -252,6 +261,12 @@ impl Args {
         };
         line.to_string()
     }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let span = text.parse().ok().and_then(|it| Duration::try_from_secs_f64(it).ok());
+    span.filter(|it| !it.is_zero() && *it <= Submission::MAX_EXPIRY)
+        .ok_or("give seconds with no unit, such as 0.3, and at most a day")
 }
 
 /// On a thread of its own, so that a reader that stalls holds up neither retries nor signals. The receiver hears

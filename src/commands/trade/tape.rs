@@ -16,6 +16,7 @@ const TOO_OLD: u8 = 3;
 
 const HELP: &str = "\
 Each line is one order: its block, its publisher's id, its sequence number, `late` or `on_time`, and its bytes.
+An order that is void has the cause, such as `expired`, in place of its timing.
 Blocks with no orders show only with --json, where each line is one block.
 
 To resume, give --from the number after the last block that you have whole. It means the same on every node.
@@ -106,6 +107,7 @@ fn json(block: Block) -> serde_json::Result<String> {
 fn lines(block: &Block) -> String {
     block.orders.iter().fold(String::new(), |mut text, order| {
         let (timing, bytes) = (if order.late { "late" } else { "on_time" }, order.bytes.escape_ascii());
+        let timing = order.void.map_or_else(|| timing.into(), |void| void.to_string());
         let _ = writeln!(text, "{} {} {} {timing} {bytes}", block.number, order.publisher, order.sequence);
         text
     })

@@ -186,7 +186,7 @@ impl Traders {
                 Ok(confirmed) => Step::Confirmed(confirmed.sequence),
                 Err(PublishError::Refused(refusal)) => Step::Refused(refusal),
                 Err(PublishError::NotSent) => Step::NotSent,
-                Err(PublishError::Unknown { .. }) => Step::Unknown,
+                Err(_) => Step::Unknown,
             };
             book.note(index, outcome);
         });

@@ -1,7 +1,8 @@
 """The traders' client for Evencast. Its classes reconnect without losing or doubling an order."""
 
 from ._blocks import Block, TapeOrder, TapeStopped
-from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected, TooOld
+from ._conditions import Void
+from ._errors import EvencastError, Expired, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected, TooOld
 from ._events import (
     Abandoned,
     Ahead,
@@ -37,6 +38,7 @@ __all__ = [
     "Disconnected",
     "EvencastError",
     "Event",
+    "Expired",
     "Fairness",
     "Fork",
     "Gap",
@@ -64,6 +66,7 @@ __all__ = [
     "TapeStopped",
     "TooOld",
     "Verified",
+    "Void",
     "fetch_batch",
     "verify_batch",
 ]

@@ -4,10 +4,15 @@ import struct
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from . import _conditions
+from ._conditions import Void
+
 KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE = range(0x40, 0x45)
 
 _BLOCK_HEAD = struct.Struct("<QQ32s32sI?I")
 _ORDER_HEAD = struct.Struct("<HQ16sQQ?H")
+_MARK = struct.Struct("<IB")
+_VOIDS = (None, *Void)
 
 
 @dataclass(slots=True)
@@ -20,6 +25,9 @@ class TapeOrder:
     """Its time on the tape. That is its instant, unless it is late."""
     late: bool
     data: bytes
+    void: Void | None = None
+    """An engine must pass over an order that has this."""
+    expires_ns: int | None = None
 
 
 @dataclass(slots=True)
@@ -76,6 +84,11 @@ def decode(kind: int, body: bytes) -> TapeMessage:
         at += _ORDER_HEAD.size + length
         data = body[at - length : at]
         orders.append(TapeOrder(publisher, sequence, int.from_bytes(id), instant_ns, time_ns, late, data))
+    while at < len(body):
+        place, void = _MARK.unpack_from(body, at)
+        order = orders[place]
+        order.void = _VOIDS[void]
+        order.expires_ns, at = _conditions.decode(body, at + _MARK.size)
     if at > len(body):
         raise ValueError("a block is cut short")
     return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders), has_more)

@@ -23,6 +23,17 @@ class NotSent(EvencastError):
     """The node was not reached in time, or turned the client away. The order will never be published."""
 
 
+class Expired(EvencastError):
+    """The order is on the tape under this number, but too late to count."""
+
+    def __init__(self, sequence: int) -> None:
+        super().__init__(sequence)
+        self.sequence = sequence
+
+    def __str__(self) -> str:
+        return f"the tape has it as sequence {self.sequence}, but too late to count"
+
+
 class OutcomeUnknown(EvencastError):
     """The order may have been published. Publishing it again with `retry_of=error.id` finds out."""
 

@@ -58,6 +58,9 @@ class Order:
     repeat: bool = False
     # The first 16 bytes of the hash of its batch. A node of release 0.3.0 or earlier gives none.
     batch: bytes | None = None
+    # Its instant, or its arrival at the node, is after its expiry. The tape has the last word.
+    expired: bool = False
+    expires_ns: int | None = None
 
 
 @dataclass(frozen=True)

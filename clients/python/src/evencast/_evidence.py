@@ -6,6 +6,7 @@ import os
 import struct
 from dataclasses import dataclass
 
+from . import _conditions
 from ._connection import get_page
 from ._errors import NoEvidence
 from ._in_force import read_keys
@@ -15,6 +16,8 @@ from ._signature import is_signed
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64
 _ORDER = struct.Struct("<16sH")
+# Set in an order's length if its conditions come before its bytes.
+_CONDITIONAL = 1 << 15
 
 
 @dataclass(frozen=True)
@@ -22,6 +25,7 @@ class SignedOrder:
     sequence: int
     id: int
     data: bytes
+    expires_ns: int | None = None
 
 
 @dataclass(frozen=True)
@@ -67,7 +71,7 @@ def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: in
     try:
         publisher, first, count, instant_ns = _HEADER.unpack_from(batch)
         orders = _read_orders(batch[body_at:], range(first, first + count))
-    except struct.error:
+    except (struct.error, IndexError, ValueError):
         raise NoEvidence("this is not a batch") from None
     keys = read_keys(venue_file)
     number = keys.number if roster is None else roster
@@ -95,8 +99,12 @@ def _read_orders(body: bytes, sequences: range) -> tuple[SignedOrder, ...]:
     orders, at = [], 0
     for sequence in sequences:
         id, length = _ORDER.unpack_from(body, at)
-        at += _ORDER.size + length
-        orders.append(SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at]))
+        at, expires_ns = at + _ORDER.size, None
+        if length & _CONDITIONAL:
+            expires_ns, at = _conditions.decode(body, at)
+        length &= ~_CONDITIONAL
+        at += length
+        orders.append(SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at], expires_ns))
     if at != len(body):
         raise struct.error
     return tuple(orders)

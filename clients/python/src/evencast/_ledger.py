@@ -4,13 +4,14 @@ The Rust library's ledger has the same rules. `journal/terms-of-an-order.md` giv
 """
 
 import heapq
+import math
 from collections import OrderedDict
 from dataclasses import dataclass
 from zlib import crc32
 
-from . import _wire
+from . import _conditions, _wire
 from ._deadlines import Deadlines
-from ._errors import EvencastError, OutcomeUnknown, Refused
+from ._errors import EvencastError, Expired, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
 from ._pending import Pending, State
 
@@ -63,6 +64,8 @@ class Ledger:
         # How many attempts under each id are yet to be accepted or refused. A retry has the first one's id.
         self._unanswered: dict[int, int] = {}
         self._deadlines: Deadlines | None = None
+        # How far the venue's clock is ahead of the one that deadlines go by.
+        self._skew_ns = 0
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
 
     def follow(self, node: int) -> bool:
@@ -107,11 +110,17 @@ class Ledger:
             # The monotonic clock stops while a host is suspended, and the wall clock does not.
             if (slept_s := (wall - order._submitted_at) - (now - order._submitted)) > 0:
                 order._submitted, order._deadline = order._submitted - slept_s, order._deadline - slept_s
-            if order._state is State.WAITING and now < order._deadline:
+            if order._state is State.WAITING and now < order._give_up_at():
                 take_by = _take_by(order)
                 deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0
+                conditions = b""
+                if order._expires_in_s < math.inf:
+                    expires_ns = self._deadlines.at_node_ns(order._submitted + order._expires_in_s)
+                    conditions = _conditions.encode(expires_ns + self._skew_ns)
                 frames.append(
-                    _wire.publish(order.id, order._data, deadline_ns, run.is_begun, order._is_retry)
+                    _wire.publish(
+                        order.id, order._data, deadline_ns, run.is_begun, order._is_retry, conditions
+                    )
                 )
                 order._state, run.is_begun, run.last = State.IN_FLIGHT, True, order.id
                 self._unanswered[order.id] = self._unanswered.get(order.id, 0) + 1
@@ -124,7 +133,7 @@ class Ledger:
             if order := self.open.get(message.id):
                 order._accept(message.sequence)
                 if message.is_confirmed:
-                    self._finish(now, order, None)
+                    self._finish(now, order, Expired(message.sequence) if message.has_expired else None)
         elif isinstance(message, _wire.Refusing):
             self._count_answer(message.id)
             order = self.open.get(message.id)
@@ -138,6 +147,8 @@ class Ledger:
         elif isinstance(message, Heartbeat):
             self._deadlines = self._deadlines or Deadlines(now, message.time_ns)
             self._deadlines.handle_heartbeat(now, message.time_ns)
+        elif isinstance(message, _wire.Skew):
+            self._skew_ns = message.skew_ns
         elif isinstance(message, _wire.Time) and self._deadlines:
             self._deadlines.handle_time(now, message.time_ns)
 
@@ -166,7 +177,7 @@ class Ledger:
     def handle_disconnect(self) -> None:
         """Accepted orders are sent again too: that is how their confirmation finds the new stream."""
         self._run, self._unanswered, self._deadlines, self.must_reconnect = _Run(), {}, None, False
-        self._connection += 1
+        self._connection, self._skew_ns = self._connection + 1, 0
         for order in self.open.values():
             order._is_in_doubt |= order._state is not State.WAITING
             order._state = State.WAITING
@@ -174,7 +185,7 @@ class Ledger:
 
     def sweep(self, now: float) -> None:
         self._run.is_resting = False
-        for order in [order for order in self.open.values() if not now < order._deadline]:
+        for order in [order for order in self.open.values() if not now < order._give_up_at()]:
             self._finish(now, order, order._failure(self.turned_away))
         if len(self._waiting) > 2 * len(self.open):
             self._waiting = sorted(it for it in self._waiting if it[1]._state is State.WAITING)
@@ -192,4 +203,4 @@ class Ledger:
 
 def _take_by(order: Pending) -> float:
     """Until when the node may publish it."""
-    return min(order._deadline, order._submitted + _SAFE_RETRY_AGE_S - order._age_s)
+    return min(order._deadline, order._submitted + min(order._expires_in_s, _SAFE_RETRY_AGE_S - order._age_s))

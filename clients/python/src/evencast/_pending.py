@@ -1,5 +1,6 @@
 """A submitted order, as its caller sees it."""
 
+import math
 import os
 import threading
 from enum import Enum, auto
@@ -27,7 +28,7 @@ def shut_gate() -> threading.Lock:
 
 
 class Pending:
-    """A submitted order. Each wait raises `Refused`, `NotSent` or `OutcomeUnknown` if it fails."""
+    """A submitted order. Each wait raises an `EvencastError` if it fails."""
 
     __slots__ = (
         "_accepted",
@@ -36,6 +37,7 @@ class Pending:
         "_deadline",
         "_done",
         "_error",
+        "_expires_in_s",
         "_handed",
         "_is_in_doubt",
         "_is_retry",
@@ -60,6 +62,7 @@ class Pending:
         timeout_s: float,
         age_s: float = 0.0,
         wall: float = 0.0,
+        expires_in_s: float = math.inf,
     ) -> None:
         self.id = id
         self._data = data
@@ -71,6 +74,7 @@ class Pending:
         # By the wall clock, and read second.
         self._submitted_at = wall
         self._deadline = now + timeout_s
+        self._expires_in_s = expires_in_s
         # How long before its submission the first attempt was, as far as is known.
         self._age_s = age_s
         self._process = os.getpid()
@@ -106,6 +110,10 @@ class Pending:
             raise self._error
         assert self._sequence is not None
         return self._sequence
+
+    def _give_up_at(self) -> float:
+        is_unsent = self._state is State.WAITING and not self._is_in_doubt
+        return min(self._deadline, self._submitted + self._expires_in_s) if is_unsent else self._deadline
 
     def _failure(self, cause: str | None = None) -> EvencastError:
         """Why it ends, if it is given up now."""

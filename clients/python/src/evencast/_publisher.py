@@ -4,6 +4,7 @@ Only the publisher's own thread touches the socket and the ledger, and signals' 
 caller adds to a queue and waits at gates, so it holds nothing that an interruption could leave broken.
 """
 
+import math
 import operator
 import os
 import select
@@ -26,6 +27,7 @@ _SWEEP_PERIOD_S = 0.1
 _READY_POLL_S = 0.002
 # A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
+_MAX_EXPIRY_S = 86_400.0
 
 
 class Publisher:
@@ -73,19 +75,35 @@ class Publisher:
         return True
 
     def publish(
-        self, data: bytes, *, id: int | None = None, retry_of: int | None = None, timeout_s: float = 30.0
+        self,
+        data: bytes,
+        *,
+        id: int | None = None,
+        retry_of: int | None = None,
+        timeout_s: float = 30.0,
+        expires_in_s: float | None = None,
     ) -> int:
         """Publishes an order, waits until it is confirmed, and returns its sequence number."""
-        return self.submit(data, id=id, retry_of=retry_of, timeout_s=timeout_s).confirmed()
+        return self.submit(
+            data, id=id, retry_of=retry_of, timeout_s=timeout_s, expires_in_s=expires_in_s
+        ).confirmed()
 
     def submit(
-        self, data: bytes, *, id: int | None = None, retry_of: int | None = None, timeout_s: float = 30.0
+        self,
+        data: bytes,
+        *,
+        id: int | None = None,
+        retry_of: int | None = None,
+        timeout_s: float = 30.0,
+        expires_in_s: float | None = None,
     ) -> Pending:
         """Sends an order without waiting for its outcome.
 
         `id` is a 128-bit number that has never been submitted to this node, by default a new one.
         `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s.
-        The node does not take the order after its timeout, which is 60 s at most.
+        `timeout_s` is the wait for the outcome, 60 s at most. The node does not take the order any later.
+        With `expires_in_s`, the order is void if its time on the tape is later than that. Allow for the
+        venue's hold. Give a retry an expiry too, or it is not told that the first attempt has expired.
         """
         self._check_process()
         id, timeout_s = _choose_id(id, retry_of), max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
@@ -97,6 +115,7 @@ class Publisher:
             wall=time.time(),
             timeout_s=timeout_s,
             age_s=0.0 if retry_of is None else _age_s(id),
+            expires_in_s=checked_expiry(expires_in_s),
         )
         if self._is_closing:
             raise order._failure("the publisher is closed")
@@ -223,6 +242,14 @@ def _choose_id(id: int | None, retry_of: int | None) -> int:
     if not 0 <= (chosen := operator.index(given)) < 1 << 128:
         raise ValueError("an order id is a number of 128 bits")
     return chosen
+
+
+def checked_expiry(expires_in_s: float | None) -> float:
+    if expires_in_s is None:
+        return math.inf
+    if math.isnan(expires_in_s):
+        raise ValueError("expires_in_s is not a number")
+    return max(0.0, min(float(expires_in_s), _MAX_EXPIRY_S))
 
 
 def _age_s(id: int) -> float:

@@ -79,10 +79,10 @@ class Subscriber:
         return self._cursor.save(brief)
 
     def orders(self) -> Iterator[Order]:
-        """The orders alone, each once. This passes over abandonments, gaps and all other news."""
+        """The orders that have not expired, each once. This hides abandonments, gaps and all other news."""
         while event := self.receive():
             # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
-            if event.__class__ is Order and not event.repeat:
+            if event.__class__ is Order and not (event.repeat or event.expired):
                 yield event
 
     def receive(self, timeout_s: float | None = None) -> Event | None:

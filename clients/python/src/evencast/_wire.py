@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from . import _blocks
+from . import _blocks, _conditions
 from ._errors import Rejected
 from ._events import (
     Abandoned,
@@ -32,9 +32,9 @@ _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
-_ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
+_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED = range(0x20, 0x24)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
-_HASHED_ORDER, _AHEAD = range(0x39, 0x3B)
+_HASHED_ORDER, _AHEAD, _CONDITIONS = range(0x39, 0x3C)
 _TAPE = 0x0F
 
 _ARRIVALS = tuple(Arrival)
@@ -63,6 +63,7 @@ class Acknowledgement:
     id: int
     sequence: int
     is_confirmed: bool
+    has_expired: bool = False
 
 
 @dataclass(slots=True)
@@ -109,8 +110,10 @@ def hello(credential: str) -> bytes:
     return _PREAMBLE + _frame(_HELLO, _VERSION.to_bytes(2, "little") + credential.encode())
 
 
-def publish(id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: bool) -> bytes:
-    terms = _frame(_TERMS, _TERMS_BODY.pack(deadline_ns, follows, is_retry))
+def publish(
+    id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: bool, conditions: bytes = b""
+) -> bytes:
+    terms = _frame(_TERMS, _TERMS_BODY.pack(deadline_ns, follows, is_retry) + conditions)
     return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
 
 
@@ -172,7 +175,14 @@ def decode(stream: bytes) -> tuple[list[Message], bytes]:
             end = start + 4 + length
             if end > size:
                 break
-            if message := _decode_other(kind, stream[start + _HEAD.size : end]):
+            if kind == _CONDITIONS:
+                # They are those of the next frame's order, so they wait for it.
+                after = end + 4 + _from_bytes(stream[end : end + 4], "little")
+                if after > size:
+                    break
+                messages.append(_decode_conditional(stream[start + _HEAD.size : end], stream[end:after]))
+                end = after
+            elif message := _decode_other(kind, stream[start + _HEAD.size : end]):
                 messages.append(message)
             start = end
     except (struct.error, IndexError, ValueError) as error:
@@ -180,10 +190,19 @@ def decode(stream: bytes) -> tuple[list[Message], bytes]:
     return messages, stream[start:]
 
 
+def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
+    [order], _ = decode(frame)
+    if not isinstance(order, Order):
+        raise ValueError("conditions have no order")
+    order.expired = bool(conditions[0])
+    order.expires_ns, _ = _conditions.decode(conditions, 1)
+    return order
+
+
 def _decode_other(kind: int, body: bytes) -> Message | None:
-    if kind in (_ACCEPTED, _CONFIRMED):
+    if kind in (_ACCEPTED, _CONFIRMED, _EXPIRED):
         id, sequence = _ACKNOWLEDGEMENT.unpack_from(body)
-        return Acknowledgement(int.from_bytes(id), sequence, kind == _CONFIRMED)
+        return Acknowledgement(int.from_bytes(id), sequence, kind != _ACCEPTED, kind == _EXPIRED)
     if kind == _ORDER:
         publisher, sequence, id, instant_ns, arrived_ns, code = _BARE_ORDER.unpack_from(body)
         data = body[_BARE_ORDER.size :]

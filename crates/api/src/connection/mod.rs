@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
 use mio::{Interest, Token};
 
-use crate::acks::Acks;
+use crate::acks::{Acks, Awaited};
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::credential::Gate;
@@ -166,10 +166,12 @@ impl Connection {
     }
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
-        let has_input = self.take_input(context)?;
+        let mut has_more = self.take_input(context)?;
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
+            let me = context.welcome.node;
+            has_more |= self.acks.expiries.take_turn(me, &context.tape, |message| self.wire.send(&message));
             if self.is_tape_due()
                 && let Some(tape) = &mut self.tape
             {
@@ -193,7 +195,7 @@ impl Connection {
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        Ok(has_input || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+        Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
     }
 
     fn is_tape_due(&self) -> bool {
@@ -250,7 +252,9 @@ impl Connection {
         self.acks.unanswered -= answers.len();
         for answer in answers {
             match answer.outcome {
-                Ok(sequence) => self.acks.expect(answer.id, sequence),
+                Ok(sequence) => {
+                    self.acks.expect(Awaited { sequence, id: answer.id, may_expire: answer.may_expire })
+                }
                 Err(reason) => self.refuse(answer.id, reason, context),
             }
         }

@@ -157,6 +157,8 @@ mod tests {
             arrival: Arrival::OnTime,
             batch: Some(crate::BatchHash(id)),
             repeat: false,
+            expired: false,
+            conditions: Default::default(),
             bytes: "x".into(),
         })
     }

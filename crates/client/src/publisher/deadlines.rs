@@ -56,7 +56,7 @@ impl Deadlines {
 
     pub fn at_node(self, moment: Instant) -> WallTime {
         let wait = moment - self.heard;
-        self.reached + (wait - wait / DRIFT)
+        self.reached + (wait - wait / DRIFT) - (self.heard - moment)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
@@ -82,20 +82,40 @@ impl Entry {
     }
 
     fn send_by(&self) -> Instant {
-        if self.submission.spacing.is_zero() || self.is_in_doubt {
+        if self.is_in_doubt {
             return self.deadline();
         }
-        self.deadline() - ANSWER_TIME.min(self.submission.timeout / 4)
+        let answer_time = if self.submission.spacing.is_zero() { Duration::ZERO } else { ANSWER_TIME };
+        self.before_expiry(self.deadline() - answer_time.min(self.submission.timeout / 4))
+    }
+
+    fn expires(&self) -> Option<Instant> {
+        self.submission.expiry.map(|expiry| self.submitted + expiry)
+    }
+
+    fn before_expiry(&self, moment: Instant) -> Instant {
+        self.expires().map_or(moment, |expires| expires.min(moment))
+    }
+
+    /// No node has it, and none is about to.
+    fn is_unsent(&self) -> bool {
+        self.state == State::Waiting && !self.is_in_doubt
+    }
+
+    fn give_up_at(&self) -> Instant {
+        if self.is_unsent() { self.before_expiry(self.deadline()) } else { self.deadline() }
     }
 
     /// Until when the node may publish it.
     fn take_by(&self) -> Instant {
-        self.submitted + self.submission.timeout.min(SAFE_RETRY_AGE.saturating_sub(self.age))
+        self.before_expiry(
+            self.submitted + self.submission.timeout.min(SAFE_RETRY_AGE.saturating_sub(self.age)),
+        )
     }
 
     /// Why it ends, if it is given up now.
     fn error(&self) -> PublishError {
-        if self.state == State::Waiting && !self.is_in_doubt {
+        if self.is_unsent() {
             self.last_refusal.map_or(PublishError::NotSent, PublishError::Refused)
         } else {
             PublishError::Unknown { id: self.submission.id, last_refusal: self.last_refusal }
@@ -148,6 +168,8 @@ pub struct Ledger {
     connection: u64,
     /// `None` until the connection's first heartbeat.
     deadlines: Option<Deadlines>,
+    /// How far the venue's clock is ahead of the one that deadlines go by.
+    skew_ns: i64,
     run: Run,
     /// How many attempts under each id the connection has yet to accept or refuse. A retry has its first attempt's id.
     unanswered: FxHashMap<OrderId, usize>,
@@ -250,7 +272,9 @@ impl Ledger {
             self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
             let take_by = entry.take_by();
             let deadline = Some(if now < take_by { deadlines.at_node(take_by) } else { WallTime::ZERO });
-            send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry }));
+            let by_venue = |at| deadlines.at_node(at).as_nanos().saturating_add_signed(self.skew_ns);
+            let conditions = Conditions { expires: entry.expires().map(by_venue).map(WallTime::from_nanos) };
+            send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry, conditions }));
             send(Request::Publish { id, order: bytes.clone() });
             (entry.state, run.is_begun, run.last) = (State::InFlight, true, Some(id));
             *self.unanswered.entry(id).or_default() += 1;
@@ -281,6 +305,8 @@ impl Ledger {
                 self.entry(id).into_iter().for_each(|entry| entry.accept(sequence));
             }
             Message::Confirmed { id, sequence } => self.finish(id, Ok(Published { id, sequence })),
+            Message::Expired { id, sequence } => self.finish(id, Err(PublishError::Expired { sequence })),
+            Message::Skew { skew_ns } => self.skew_ns = skew_ns,
             Message::Refused { id, reason } => self.handle_refusal(now, id, reason),
             _ => {}
         }
@@ -327,7 +353,7 @@ impl Ledger {
 
     /// Accepted orders are sent again too: that is how their confirmation reaches the new connection.
     pub fn handle_disconnect(&mut self) {
-        (self.run, self.unanswered, self.deadlines, self.must_reconnect) = Default::default();
+        (self.run, self.unanswered, self.deadlines, self.skew_ns, self.must_reconnect) = Default::default();
         self.connection += 1;
         for (&turn, entry) in &mut self.entries {
             entry.is_in_doubt |= std::mem::replace(&mut entry.state, State::Waiting) != State::Waiting;
@@ -337,7 +363,7 @@ impl Ledger {
 
     pub fn sweep(&mut self, now: Instant) {
         self.run.is_resting = false;
-        let overdue = self.entries.iter().filter(|(_, entry)| entry.deadline() <= now);
+        let overdue = self.entries.iter().filter(|(_, entry)| entry.give_up_at() <= now);
         for turn in Vec::from_iter(overdue.map(|(&turn, _)| turn)) {
             self.give_up(now, turn);
         }

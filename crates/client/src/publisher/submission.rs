@@ -14,6 +14,7 @@ pub struct Submission {
     pub(super) id: OrderId,
     pub(super) bytes: Bytes,
     pub(super) timeout: Duration,
+    pub(super) expiry: Option<Duration>,
     pub(super) spacing: Duration,
     pub(super) is_retry: bool,
 }
@@ -22,6 +23,7 @@ impl Submission {
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
     /// A retry that begins within 90 s so ends while the node still knows its id.
     pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+    pub const MAX_EXPIRY: Duration = Duration::from_secs(86_400);
 
     /// With a new id.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
@@ -29,6 +31,7 @@ impl Submission {
             id: new_id(wall_clock()),
             bytes: bytes.into(),
             timeout: Self::DEFAULT_TIMEOUT,
+            expiry: None,
             spacing: Duration::ZERO,
             is_retry: false,
         }
@@ -48,6 +51,13 @@ impl Submission {
     /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(Self::MAX_TIMEOUT), ..self }
+    }
+
+    /// The order is void unless its time on the tape is at most this long after its submission. That must allow for
+    /// the venue's hold. The wait for the outcome is still the timeout's. Give a retry an expiry too, or it is not
+    /// told that the first attempt has expired.
+    pub fn expires_in(self, expiry: Duration) -> Self {
+        Self { expiry: Some(expiry.min(Self::MAX_EXPIRY)), ..self }
     }
 
     /// How long the next order waits behind this one, so that orders which were held up do not go out in a burst.
@@ -75,6 +85,9 @@ pub enum PublishError {
     /// The order was not published, and never will be.
     #[error("not sent: the node could not be reached")]
     NotSent,
+    /// The order is on the tape, which marks it as void.
+    #[error("expired: the tape has it as sequence {sequence}, but too late to count")]
+    Expired { sequence: u64 },
     /// The order may have been published. [`Submission::retry_of`] finds out.
     #[error("unknown: order {:032x} may have been published{}", id.0, last_word(*last_refusal))]
     Unknown { id: OrderId, last_refusal: Option<Refusal> },

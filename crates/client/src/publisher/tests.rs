@@ -159,7 +159,7 @@ fn a_retry_that_the_node_may_have_forgotten_only_asks() {
     let id = ids::new_id(NODE_TIME);
     let mut late = desk.add(Submission::new("buy").retry_of(id), ids::age(id, NODE_TIME + 151 * SECOND));
     desk.sent();
-    assert_eq!(desk.terms, Terms { deadline: Some(WallTime::ZERO), follows: false, is_retry: true });
+    assert_eq!(desk.terms, Terms { deadline: Some(WallTime::ZERO), is_retry: true, ..Terms::default() });
     desk.refuse(id.0, Refusal::Expired);
     assert_eq!(late.try_recv(), Ok(unknown(id.0, Some(Refusal::Expired))));
 

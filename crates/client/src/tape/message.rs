@@ -3,10 +3,10 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::{NodeId, OrderId, WallTime};
+use evencast_types::{Conditions, NodeId, OrderId, Void, WallTime};
 use serde::Serialize;
 
-use crate::binary::{DecodeError, frame};
+use crate::binary::{DecodeError, frame, get_code, get_conditions, put_code};
 use crate::spelling::{hex_id, order_body};
 
 const TAPING: u8 = 0x40;
@@ -15,6 +15,7 @@ const TOO_OLD: u8 = 0x42;
 const STOPPED: u8 = 0x43;
 const UNREADABLE: u8 = 0x44;
 pub(crate) const KINDS: std::ops::RangeInclusive<u8> = TAPING..=UNREADABLE;
+const VOIDS: [Option<Void>; 2] = [None, Some(Void::Expired)];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -84,6 +85,11 @@ pub struct TapeOrder {
     #[serde(rename = "time_ns")]
     pub time: WallTime,
     pub late: bool,
+    /// An engine must pass over an order that has this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub void: Option<Void>,
+    #[serde(flatten)]
+    pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
 }
@@ -117,6 +123,11 @@ fn put_block(out: &mut Vec<u8>, block: &Block) {
         out.put_u16_le(order.bytes.len() as u16);
         out.put_slice(&order.bytes);
     }
+    for (place, order) in (0..).zip(&block.orders).filter(|(_, it)| !it.conditions.is_none()) {
+        out.put_u32_le(place);
+        put_code(out, &VOIDS, order.void);
+        order.conditions.encode(out);
+    }
 }
 
 pub(crate) fn decode(kind: u8, body: &mut Bytes) -> Result<TapeMessage, DecodeError> {
@@ -136,7 +147,7 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         let mut hash = [0; 32];
         body.try_copy_to_slice(&mut hash).map(|()| BlockHash(hash))
     };
-    Ok(Block {
+    let mut block = Block {
         number,
         end: WallTime::from_nanos(body.try_get_u64_le()?),
         hash: hash(body)?,
@@ -144,7 +155,12 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         roster: body.try_get_u32_le()?,
         more: body.try_get_u8()? != 0,
         orders: (0..body.try_get_u32_le()?).map(|_| get_order(body)).collect::<Result<_, _>>()?,
-    })
+    };
+    while body.has_remaining() {
+        let order = block.orders.get_mut(body.try_get_u32_le()? as usize).ok_or(DecodeError::Value)?;
+        (order.void, order.conditions) = (get_code(body, &VOIDS)?, get_conditions(body)?);
+    }
+    Ok(block)
 }
 
 fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
@@ -155,6 +171,8 @@ fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
         instant: WallTime::from_nanos(body.try_get_u64_le()?),
         time: WallTime::from_nanos(body.try_get_u64_le()?),
         late: body.try_get_u8()? != 0,
+        void: None,
+        conditions: Conditions::NONE,
         bytes: match usize::from(body.try_get_u16_le()?) {
             length if length <= body.len() => body.split_to(length),
             _ => return Err(DecodeError::Short),

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_distance::{Estimator, Probe};
-use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
+use evencast_types::{Conditions, Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
 use rand::Rng;
 
 use crate::admission::assessors::{Assessor, assessors_of};
@@ -247,13 +247,24 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Returns the order's sequence number. A retry with the same id returns the first one's.
     pub fn submit(&mut self, now: Now, id: OrderId, order: &[u8]) -> Result<Sequence, Refusal> {
+        self.submit_with(now, id, order, &Conditions::NONE)
+    }
+
+    /// A retry leaves the first attempt's conditions as they were.
+    pub fn submit_with(
+        &mut self,
+        now: Now,
+        id: OrderId,
+        order: &[u8],
+        conditions: &Conditions,
+    ) -> Result<Sequence, Refusal> {
         self.estimator.handle_demand(now.mono);
         self.judge_waits(now.mono);
         let outcome = self.publisher.ids.find(now.mono, id, order).unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
             let (confirmed, durable) = (self.confirmed, self.durable);
             let (publisher, mut signing) = self.signing(now);
-            publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order)
+            publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order, conditions)
         });
         self.context.counters.orders_refused += u64::from(outcome.is_err());
         outcome

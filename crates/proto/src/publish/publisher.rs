@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Sequence, WallTime};
+use evencast_types::{
+    Conditions, Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Sequence, WallTime,
+};
 
 use crate::admission::cost;
 use crate::admission::pace::{Pace, rate_cost};
@@ -22,7 +24,7 @@ use crate::publish::throttle::Throttle;
 use crate::session::Sessions;
 use crate::store::{Mark, Record, Store};
 use crate::stream::{Checked, Streams};
-use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
+use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, Place, order_bytes};
 
 /// The most orders that a publisher has out that are not final.
 pub const MAX_UNCONFIRMED: u64 = 1 << 18;
@@ -285,6 +287,7 @@ impl Publisher {
         durable: Mark,
         id: OrderId,
         order: &[u8],
+        conditions: &Conditions,
     ) -> Result<Sequence, Refusal> {
         let now = signing.now.mono;
         let sequence = self.first.ok_or(Refusal::CatchingUp)? + u64::from(self.draft.count());
@@ -315,7 +318,7 @@ impl Publisher {
             signing.context.counters.orders_over_ration += 1;
             return Err(Refusal::Overloaded);
         };
-        if !self.draft.has_room(order) {
+        if !self.draft.has_room_with(order, conditions) {
             self.close::<S, L>(signing);
         }
         if self.draft.count() == 0 {
@@ -328,10 +331,10 @@ impl Publisher {
                 &self.planner,
             ));
         }
-        let bytes = order.len() + ORDER_OVERHEAD_BYTES;
+        let bytes = order_bytes(order, conditions);
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
         self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
-        self.draft.push(id, order);
+        self.draft.push_with(id, order, conditions);
         self.ids.insert(now, id, order, sequence);
         Ok(sequence)
     }

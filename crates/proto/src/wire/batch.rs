@@ -1,7 +1,7 @@
 //! A batch: some orders of one publisher, signed and chained to the batch before.
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, PublicKey, Roster, Sequence, WallTime};
+use evencast_types::{Conditions, MAX_ORDER_BYTES, NodeId, OrderId, PublicKey, Roster, Sequence, WallTime};
 
 use crate::crypto::{Hash, SecretKey, Signature, Suite};
 
@@ -11,6 +11,13 @@ pub const ORDER_OVERHEAD_BYTES: usize = 18;
 /// What a batch takes beyond its orders: its header and its signature.
 pub const BATCH_OVERHEAD_BYTES: usize = HEADER_BYTES + 64;
 const HEADER_BYTES: usize = 60;
+/// Set in an order's length if its conditions come before its bytes.
+const CONDITIONAL: u16 = 1 << 15;
+
+/// What an order takes in a batch.
+pub fn order_bytes(order: &[u8], conditions: &Conditions) -> usize {
+    ORDER_OVERHEAD_BYTES + order.len() + if conditions.is_none() { 0 } else { conditions.encoded_bytes() }
+}
 
 /// A place in a publisher's chain: just after the batch with this end and hash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -147,6 +154,7 @@ impl Receipt {
 pub struct Order<'a> {
     pub sequence: Sequence,
     pub id: OrderId,
+    pub conditions: Conditions,
     pub bytes: &'a [u8],
 }
 
@@ -166,7 +174,7 @@ impl Batch {
         let header = Header::decode(&mut &bytes[..])?;
         let mut orders = bytes.get(BATCH_OVERHEAD_BYTES..)?;
         for _ in 0..header.count {
-            next_order(&mut orders)?;
+            next_order(&mut orders, Sequence::ZERO)?;
         }
         orders.is_empty().then_some(Self { header, bytes })
     }
@@ -181,9 +189,7 @@ impl Batch {
 
     pub fn orders(&self) -> impl Iterator<Item = Order<'_>> {
         let mut rest = &self.bytes[BATCH_OVERHEAD_BYTES..];
-        (self.header.first.0..)
-            .map(Sequence)
-            .map_while(move |sequence| next_order(&mut rest).map(|(id, bytes)| Order { sequence, id, bytes }))
+        (self.header.first.0..).map(Sequence).map_while(move |sequence| next_order(&mut rest, sequence))
     }
 
     /// The same batch under another signature. Its hash, and so its place in the chain, stay.
@@ -204,11 +210,14 @@ impl Batch {
     }
 }
 
-fn next_order<'a>(bytes: &mut &'a [u8]) -> Option<(OrderId, &'a [u8])> {
+#[inline]
+fn next_order<'a>(bytes: &mut &'a [u8], sequence: Sequence) -> Option<Order<'a>> {
     let id = OrderId(bytes.try_get_u128_le().ok()?);
-    let length = usize::from(bytes.try_get_u16_le().ok()?);
+    let word = bytes.try_get_u16_le().ok()?;
+    let conditions = if word & CONDITIONAL == 0 { Conditions::NONE } else { Conditions::decode(bytes)? };
+    let length = usize::from(word & !CONDITIONAL);
     let order = bytes.split_off(..length).filter(|_| length <= MAX_ORDER_BYTES)?;
-    Some((id, order))
+    Some(Order { sequence, id, conditions, bytes: order })
 }
 
 /// The orders of a batch that is not yet signed.
@@ -229,14 +238,27 @@ impl Draft {
     }
 
     pub fn has_room(&self, order: &[u8]) -> bool {
+        self.has_room_with(order, &Conditions::NONE)
+    }
+
+    pub fn has_room_with(&self, order: &[u8], conditions: &Conditions) -> bool {
         order.len() <= MAX_ORDER_BYTES
-            && self.batch_bytes() + ORDER_OVERHEAD_BYTES + order.len() <= MAX_BATCH_BYTES
+            && self.batch_bytes() + order_bytes(order, conditions) <= MAX_BATCH_BYTES
     }
 
     pub fn push(&mut self, id: OrderId, order: &[u8]) {
-        assert!(self.has_room(order));
+        self.push_with(id, order, &Conditions::NONE);
+    }
+
+    pub fn push_with(&mut self, id: OrderId, order: &[u8], conditions: &Conditions) {
+        assert!(self.has_room_with(order, conditions));
         self.orders.put_u128_le(id.0);
-        self.orders.put_u16_le(order.len() as u16);
+        if conditions.is_none() {
+            self.orders.put_u16_le(order.len() as u16);
+        } else {
+            self.orders.put_u16_le(order.len() as u16 | CONDITIONAL);
+            conditions.encode(&mut self.orders);
+        }
         self.orders.put_slice(order);
         self.count += 1;
     }

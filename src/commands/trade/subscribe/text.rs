@@ -7,6 +7,7 @@ use evencast_client::{Arrival, Event, Fairness, Health, Order};
 /// Another member wrote the order, so nothing in it may reach the terminal as a control character.
 pub fn print_order(order: &Order, out: &mut impl Write) -> io::Result<()> {
     let arrival = match order.arrival {
+        _ if order.expired => "expired",
         Arrival::OnTime => "on_time",
         Arrival::Late => "late",
         Arrival::Repaired => "repaired",

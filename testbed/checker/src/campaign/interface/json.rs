@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 /// `None` for a hello, which a WebSocket says in its headers.
 pub fn request(request: &Request) -> Option<Value> {
     Some(match request {
-        Request::Terms(Terms { deadline, follows, is_retry }) => {
+        Request::Terms(Terms { deadline, follows, is_retry, .. }) => {
             json!({ "type": "terms", "deadline_ns": deadline, "follows": follows, "retry": is_retry })
         }
         Request::Publish { id, order } => {
@@ -56,6 +56,8 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             arrival: field(object, "arrival")?,
             batch: field(object, "batch")?,
             repeat: object["repeat"] == true,
+            expired: false,
+            conditions: Default::default(),
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),
         "gap" => event(Event::Gap { publisher: publisher()?, from: number("from")?, to: number("to")? }),

@@ -112,7 +112,7 @@ impl Writer {
             Ok(confirmed) => Step::Confirmed(confirmed.sequence),
             Err(PublishError::Refused(reason)) => Step::Refused(reason),
             Err(PublishError::NotSent) => Step::NotSent,
-            Err(PublishError::Unknown { .. }) => Step::Unknown,
+            Err(_) => Step::Unknown,
         }
     }
 }
