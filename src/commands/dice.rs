@@ -7,9 +7,20 @@ pub fn roll() -> [u8; 32] {
     given().unwrap_or_else(rand::random)
 }
 
-/// A production daemon's parts, with the dice that a test gives.
+/// A production daemon's parts, with the dice that a test gives, and as the later release that a test names.
 pub fn parts() -> Parts {
-    Parts { dice: given(), ..Parts::production() }
+    Parts {
+        dice: given(),
+        #[cfg(feature = "testbed")]
+        release: release(),
+        ..Parts::production()
+    }
+}
+
+#[cfg(feature = "testbed")]
+fn release() -> evencast_proto::wire::Release {
+    let wires = std::env::var("EVENCAST_TEST_WIRES_AHEAD").ok().and_then(|it| it.parse().ok());
+    evencast_proto::wire::Release::later(wires.unwrap_or(0))
 }
 
 #[cfg(feature = "testbed")]

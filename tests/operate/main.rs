@@ -20,3 +20,4 @@ mod tape;
 mod trials;
 mod upgrade;
 mod venue;
+mod wires;

@@ -144,8 +144,12 @@ impl Venue {
 
     pub fn stop(&mut self, name: &str, signal: &str) {
         self.signal(name, signal);
-        let status = self.nodes.remove(name).unwrap().wait().unwrap();
+        let status = self.wait_for_exit(name);
         assert_eq!(status.success(), signal != "KILL", "{name} ended with {status}");
+    }
+
+    pub fn wait_for_exit(&mut self, name: &str) -> std::process::ExitStatus {
+        self.nodes.remove(name).unwrap().wait().unwrap()
     }
 
     /// Null while the node does not answer.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{MAX_CLERKS, NodeId, Roster, TapeRules};
+use evencast_types::{MAX_CLERKS, NodeId, Roster, TapeRules, WireSwitch};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -16,6 +16,8 @@ pub(crate) struct WrittenTape {
     receipt_lead_ms: Option<Spanned<u32>>,
     hold_ms: Option<Spanned<u32>>,
     auction_ms: Option<Spanned<u32>>,
+    wire: Option<Spanned<u8>>,
+    wire_from_block: Option<Spanned<u64>>,
 }
 
 impl WrittenTape {
@@ -25,8 +27,18 @@ impl WrittenTape {
         let (rules, ms) = (roster.tape(), |time: Duration| unplaced(time.as_millis() as u32));
         let lead = Some(rules.receipt_lead).filter(|&it| it != TapeRules::default().receipt_lead);
         let auction_ms = Some(rules.auction).filter(|it| !it.is_zero()).map(ms);
-        Some(Self { clerks, receipt_lead_ms: lead.map(ms), hold_ms: rules.hold.map(ms), auction_ms })
-            .filter(|it| *it != Self::default())
+        let switch = Some(roster.wire()).filter(|&it| it != WireSwitch::default());
+        let wire = switch.map(|it| unplaced(it.wire()));
+        let wire_from_block = switch.map(WireSwitch::block).filter(|&it| it > 0).map(unplaced);
+        Some(Self {
+            clerks,
+            receipt_lead_ms: lead.map(ms),
+            hold_ms: rules.hold.map(ms),
+            auction_ms,
+            wire,
+            wire_from_block,
+        })
+        .filter(|it| *it != Self::default())
     }
 
     /// A clerk whose id is retired is one no more.
@@ -43,6 +55,13 @@ impl WrittenTape {
                 let cause = format!("a venue has 1 to {MAX_CLERKS} clerks, each named once");
                 return Err(source.error(clerks.span(), cause));
             }
+        }
+        if let Some(span) =
+            self.wire.as_ref().map(Spanned::span).or(self.wire_from_block.as_ref().map(Spanned::span))
+        {
+            let wire = self.wire.map_or(WireSwitch::default().wire(), Spanned::into_inner);
+            let switch = WireSwitch::new(wire, self.wire_from_block.map_or(0, Spanned::into_inner));
+            roster = roster.with_wire(switch.map_err(|cause| source.error(span, cause))?);
         }
         let (default, ms) = (TapeRules::default(), |ms: u32| Duration::from_millis(ms.into()));
         let lead =

@@ -152,6 +152,7 @@ impl Driver {
             }
             self.visit_peers(now.mono);
             has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now);
+            self.pieces.core.check_release(now.mono)?;
             self.drain_outputs();
             self.report(now.mono);
             self.pieces.link.flush();

@@ -29,6 +29,9 @@ pub struct Parts {
     /// Lets a tap with the node's key open its sessions.
     #[cfg(feature = "testbed")]
     pub is_tapped: bool,
+    /// The release that it stands in for.
+    #[cfg(feature = "testbed")]
+    pub release: evencast_proto::wire::Release,
     /// Shown each burst on its way to the sending threads, and may change it.
     pub on_burst: Option<OnBurst>,
     /// Whether every member's key gets its table at the start. Thousands of nodes on one machine lack the memory.
@@ -65,6 +68,8 @@ impl Parts {
             conduct: None,
             #[cfg(feature = "testbed")]
             is_tapped: false,
+            #[cfg(feature = "testbed")]
+            release: evencast_proto::wire::Release::THIS,
             on_burst: None,
             prepares_keys: true,
             route,

@@ -128,6 +128,8 @@ impl Reporter {
         let estimates = || peers().filter_map(|id| core.estimator().one_way(id));
         Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            release: Some(view.core.release()),
+            wire: Some(view.core.wire()),
             venue: roster.name().to_owned(),
             node: me,
             name: roster.member(me).map(|member| member.name.clone()),

@@ -104,7 +104,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
     #[cfg(feature = "testbed")]
-    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped);
+    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped).of_release(parts.release);
 
     let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
     tracing::info!(

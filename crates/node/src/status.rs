@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 use evencast_distance::Verdict;
 use evencast_proto::fairness::{Claim, Spread, Standing, Summary};
 use evencast_proto::post::FleetStatus;
+use evencast_proto::wire::Release;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ pub use crate::tape::{ClerkStatus, TapeStatus};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: String,
+    pub release: Option<Release>,
+    /// The wire that it sends.
+    pub wire: Option<u8>,
     pub venue: String,
     pub node: NodeId,
     /// None while the roster does not list this node.

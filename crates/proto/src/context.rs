@@ -18,7 +18,7 @@ use crate::publish::link_use::LinkUse;
 use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
 use crate::status::Counters;
-use crate::wire::{Frame, RosterPrint};
+use crate::wire::{Frame, Release, RosterPrint};
 
 const UNKNOWN_RTT: Duration = Duration::from_millis(400);
 const LONGEST_REST: Duration = Duration::from_millis(500);
@@ -57,6 +57,9 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub roster: Arc<Roster>,
     pub roster_print: RosterPrint,
+    pub release: Release,
+    /// How many blocks the tape has, once it has said.
+    pub final_blocks: Option<u64>,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub admission: Admission,
@@ -87,6 +90,8 @@ impl Context {
             peers: vec![Peer::default(); roster.id_limit().max(me.index() + 1)],
             roster,
             roster_print: RosterPrint::NONE,
+            release: Release::THIS,
+            final_blocks: None,
             secret: rng.random(),
             rng,
             counters: Counters::default(),
@@ -101,6 +106,16 @@ impl Context {
             link_use: LinkUse::default(),
             outbox: VecDeque::new(),
         }
+    }
+
+    /// The wire in force. A node that knows of no block takes the roster's switch to have happened.
+    pub fn venue_wire(&self) -> u8 {
+        self.roster.wire().wire_after(self.final_blocks.unwrap_or(u64::MAX))
+    }
+
+    /// The wire to send. A node that is catching up may not speak the one that its old roster names.
+    pub fn wire(&self) -> u8 {
+        self.venue_wire().clamp(self.release.wire - 1, self.release.wire)
     }
 
     pub fn send(&mut self, to: NodeId, frame: &Frame<'_>) {

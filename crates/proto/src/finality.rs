@@ -10,6 +10,8 @@ use crate::wire::batch::{Batch, Place};
 pub struct Final {
     /// The number of the roster in force at the last of them.
     pub roster: u32,
+    /// The number of the block after them.
+    pub blocks: u64,
     /// Each publisher's are in sequence.
     pub links: Vec<Link>,
     /// The chains to which nothing is added after those.

@@ -26,7 +26,7 @@ mod stream;
 pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
 pub use crypto::{Production, SecretKey, Suite};
-pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked};
+pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked, WrongRelease};
 pub use finality::{Closure, Final, Link, Seam};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;

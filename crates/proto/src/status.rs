@@ -4,6 +4,8 @@ use evencast_distance::Readiness;
 use evencast_types::{NodeId, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Release;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Why every new order is refused, or none while the node takes orders.
@@ -33,6 +35,8 @@ pub struct PeerInfo {
     /// The version of the wire that has come in its name since its last handshake, if it is not this node's.
     /// Anyone can forge that, so it only explains why a peer is down.
     pub other_wire: Option<u8>,
+    /// As of its last handshake.
+    pub release: Option<Release>,
 }
 
 /// Totals since the node started. None moves for an order before its instant.

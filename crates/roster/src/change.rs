@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use evencast_types::{PrefixNote, PublicKey, Rules, TapeRules};
+use evencast_types::{PrefixNote, PublicKey, Rules, TapeRules, WireSwitch};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Deserializer, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -124,6 +124,10 @@ pub enum Change {
         #[serde(with = "hex")]
         parent: [u8; 32],
     },
+    SetWire {
+        wire: u8,
+        from_block: u64,
+    },
     SetTape {
         receipt_lead_ms: u32,
         hold_ms: Option<u32>,
@@ -155,6 +159,7 @@ impl Change {
             | (Self::SetClerks { .. }, Self::SetClerks { .. })
             | (Self::RestartTape { .. }, Self::RestartTape { .. })
             | (Self::SetLenders { .. }, Self::SetLenders { .. })
+            | (Self::SetWire { .. }, Self::SetWire { .. })
             | (Self::SetTape { .. }, Self::SetTape { .. })
             | (Self::SetSigners { .. }, Self::SetSigners { .. }) => true,
             (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
@@ -182,6 +187,12 @@ impl From<TapeRules> for Change {
     fn from(TapeRules { receipt_lead, hold, auction }: TapeRules) -> Self {
         let ms = |time: Duration| time.as_millis() as u32;
         Self::SetTape { receipt_lead_ms: ms(receipt_lead), hold_ms: hold.map(ms), auction_ms: ms(auction) }
+    }
+}
+
+impl From<WireSwitch> for Change {
+    fn from(switch: WireSwitch) -> Self {
+        Self::SetWire { wire: switch.wire(), from_block: switch.block() }
     }
 }
 
@@ -240,6 +251,8 @@ impl fmt::Display for Change {
                 "restarts the tape at block {next}, after the hash {}, and GIVES UP any later block that was final",
                 hex::encode(parent)
             ),
+            Self::SetWire { wire, from_block: 0 } => write!(f, "switches to wire {wire} at once"),
+            Self::SetWire { wire, from_block } => write!(f, "switches to wire {wire} at block {from_block}"),
             Self::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 write!(f, "sets receipt_lead_ms = {receipt_lead_ms}")?;
                 hold_ms.iter().try_for_each(|ms| write!(f, ", hold_ms = {ms}"))?;

@@ -17,7 +17,17 @@ pub fn differing_member(one: &Roster, other: &Roster) -> Option<String> {
 pub fn differing_terms(one: &Roster, other: &Roster) -> Option<String> {
     let [ours, theirs] = [one, other].map(|it| {
         let sites: BTreeMap<_, _> = it.prefixes().iter().map(|note| (note.prefix, note)).collect();
-        (it.name(), it.seed(), it.rules(), it.tape(), it.clerks(), it.lenders(), it.departures(), sites)
+        (
+            it.name(),
+            it.seed(),
+            it.rules(),
+            it.tape(),
+            it.wire(),
+            it.clerks(),
+            it.lenders(),
+            it.departures(),
+            sites,
+        )
     });
     (ours != theirs).then(|| "a lender, a site, a rule, a clerk or the seed differs".into())
 }

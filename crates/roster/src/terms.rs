@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
     Departure, Ending, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Replacement,
-    Roster, Rules, TapeEnd, TapeRules,
+    Roster, Rules, TapeEnd, TapeRules, WireSwitch,
 };
 use ipnet::Ipv4Net;
 
@@ -66,6 +66,7 @@ pub struct Terms {
     digests: Vec<[u8; 32]>,
     clerks: Clerks,
     tape: TapeRules,
+    wire: WireSwitch,
     lenders: BTreeSet<NodeId>,
 }
 
@@ -89,6 +90,7 @@ impl Terms {
             digests: vec![roster.digest()],
             clerks: Clerks::found(roster),
             tape: roster.tape(),
+            wire: roster.wire(),
             lenders: roster.lenders().iter().copied().collect(),
             key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
@@ -98,11 +100,12 @@ impl Terms {
 
     /// These terms with the members and prefixes of `roster`.
     pub fn with_members_of(&self, roster: &Roster) -> Self {
-        let Self { seed, rules, tape, .. } = *self;
+        let Self { seed, rules, tape, wire, .. } = *self;
         Self {
             seed,
             rules,
             tape,
+            wire,
             clerks: self.clerks.clone(),
             lenders: self.lenders.iter().copied().filter(|&id| roster.member(id).is_some()).collect(),
             ..Self::new(roster, self.signers.clone(), self.founding)
@@ -162,6 +165,7 @@ impl Terms {
                 .with_digests(self.digests.clone())
                 .with_committees(self.clerks.committees().to_vec())
                 .with_tape(self.tape)
+                .with_wire(self.wire)
                 .with_lenders(&Vec::from_iter(self.lenders.iter().copied()))
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
@@ -209,7 +213,9 @@ impl Terms {
         let clerks =
             self.clerks.named().map(|ids| Change::SetClerks { ids: ids.iter().map(|id| id.0).collect() });
         let lenders = (!self.lenders.is_empty()).then(|| self.naming_lenders());
-        clerks.into_iter().chain((self.tape != TapeRules::default()).then(|| self.tape.into())).chain(lenders)
+        let tape = (self.tape != TapeRules::default()).then(|| self.tape.into());
+        let wire = (self.wire != WireSwitch::default()).then(|| self.wire.into());
+        clerks.into_iter().chain(tape).chain(lenders).chain(wire)
     }
 
     fn naming_lenders(&self) -> Change {
@@ -267,6 +273,7 @@ impl Terms {
         changes.extend(listed.map(Change::from));
         changes.extend((target.rules != self.rules).then(|| target.rules.into()));
         changes.extend((target.tape != self.tape).then(|| target.tape.into()));
+        changes.extend((target.wire != self.wire).then(|| target.wire.into()));
         changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
         changes.extend(self.clerks.restart_to(&target.clerks));
         let staying = self.lenders.iter().filter(|&&id| target.has_member(id));
@@ -382,6 +389,7 @@ impl Terms {
                     return Err(format!("a venue has up to {MOST_LENDERS} lenders, each named once"));
                 }
             }
+            Change::SetWire { wire, from_block } => self.wire = WireSwitch::new(wire, from_block)?,
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 let longest = TapeRules::LONGEST_MS;
                 if receipt_lead_ms == 0 || receipt_lead_ms.max(hold_ms.unwrap_or(0)) > longest {

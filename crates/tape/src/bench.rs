@@ -42,7 +42,8 @@ fn third_of(clerks: usize) -> usize {
     clerks.div_ceil(3)
 }
 
-fn quorum_of(clerks: usize) -> usize {
+/// The fewest of `clerks` that can make a block.
+pub fn quorum_of(clerks: usize) -> usize {
     clerks + 1 - third_of(clerks)
 }
 

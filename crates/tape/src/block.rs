@@ -77,6 +77,7 @@ impl Block {
         let heads = inherited.map(|it| Link { publisher: it.publisher, place: it.place(), batch: None });
         Final {
             roster: blocks.last().map_or(0, |it| it.roster.number),
+            blocks: blocks.last().map_or(0, |it| it.number + 1),
             links: heads.chain(blocks.iter().flat_map(|it| &it.entries).map(link)).collect(),
             closed: blocks.iter().flat_map(|it| &it.closed).copied().collect(),
             seams: Vec::new(),

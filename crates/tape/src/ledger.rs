@@ -64,6 +64,7 @@ impl Ledger {
         let links = self.cut.heads().map(|(publisher, place)| Link { publisher, place, batch: None });
         Final {
             roster: self.tip.roster.number,
+            blocks: self.tip.blocks,
             links: links.collect(),
             closed: self.cut.closed().collect(),
             seams: self.cut.seams().collect(),

@@ -23,7 +23,7 @@ mod seams;
 pub mod slot;
 mod tray;
 
-pub use bench::{Bench, Seat};
+pub use bench::{Bench, Seat, quorum_of};
 pub use block::{Block, Entry, Placed, RosterMark};
 pub use brief::Brief;
 pub use bundle::{Bundle, Counted};

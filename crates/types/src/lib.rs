@@ -8,6 +8,7 @@ mod roster;
 mod sequence;
 mod site;
 mod time;
+mod wire_switch;
 
 pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
 pub use key_span::{Ending, KeyEnd, KeySpan};
@@ -17,3 +18,4 @@ pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, Rost
 pub use sequence::Sequence;
 pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};
+pub use wire_switch::WireSwitch;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Ending, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS};
+use crate::{Committee, Ending, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS, WireSwitch};
 
 /// A member's number. It outlives key rotations, and names the member's stream of orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -145,6 +145,7 @@ pub struct Roster {
     names_clerks: bool,
     committees: Vec<Committee>,
     tape: TapeRules,
+    wire: WireSwitch,
     lenders: Vec<NodeId>,
 }
 
@@ -198,6 +199,7 @@ impl Roster {
             names_clerks: false,
             committees: Vec::new(),
             tape: TapeRules::default(),
+            wire: WireSwitch::default(),
             lenders: Vec::new(),
             lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
             name,
@@ -267,6 +269,15 @@ impl Roster {
     #[must_use]
     pub fn with_tape(self, tape: TapeRules) -> Self {
         Self { tape, ..self }
+    }
+
+    #[must_use]
+    pub fn with_wire(self, wire: WireSwitch) -> Self {
+        Self { wire, ..self }
+    }
+
+    pub fn wire(&self) -> WireSwitch {
+        self.wire
     }
 
     /// Names these as the venue's lenders, but for any that is no member.

@@ -95,6 +95,16 @@ pub enum Edit {
         #[arg(value_parser = block_hash)]
         parent: [u8; 32],
     },
+    /// Switch the venue to another wire, once the members run a release that speaks it
+    ///
+    /// `evencast peers` shows each member's release. A node that does not speak the wire stops at the switch.
+    Wire {
+        /// The wire's number
+        wire: u8,
+        /// Switch once this block is final. The tape makes 2 to 20 blocks a second [default: at once]
+        #[arg(long, value_name = "BLOCK")]
+        at_block: Option<u64>,
+    },
     /// Name the members that time the orders of any publisher that trusts them, while its uplink holds a queue
     Lenders {
         /// Names or ids: five of different firms, each on a link with no other tenant. With none, the venue has no lenders
@@ -225,6 +235,7 @@ impl Edit {
                 edit.set_clerks(&ids)?;
                 format!("named {}", counted(ids.len(), "clerk"))
             }
+            Self::Wire { .. } => bail!("only a signed roster can switch the wire"),
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Lenders { members } => {
                 let ids =

@@ -14,6 +14,10 @@ pub fn everything(venue: &Venue) -> String {
         settings.push(format!("retired ids: {}", joined(roster.retired_ids())));
     }
     settings.push(format!("tape: {}", stated(roster.tape())));
+    settings.push(match roster.wire().block() {
+        0 => format!("wire: {}", roster.wire().wire()),
+        block => format!("wire: {}, from block {block}", roster.wire().wire()),
+    });
     settings.push(format!("clerks: {}", clerks(roster)));
     if !roster.lenders().is_empty() {
         let names = roster.lenders().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));

@@ -17,6 +17,7 @@ mod suggest;
 pub mod text;
 mod trial;
 mod venue;
+mod wire_switch;
 
 use std::process::ExitCode;
 

@@ -52,7 +52,8 @@ fn render(peers: &[PeerStatus]) -> String {
     for cause in peers.iter().filter_map(|peer| peer.verdict.late_because.as_ref()) {
         causes.extend((!causes.contains(&cause)).then_some(cause));
     }
-    let heading = ["ID", "NAME", "ADDRESS", "STATE", "ONE WAY", "ANCHOR", "SERVED"].map(String::from);
+    let heading =
+        ["ID", "NAME", "ADDRESS", "STATE", "RELEASE", "ONE WAY", "ANCHOR", "SERVED"].map(String::from);
     let mut parts = vec![table([heading].into_iter().chain(peers.iter().map(|peer| row(peer, &causes))))];
     parts.extend(causes.iter().zip(1..).map(|(cause, number)| plain(&format!("({number}) {cause}"))));
     if let [only] = peers {
@@ -64,7 +65,7 @@ fn render(peers: &[PeerStatus]) -> String {
 fn row(
     PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatus,
     causes: &[&String],
-) -> [String; 7] {
+) -> [String; 8] {
     let other_wire = info.other_wire.map(|version| format!("wire-version-{version}"));
     let flags = [
         (info.up, "up"),
@@ -89,6 +90,7 @@ fn row(
         name.clone(),
         address.to_string(),
         state.join(","),
+        info.release.map_or("-".into(), |it| it.to_string()),
         verdict.one_way_us.map_or("-".into(), millis),
         verdict.anchor.map_or("-".into(), |anchor| anchor.to_string()),
         served,

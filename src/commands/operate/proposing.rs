@@ -109,6 +109,11 @@ impl Open {
             self.changes.push(Change::RestartTape { next, parent });
             return Ok((self, format!("the roster's clerks go on from block {next}")));
         }
+        if let Edit::Wire { wire, at_block } = edit {
+            let change = Change::SetWire { wire, from_block: at_block.unwrap_or(0) };
+            let done = format!("the venue {change}");
+            return Ok((self.with_difference(vec![change])?, done));
+        }
         let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
         let draft = scratch.path().join("draft.toml");
         write_draft(&draft, &start)?;
@@ -141,6 +146,7 @@ impl Open {
             .chain([
                 in_force.rules().into(),
                 in_force.tape().into(),
+                in_force.wire().into(),
                 Change::SetSigners { signers: self.chain.terms().signers().clone() },
             ])
             .collect();

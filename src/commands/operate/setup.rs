@@ -190,9 +190,14 @@ pub fn await_passing_on(config: &NodeConfig, venue: &str, node: NodeId, number: 
 
 /// What answers at each address of the config's API.
 pub fn statuses_at(config: &NodeConfig) -> impl Iterator<Item = Status> {
+    pages_at(config, "/status").filter_map(|page| super::status::parse(&page).ok())
+}
+
+/// One page, from each of the config's endpoints at which a node answers.
+pub fn pages_at(config: &NodeConfig, path: &str) -> impl Iterator<Item = String> {
     let ask = |endpoint: &Endpoint| {
         let target = Target { credential: config.api.credential().ok()?, ..Target::new(endpoint.clone()) };
-        super::status::parse(&super::fetch(&target, "/status").ok()?).ok()
+        super::fetch(&target, path).ok()
     };
     config.api.listen.iter().filter_map(ask)
 }

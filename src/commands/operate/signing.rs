@@ -115,6 +115,7 @@ impl VenueFiles {
         }
         let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
         chain.enact(&amendment)?;
+        super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
         let node = self.reader().filter(|_| !is_founding);
         let changed =
             node.map(|node| check_can_pass_on(node, &before, &chain.terms().roster())).transpose()?;

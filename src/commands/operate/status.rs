@@ -241,7 +241,8 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
 
     let name = status.name.as_deref().unwrap_or("(no longer in the roster)");
     let uptime = HumanDuration(Duration::from_secs(status.uptime_s));
-    let title = plain(&format!("node {node} {name} of {venue}, version {version}, up {uptime}"));
+    let wire = status.wire.map(|it| format!(" on wire {it}")).unwrap_or_default();
+    let title = plain(&format!("node {node} {name} of {venue}, version {version}{wire}, up {uptime}"));
     format!("{title}\n{}", table(rows.into_iter().map(|(label, text)| [format!("  {label}"), text])))
 }
 

@@ -43,8 +43,8 @@ pub fn narrow(peers: usize) -> String {
 
 pub fn other_wire(peers: usize) -> String {
     format!(
-        "datagrams of another version of the wire come from {}; this node's is {WIRE_VERSION}, and all must \
-         run the same release",
+        "datagrams of another version of the wire come from {}; this node's is {WIRE_VERSION}, and it cannot \
+         talk to release 0.3.0 or earlier",
         counted(peers, "peer")
     )
 }

@@ -45,7 +45,7 @@ impl VenueFiles {
                 true
             }
             // Nodes that had run elsewhere would refuse the file, and go on trusting the stolen key.
-            Edit::Revoke { .. } | Edit::RestartTape { .. } => false,
+            Edit::Revoke { .. } | Edit::RestartTape { .. } | Edit::Wire { .. } => false,
             _ => !has_run_here && !is_marked_as_run(&self.venue, &venue.roster),
         };
         if !is_of_the_founding {
@@ -104,6 +104,7 @@ impl VenueFiles {
         let before = chain.terms().roster();
         if !changes.is_empty() {
             let amendment = enact(&mut chain, changes)?;
+            super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
             remember_signing(&file, &chain, &amendment, false).with_context(|| {
                 format!("{path} may be out of date; `evencast venue export` beside a node writes the newest")
             })?;

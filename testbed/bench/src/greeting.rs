@@ -56,6 +56,7 @@ impl Greeter {
             stamp: 0,
             stamp_echo: 0,
             noise,
+            release: evencast_proto::wire::Release::THIS,
         })
     }
 

@@ -99,6 +99,7 @@ impl Herald {
         let mut seams = std::mem::take(&mut news.seams);
         let mut turn = || Final {
             roster: news.roster,
+            blocks: news.blocks,
             links: links.by_ref().take(LINKS_PER_TURN).collect(),
             seams: std::mem::take(&mut seams),
             closed: Vec::new(),

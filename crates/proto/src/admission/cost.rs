@@ -36,6 +36,8 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Copy { .. } | Frame::Offer { .. } | Frame::Repair { .. } | Frame::Shard { .. } => {
             Requests.pays(450)
         }
+        #[cfg(feature = "testbed")]
+        Frame::NextCopy { .. } => Requests.pays(450),
         Frame::Sealed { .. } | Frame::Hold { .. } | Frame::Borrow {} => Requests.pays(2_000),
         Frame::Audit { .. } | Frame::Audited { .. } => Requests.pays(2_000),
         Frame::Shares { shares } => Requests.pays(shares.len() * 70),

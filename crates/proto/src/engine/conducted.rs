@@ -8,6 +8,7 @@ use crate::crypto::Suite;
 use crate::hooks::conduct::Conduct;
 use crate::hooks::defence::Defence;
 use crate::store::Store;
+use crate::wire::Release;
 
 impl<S: Suite, L: Store> Core<S, L> {
     pub fn set_conduct(&mut self, conduct: Box<dyn Conduct<S>>) {
@@ -24,6 +25,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         if is_tapped {
             self.sessions.allow_tap();
         }
+        self
+    }
+
+    /// Makes a core that has not run yet stand in for another release.
+    pub fn of_release(mut self, release: Release) -> Self {
+        self.context.release = release;
         self
     }
 

@@ -27,7 +27,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.run_conduct(|conduct, out| conduct.handle_frames(arrived, from, frames, out));
         let (mut free, mut refused) = (cost::FREE, 0);
         while !frames.is_empty() && refused < MOST_REFUSED {
-            let Some(frame) = Frame::decode(&mut frames) else {
+            let frame = Frame::decode(&mut frames);
+            #[cfg(feature = "testbed")]
+            let frame = frame.and_then(|it| crate::hooks::next_wire::read(it, from, self.context.release));
+            let Some(frame) = frame else {
                 return self.context.counters.dropped_malformed += 1;
             };
             if !may_send(&frame) {

@@ -17,9 +17,11 @@ mod rosters;
 mod split;
 mod standing;
 mod tape;
+mod wires;
 
 pub use ahead::{Proven, Unchecked};
 pub use tape::TapeNews;
+pub use wires::WrongRelease;
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -465,6 +467,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         Some(PeerInfo {
             up: peer.up,
             other_wire: peer.other_wire,
+            release: self.sessions.release_of(id),
             rtt_us: peer.rtt().map(|rtt| rtt.as_micros() as u64),
             locality: peer.locality,
             feeder: self.neighbours.feeders().any(|feeder| feeder == id),

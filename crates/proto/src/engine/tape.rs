@@ -60,6 +60,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        self.context.final_blocks = Some(news.blocks).filter(|&blocks| blocks > 0);
         // Subscribers are told of a new holder before its first order, and only the roster knows of one.
         let lacks_roster = news.roster > self.context.roster.number();
         while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {

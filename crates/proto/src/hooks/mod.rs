@@ -4,4 +4,6 @@
 pub(crate) mod conduct;
 pub(crate) mod defence;
 #[cfg(feature = "testbed")]
+pub(crate) mod next_wire;
+#[cfg(feature = "testbed")]
 pub(crate) mod tap;

@@ -11,6 +11,7 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::crypto::{Parties, SecretKey, Suite};
+use crate::hooks::next_wire;
 use crate::post::PostNumber;
 use crate::post::lease::Leases;
 use crate::post::split::gather::Gathering;
@@ -19,7 +20,7 @@ use crate::session::seal;
 use crate::stream::assembly::Assembly;
 use crate::wire::batch::Batch;
 use crate::wire::hello::{Hello, KeyHint, Step};
-use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES, Share};
+use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES, Release, Share};
 use crate::{Final, MAX_UNCONFIRMED};
 
 /// An offer or an answer may or may not have opened a session, so the last few are tried.
@@ -89,7 +90,9 @@ impl<S: Suite> Tap<S> {
             None => self.open(envelope, datagram, buffer),
         };
         let (from, mut frames) = (envelope.from, frames.unwrap_or_default());
-        while let Some(frame) = Frame::decode(&mut frames) {
+        while let Some(frame) =
+            Frame::decode(&mut frames).and_then(|it| next_wire::read(it, from, Release::later(1)))
+        {
             let batch = match frame {
                 Frame::Copy { piece } | Frame::Repair { piece } => {
                     self.assembly.handle_piece(now, from, &piece)

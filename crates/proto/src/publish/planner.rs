@@ -336,8 +336,11 @@ impl Planner {
             return self.booking(now, burst, None, timed);
         }
         let body = (route == Route::Relayed).then(|| self.prepare_body(now, context, batch));
+        let copies = Piece::cut(batch).map(|piece| Frame::Copy { piece });
+        #[cfg(feature = "testbed")]
+        let copies = copies.map(|it| crate::hooks::next_wire::written(it, context.wire()));
         let frames = match &body {
-            None => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
+            None => copies.collect(),
             Some(body) => vec![Frame::Key { key: body.key, has_relays: body.groups.is_some() }],
         };
         let timed = self.prepare_timed(&frames);

@@ -138,6 +138,7 @@ impl<S: Suite> Sessions<S> {
             sent: 0,
             key: hello.key,
             hello: print(hello),
+            release: hello.release,
             is_settled: answered.is_none(),
         });
         (pair.handshake, pair.attempts) = (answered.map(Box::new), 0);
@@ -244,8 +245,12 @@ impl<S: Suite> Sessions<S> {
             }
             _ => return None,
         };
-        let time = Default::default();
-        self.send(now, context, Hello { from: id, key, step, name, time, token, stamp: 0, stamp_echo, noise })
+        let (time, release) = (Default::default(), context.release);
+        self.send(
+            now,
+            context,
+            Hello { from: id, key, step, name, time, token, stamp: 0, stamp_echo, noise, release },
+        )
     }
 
     /// Sends `reply` to the member and key that it names, under this node's own name, time and stamp.
@@ -254,7 +259,8 @@ impl<S: Suite> Sessions<S> {
             (context.roster.member(reply.from)?.address, self.hello_key(context, reply.from, reply.key)?);
         self.last_time = self.started.wall_at(now).max(self.last_time + Duration::from_nanos(1));
         let stamp = context.stamp(now, reply.from, HELLO_STAMP);
-        let hello = Hello { from: context.me, key: self.hint, time: self.last_time, stamp, ..reply };
+        let release = context.release;
+        let hello = Hello { from: context.me, key: self.hint, time: self.last_time, stamp, release, ..reply };
         self.hellos.push_back((address, key.datagram(&hello)));
         Some(())
     }

@@ -24,7 +24,7 @@ use crate::session::handshake::Handshake;
 use crate::session::keys::{Ephemerals, HelloKey};
 use crate::session::seen::Seen;
 use crate::wire::hello::KeyHint;
-use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
+use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES, Release};
 
 pub(crate) use handshake::HELLO_STAMP;
 
@@ -35,6 +35,7 @@ struct Session<S: Suite> {
     /// The peer's key, and a print of its hello that made this session.
     key: KeyHint,
     hello: u64,
+    release: Release,
     /// The peer is known to have this session too.
     is_settled: bool,
 }
@@ -170,6 +171,10 @@ impl<S: Suite> Sessions<S> {
     /// It changes whenever the session with `peer` does.
     pub fn generation(&self, peer: NodeId) -> u32 {
         self.pairs[peer.index()].generation
+    }
+
+    pub fn release_of(&self, peer: NodeId) -> Option<Release> {
+        Some(self.pairs.get(peer.index())?.session.as_ref()?.release)
     }
 
     pub fn read_ahead(&self, peer: NodeId) {

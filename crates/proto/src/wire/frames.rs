@@ -21,10 +21,11 @@ macro_rules! frames {
             $($(#[$doc])* $name { $($field: $type),* }),*
         }
 
+        #[allow(unused_doc_comments)]
         impl<'a> Frame<'a> {
             pub fn encode(&self, out: &mut Vec<u8>) {
                 match self {
-                    $(Self::$name { $($field),* } => {
+                    $($(#[$doc])* Self::$name { $($field),* } => {
                         out.push($tag);
                         $($field.put(out);)*
                     })*
@@ -34,7 +35,7 @@ macro_rules! frames {
             /// Takes one frame off the front of `bytes`, with any padding that follows it.
             pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
                 let frame = match u8::get(bytes)? {
-                    $($tag => Self::$name { $($field: Field::get(bytes)?),* },)*
+                    $($(#[$doc])* $tag => Self::$name { $($field: Field::get(bytes)?),* },)*
                     _ => return None,
                 };
                 if bytes.first() == Some(&PADDING) {
@@ -49,6 +50,9 @@ macro_rules! frames {
 frames! {
     /// The timed copy of the sender's own batch.
     1 Copy { piece: Piece<'a> }
+    /// `Copy` in the wire that stands in for the next release's.
+    #[cfg(feature = "testbed")]
+    200 NextCopy { bytes: &'a [u8], index: u8, batch_bytes: u16, end: Sequence }
     /// The timed key to the sender's own body, which came either through relays or whole.
     2 Key { key: BodyKey, has_relays: bool }
     3 Shard { shard: Shard<'a> }

@@ -5,11 +5,11 @@ use evencast_types::{NodeId, PublicKey, WallTime};
 
 use crate::crypto::{NoiseMessage, TAG_BYTES};
 use crate::wire::batch::take;
-use crate::wire::{Field, WIRE_VERSION};
+use crate::wire::{Field, Release, WIRE_VERSION};
 
 pub(super) const HELLO_KIND: u8 = 0;
 /// A hello without its tag, and without the padding that fills its datagram.
-pub const HELLO_BYTES: usize = 97;
+pub const HELLO_BYTES: usize = 101;
 
 /// The first bytes of a public key. They tell apart the two that a member may have in the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,7 @@ pub struct Hello {
     /// In an answer, the offer's stamp.
     pub stamp_echo: u64,
     pub noise: NoiseMessage,
+    pub release: Release,
 }
 
 impl Hello {
@@ -59,6 +60,7 @@ impl Hello {
             out.put_u64_le(word);
         }
         out.put_slice(&self.noise);
+        out.put_slice(&self.release.to_bytes());
         bytes
     }
 
@@ -74,6 +76,7 @@ impl Hello {
             stamp: Field::get(bytes)?,
             stamp_echo: Field::get(bytes)?,
             noise: take(bytes)?,
+            release: Field::get(bytes)?,
         })
     }
 

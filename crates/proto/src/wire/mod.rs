@@ -9,6 +9,7 @@ pub mod notice;
 mod field;
 mod frames;
 mod records;
+mod release;
 
 use bytes::BufMut;
 use evencast_types::NodeId;
@@ -19,7 +20,9 @@ use crate::wire::hello::{HELLO_KIND, Hello};
 pub use field::Field;
 pub use frames::Frame;
 pub use records::*;
+pub use release::Release;
 
+/// The first byte of every datagram: the wire that last changed the headers. [`Release`] says how frames change.
 pub const WIRE_VERSION: u8 = 4;
 /// With its IP and UDP headers it fills an MTU of 1,280. It is fixed, so that no ICMP message can change it.
 pub const MAX_DATAGRAM_BYTES: usize = 1252;

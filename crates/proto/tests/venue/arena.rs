@@ -180,7 +180,18 @@ impl Arena {
         let (initiator, noise) = Production::initiate(Parties { mine, theirs, prologue }, fresh).unwrap();
         let (from, key, name, time) = (id(from), KeyHint::of(&mine.public()), self.counter, self.now.wall);
         (
-            Hello { from, key, step: Step::Offer, name, time, token: 0, stamp: 0, stamp_echo: 0, noise },
+            Hello {
+                from,
+                key,
+                step: Step::Offer,
+                name,
+                time,
+                token: 0,
+                stamp: 0,
+                stamp_echo: 0,
+                noise,
+                release: evencast_proto::wire::Release::THIS,
+            },
             initiator,
         )
     }

@@ -9,6 +9,7 @@ use evencast_distance::{Estimator, FixedDelays};
 use evencast_ideal::Tape;
 use evencast_proto::batch::Batch;
 use evencast_proto::notice::Notice;
+use evencast_proto::wire::Release;
 use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
     WireCosts,
@@ -58,6 +59,8 @@ pub struct Node {
     /// What a start finds. Tests cut it to lose a disk.
     pub disk: Vec<Record>,
     pub clock_step_ns: i64,
+    /// What its next start runs.
+    pub release: Release,
     /// When each batch became readable at this host.
     pub reads: Vec<(Instant, Batch)>,
     /// Those that its clerk has had, with when each came.
@@ -117,6 +120,7 @@ impl Net {
             secret: key(node),
             disk: Vec::new(),
             clock_step_ns: 0,
+            release: Release::THIS,
             reads: Vec::new(),
             notices: Vec::new(),
             tap: Tap::new(id(node), key(node), roster.clone()),
@@ -204,7 +208,8 @@ impl Net {
         self.start_tape(node);
         let Node { disk, restored, synced, observed, .. } = &mut self.nodes[node];
         [*restored, *synced, *observed] = [disk.len(); 3];
-        self.nodes[node].core = Some(Core::new(setup, self.clock(node)).tapped(self.is_tapped));
+        let core = Core::new(setup, self.clock(node)).tapped(self.is_tapped);
+        self.nodes[node].core = Some(core.of_release(self.nodes[node].release));
     }
 
     /// Cuts the power: what was not synced is lost.

@@ -1,0 +1,114 @@
+//! Real daemons that roll to the next wire, one at a time, while two traders publish.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use evencast_client::{Publisher, Submission, Target};
+use evencast_proto::wire::Release;
+
+use crate::venue::{Venue, wait_until};
+
+const NEXT: u8 = Release::THIS.wire + 1;
+
+impl Venue {
+    fn start_next_release(&mut self, name: &str) {
+        let mut command = self.command(&format!("node --config {name}.toml"));
+        command.env("EVENCAST_TEST_WIRES_AHEAD", "1");
+        self.start_with(name, command);
+        self.wait_until_healthy(name);
+    }
+
+    fn roll(&mut self, name: &str) {
+        self.stop(name, "TERM");
+        self.start_next_release(name);
+    }
+
+    fn wait_until_a_sees_upgraded(&self, peers: usize) {
+        let is_upgraded = |line: &&str| line.contains(" up") && line.contains(&format!("/wire-{NEXT}"));
+        wait_until(|| self.ok("peers --api unix:a.sock").lines().filter(is_upgraded).count() == peers);
+    }
+}
+
+/// Publishes until it is told to stop, and returns its orders once all are confirmed.
+fn trader(name: &'static str, target: Target, stop: Arc<AtomicBool>) -> JoinHandle<Vec<String>> {
+    let trade = async move {
+        let publisher = Publisher::connect_patient(target).await.unwrap();
+        let (mut orders, mut pending) = (Vec::new(), Vec::new());
+        while !stop.load(Ordering::Relaxed) {
+            let order = format!("{name}{}", orders.len());
+            let submission = Submission::new(order.clone()).with_timeout(Submission::MAX_TIMEOUT);
+            pending.push(publisher.submit(submission).await);
+            orders.push(order);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        for order in pending {
+            order.confirmed().await.unwrap();
+        }
+        orders
+    };
+    std::thread::spawn(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(trade)
+    })
+}
+
+#[test]
+fn a_venue_rolls_to_the_next_wire_and_every_order_is_on_every_tape_once() {
+    let mut venue = Venue::started(&["a", "b", "c", "d"]);
+    venue.ok("venue found");
+    let stop = Arc::new(AtomicBool::new(false));
+    let traders = ["a", "c"].map(|name| (name, trader(name, venue.target(name), Arc::clone(&stop))));
+
+    venue.roll("a");
+    venue.roll("b");
+    venue.wait_until_a_sees_upgraded(1);
+    let block = venue.status("a")["tape"]["next"].as_u64().unwrap() + 200;
+    venue.ok(&format!("venue propose wire {NEXT} --at-block {block}"));
+    assert!(venue.fails("venue review --no-probes").contains("only a running node knows"));
+    venue.ok("venue sign --key venue.toml.key");
+    for command in ["review --no-probes", "submit"] {
+        let refusal = venue.fails(&format!("venue {command} --config a.toml"));
+        assert!(
+            refusal.contains("of the 4 clerks are ready") && refusal.contains(r#""c", "d""#),
+            "{refusal}"
+        );
+    }
+
+    venue.roll("c");
+    venue.wait_until_a_sees_upgraded(2);
+    assert_eq!(venue.status("c")["wire"], NEXT - 1);
+    wait_until(|| venue.run("venue review --no-probes --config a.toml").status.success());
+    wait_until(|| venue.run("venue submit --config a.toml").status.success());
+    assert!(venue.ok("venue list").contains(&format!("wire: {NEXT}, from block {block}")));
+    ["a", "b", "c"].iter().for_each(|name| wait_until(|| venue.status(name)["wire"] == NEXT));
+
+    wait_until(|| fs::read_to_string(venue.path("d.out")).unwrap().contains("upgrade this node"));
+    assert_eq!(venue.wait_for_exit("d").code(), Some(1));
+    venue.start_next_release("d");
+    venue.publish("d", "d0");
+
+    stop.store(true, Ordering::Relaxed);
+    let sent = traders.map(|(name, trader)| (name, trader.join().unwrap()));
+    let count = 1 + sent.iter().map(|(_, orders)| orders.len()).sum::<usize>();
+    let blocks = venue.blocks("a", count);
+    ["b", "c", "d"].iter().for_each(|name| assert_eq!(venue.blocks(name, count), blocks, "{name}"));
+    let orders = blocks.iter().flat_map(|block| block["orders"].as_array().unwrap());
+    let taped = orders.map(|order| order["text"].as_str().unwrap());
+    for (name, orders) in sent {
+        assert_eq!(taped.clone().filter(|it| it.starts_with(name)).collect::<Vec<_>>(), orders);
+    }
+
+    venue.ok("venue export --editable next.toml");
+    assert!(venue.fails("venue propose from next.toml").contains("would change nothing"));
+}
+
+#[test]
+fn no_venue_switches_to_a_wire_that_came_before_switching() {
+    let venue = Venue::new(&["a"]);
+    venue.ok("venue found");
+    for switch in ["3", "4 --at-block 7"] {
+        assert!(venue.fails(&format!("venue propose wire {switch}")).contains("a wire before 4"));
+    }
+}
