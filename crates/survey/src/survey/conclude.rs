@@ -43,7 +43,11 @@ impl Inquiry {
         let has_gateway = matches!(outcome.claim.proof, Proof::Blind(it) if it.door != Door::Swallowed);
         outcome.claim.is_close &= gap.is_empty() || has_gateway;
         // The target may have overstated its depth, and the claim covers its neighbours too.
-        self.evidence.hunts_from = self.evidence.hunts_from.min(outcome.anchor - WITNESSES);
+        if outcome.anchor - WITNESSES < self.evidence.hunts_from {
+            // The outcome may rest on silences that were not hunted.
+            self.evidence.hunts_from = outcome.anchor - WITNESSES;
+            return self.survey();
+        }
         let (rise, passed_over) = self.rise(&outcome)?;
         outcome.claim.rise = rise;
         gap.extend(passed_over.into_iter().map(|depth| flow.at(depth)).take(2 - gap.len()));

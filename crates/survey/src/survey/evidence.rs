@@ -29,6 +29,9 @@ const TRIES: u16 = 3;
 const WITNESSED_TRIES: u8 = 3;
 /// A flood that lets one probe in a hundred through swallows this many once in 150 times.
 const HUNTING_TRIES: u16 = 500;
+/// For the target's own hops once a flood has leaked. One voter in a panel who misses such a hop can complete the colluders'
+/// quorum, so that must happen under once in a million.
+const HOP_HUNTING_TRIES: u16 = 1500;
 /// Repeats from this one on must be answered in their order, so no other survey's reply will do.
 pub(super) const FRESH: u8 = 96;
 /// Marks the repeats of a query that serve as controls, or go before one.
@@ -76,6 +79,11 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_hunted_out(&self, target: SocketAddrV4, has_leaked: bool) -> bool {
+        let is_hop = has_leaked && self.query == Query::udp(target).at(self.query.ttl);
+        self.tries >= if is_hop { HOP_HUNTING_TRIES } else { HUNTING_TRIES }
+    }
+
     fn is_shared(&self) -> bool {
         self.role != Role::Control && !(FRESH..CONTROL).contains(&self.query.repeat)
     }
@@ -152,7 +160,10 @@ impl Evidence {
                 entry.state = WANTED;
             }
         }
-        if is_hunted && entry.tries < HUNTING_TRIES && matches!(entry.state, State::Done(None)) {
+        if is_hunted
+            && !entry.is_hunted_out(self.target, self.has_leaked)
+            && matches!(entry.state, State::Done(None))
+        {
             entry.state = State::Hunted;
         }
         if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
@@ -250,7 +261,7 @@ impl Evidence {
         let entry = entry.filter(|_| now >= self.hunt_at)?;
         (limits.hunt_at, self.sent) = (now + gap, self.sent + 1);
         (entry.sent, entry.tries) = (now, entry.tries + 1);
-        if entry.tries >= HUNTING_TRIES {
+        if entry.is_hunted_out(self.target, self.has_leaked) {
             entry.state = State::Flying(None);
         }
         Some(entry.query)
