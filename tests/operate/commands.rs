@@ -84,10 +84,8 @@ fn every_metric_in_the_alert_rules_and_the_manual_is_served() {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
         words.filter(|word| word.starts_with("evencast_") && !word.ends_with('_')).map(String::from).collect()
     };
-    let used = names(concat!(
-        include_str!("../../packaging/alerts.yml"),
-        include_str!("../../docs/running-a-node.md")
-    ));
+    let used =
+        names(concat!(include_str!("../../packaging/alerts.yml"), include_str!("../../docs/reference.md")));
     assert!(used.len() > 15);
     assert_eq!(used.difference(&names(&page)).collect::<Vec<_>>(), Vec::<&String>::new());
     assert_has(&page, r#"evencast_sender_lateness_seconds_bucket{le="0.00025"}"#);
@@ -100,7 +98,11 @@ fn mistakes_are_named() {
     assert_has(&venue.fails("config ams.toml"), "exists already");
     assert_has(&venue.fails("venue rekey --config ams.toml"), "`evencast venue found`");
     assert_has(&venue.fails("venue remove lon"), r#"no member has the name or id "lon""#);
-    assert_has(&venue.fails("config open.toml --listen 192.0.2.1:7411"), "needs a credential_file");
+    assert_has(&venue.fails("config open.toml --listen 192.0.2.1:7411"), "in the clear");
+    assert_has(
+        &venue.fails("config open.toml --listen 192.0.2.1:7411 --unencrypted"),
+        "needs a credential_file",
+    );
 
     let key = venue.ok("keygen lon.key");
     assert_has(&venue.fails(&format!("venue add lon 127.0.0.1:7001 {key}")), "same address");
