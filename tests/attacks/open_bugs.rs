@@ -68,7 +68,9 @@ fn colluders_who_are_nine_tenths_of_a_city_make_nobody_late() {
     let options = RunOptions { nodes: 300, rate: 600.0, ..options("crowd-city:form=total-famine") };
     let report =
         twins(&options, |config| (config.estimator, config.route) = (DirectPing, RoutePolicy::Relayed));
-    let late_us = report.twin.unwrap().harm_us;
+    // Only the first orders are late, so the mean may hide them.
+    let worst_us = report.head_start_us.max.unwrap() - report.honest_head_start_us.unwrap().max.unwrap();
+    let late_us = report.twin.unwrap().harm_us.max(worst_us);
     assert!(late_us <= HARM_TARGET_US, "open bug 5.10: {late_us} us");
 }
 
