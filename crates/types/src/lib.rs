@@ -9,6 +9,7 @@ mod roster;
 mod sequence;
 mod site;
 mod time;
+mod wire_switch;
 
 pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
 pub use conditions::{Conditions, Void};
@@ -19,3 +20,4 @@ pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, Rost
 pub use sequence::Sequence;
 pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};
+pub use wire_switch::WireSwitch;

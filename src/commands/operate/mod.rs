@@ -18,6 +18,7 @@ pub mod text;
 mod token;
 mod trial;
 mod venue;
+mod wire_switch;
 
 use std::process::ExitCode;
 
