@@ -10,6 +10,7 @@ mod connection;
 mod context;
 mod counters;
 mod encoded;
+mod expiries;
 mod feed;
 mod history;
 mod holders;

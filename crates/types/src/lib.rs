@@ -1,6 +1,7 @@
 //! Time, identities and the roster: the vocabulary of Evencast.
 
 mod clerks;
+mod conditions;
 mod key_span;
 mod lenders;
 mod order;
@@ -8,8 +9,10 @@ mod roster;
 mod sequence;
 mod site;
 mod time;
+mod wire_switch;
 
 pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
+pub use conditions::{Conditions, Void};
 pub use key_span::{Ending, KeyEnd, KeySpan};
 pub use lenders::{LEAST_LENDERS, MOST_LENDERS};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
@@ -17,3 +20,4 @@ pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, Rost
 pub use sequence::Sequence;
 pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};
+pub use wire_switch::WireSwitch;
