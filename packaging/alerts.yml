@@ -34,6 +34,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The clerk at {{ $labels.instance }} does not vote; `evencast status` says why"
+      - alert: EvencastArchiveLacksBlocks
+        expr: evencast_archive_missing_blocks > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive at {{ $labels.instance }} lacks blocks; give it a source that still has them"
       - alert: EvencastPostOut
         expr: evencast_post_fit == 0 or evencast_posts_stale == 1
         for: 30s

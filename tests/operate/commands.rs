@@ -82,6 +82,8 @@ fn every_metric_in_the_alert_rules_and_the_manual_is_served() {
     let page = evencast_client::http::get(&venue.target("ams"), "/metrics").unwrap().body;
     let names = |text: &str| -> BTreeSet<String> {
         let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        // An archive's are in the test of the dashboard.
+        let words = words.filter(|word| !word.starts_with("evencast_archive_"));
         words.filter(|word| word.starts_with("evencast_") && !word.ends_with('_')).map(String::from).collect()
     };
     let used =

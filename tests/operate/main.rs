@@ -1,5 +1,6 @@
 //! The `evencast` binary as an operator uses it.
 
+mod archive;
 mod changes;
 mod checked;
 mod clerks;

@@ -120,6 +120,7 @@ impl Peer {
             | Request::History(_)
             | Request::Steady
             | Request::AskTime { .. }
+            | Request::Copy(_)
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from venue import PATIENCE_S, Venue
+from venue import PATIENCE_S, Venue, spare_address
 from websockets.sync.client import ClientConnection, connect
 
 from evencast import Publisher, Rejected
@@ -32,6 +32,18 @@ class Secure(Venue):
         for scope in SCOPES:
             self.run(f"token add {scope} --scope {scope} --config 0.toml")
 
+    def start_archive(self) -> str:
+        """It follows node 0 over TLS, and shows the same certificate and takes the same tokens."""
+        address, node = spare_address(), (self.directory / "0.toml").read_text()
+        api = node[node.index("[api]") : node.index("[log]")]
+        (self.directory / "archive.toml").write_text(
+            'version = 1\nvenue_file = "venue.toml"\ndata_dir = "archive"\n'
+            f'[[source]]\napi = "{self.endpoint}"\ncredential_file = "read.token"\nca_file = "api.crt"\n'
+            + api.replace(self.tcp(0), address).replace("0.sock", "archive.sock")
+        )
+        self.launch(len(self.ids), "archive", "archive")
+        return address
+
     def certify(self, name: str, host: str | None = None) -> None:
         command = (
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node "
@@ -53,9 +65,9 @@ class Secure(Venue):
     def page(self, path: str, token: str) -> tuple[int, str]:
         return get_page(path, self.endpoint, **self.as_(token))
 
-    def stream(self, token: str) -> ClientConnection:
+    def stream(self, token: str, address: str = "") -> ClientConnection:
         return connect(
-            f"wss://{self.tcp(0)}/v1/stream",
+            f"wss://{address or self.tcp(0)}/v1/stream",
             ssl=ssl.create_default_context(cafile=self.directory / "api.crt"),
             additional_headers={"Authorization": f"Bearer {self.as_(token)['credential']}"},
             proxy=None,

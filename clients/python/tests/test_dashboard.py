@@ -24,7 +24,8 @@ UNKNOWN_HERE = "evencast_spread_seconds"
 def prometheus(venue: Secure) -> Iterator[Callable[[str], list[float]]]:
     """Gives a function that returns a query's values, as Grafana would ask for them."""
     config = (PACKAGING / "prometheus.yml").read_text()
-    config = config.replace("127.0.0.1:7412", venue.tcp(0)).replace("10s", "1s")
+    targets = json.dumps([venue.tcp(0), venue.start_archive()])
+    config = config.replace('["127.0.0.1:7412"]', targets).replace("10s", "1s")
     (venue.directory / "prometheus.yml").write_text(config.replace("prometheus.token", "metrics.token"))
     shutil.copy(PACKAGING / "alerts.yml", venue.directory)
     address = spare_address()
@@ -51,7 +52,7 @@ def test_every_query_of_the_dashboard_gives_a_number_and_the_numbers_follow_the_
     queries = {panel["title"]: [target["expr"] for target in panel["targets"]] for panel in panels}
     began = time.time()
     with Secure(4) as venue, prometheus(venue) as ask:
-        wait_until(lambda: ask(*queries["Clerks to spare"]) == [1] and ask(*queries["Roster"]) == [0])
+        wait_until(lambda: ask(*queries["Clerks to spare"]) == [1] and ask(*queries["Roster"]) == [0, 0])
         with Publisher(venue.endpoint, **venue.as_("publish")) as publisher:
             for pending in [publisher.submit(b"buy") for _ in range(50)]:
                 pending.confirmed()
@@ -68,7 +69,7 @@ def test_every_query_of_the_dashboard_gives_a_number_and_the_numbers_follow_the_
 
         venue.kill(3)
         venue.run("venue found")
-        wait_until(lambda: ask(*queries["Clerks to spare"]) == [0] and ask(*queries["Roster"]) == [1])
+        wait_until(lambda: ask(*queries["Clerks to spare"]) == [0] and 1 in ask(*queries["Roster"]))
         wait_until(lambda: ask('ALERTS{alertname="EvencastNoClerkToSpare"}'))
 
 

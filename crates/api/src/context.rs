@@ -1,5 +1,6 @@
 //! What a connection may use during its turn.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -22,6 +23,8 @@ pub struct Context {
     pub tally: Arc<Tally>,
     pub gate: Arc<Gate>,
     pub log: Reader,
+    pub is_archive: bool,
+    pub rosters_file: PathBuf,
     pub tape: evencast_replica::Reader,
     pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,

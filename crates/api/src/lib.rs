@@ -54,6 +54,20 @@ pub fn start(
     log: Reader,
     wake_core: impl Fn() + Send + 'static,
 ) -> Result<Link, StartError> {
+    serve(settings, Some(log), Box::new(wake_core))
+}
+
+/// As [`start`], for an archive. It has no log, so its clients can read only the tape.
+pub fn start_for_archive(settings: Settings, wake: impl Fn() + Send + 'static) -> Result<Link, StartError> {
+    serve(settings, None, Box::new(wake))
+}
+
+fn serve(
+    settings: Settings,
+    log: Option<Reader>,
+    wake_core: Box<dyn Fn() + Send>,
+) -> Result<Link, StartError> {
+    let (is_archive, log) = (log.is_none(), log.unwrap_or_else(|| Reader::empty(settings.node)));
     let is_open = settings.access.gate().is_open();
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
@@ -64,7 +78,7 @@ pub fn start(
         );
     }
     let clock = Arc::clone(&settings.tape.clock);
-    let server = server::Server::bind(settings, log.clone(), Box::new(wake_core))?;
+    let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;

@@ -51,6 +51,7 @@ impl Server {
     pub fn bind(
         settings: Settings,
         log: Reader,
+        is_archive: bool,
         wake_core: Box<dyn Fn() + Send>,
     ) -> Result<Self, StartError> {
         let poll = Poll::new()?;
@@ -71,7 +72,9 @@ impl Server {
             silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
+            is_archive,
             tape: settings.tape.reader,
+            rosters_file: settings.tape.rosters_file,
             venue_clock: Arc::clone(&settings.tape.clock),
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,

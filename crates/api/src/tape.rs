@@ -1,14 +1,17 @@
 //! One client's way through the tape, and the proof of a block.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOrder};
+use bytes::Bytes;
+use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOrder, Wanted};
 use evencast_replica::{Entry, Proof, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::Placed;
 use evencast_types::{Now, Void};
 
+use crate::context::Context;
 use crate::http;
 use crate::wire::Wire;
 
@@ -21,6 +24,8 @@ const ORDER_OVERHEAD_BYTES: usize = 48;
 #[derive(Clone)]
 pub struct TapeView {
     pub reader: Reader,
+    /// The newest venue file, which an archive needs in order to check the blocks.
+    pub rosters_file: PathBuf,
     pub clock: VenueClock,
 }
 
@@ -29,7 +34,11 @@ pub type VenueClock = Arc<dyn Fn() -> Now + Send + Sync>;
 impl Default for TapeView {
     /// A tape that never opens, and the host's clock.
     fn default() -> Self {
-        Self { reader: Reader::new("".as_ref(), clock::mono()), clock: Arc::new(clock::now) }
+        Self {
+            reader: Reader::new("".as_ref(), clock::mono()),
+            rosters_file: PathBuf::new(),
+            clock: Arc::new(clock::now),
+        }
     }
 }
 
@@ -38,41 +47,74 @@ pub struct Reading {
     /// None until the reader has been told where it starts.
     next: Option<u64>,
     from: Option<u64>,
-    parts: VecDeque<Block>,
+    parts: VecDeque<TapeMessage>,
+    /// The reader is an archive, and gets entries as they are stored.
+    is_copying: bool,
+    /// Nothing follows the parts.
     has_ended: bool,
 }
 
 impl Reading {
     pub fn new(tape: Reader, from: Option<u64>) -> Self {
-        Self { tape, next: None, from, parts: VecDeque::new(), has_ended: false }
+        Self { tape, next: None, from, parts: VecDeque::new(), is_copying: false, has_ended: false }
+    }
+
+    pub fn copying(wanted: Wanted, context: &Context) -> Self {
+        let mut reading = Self { is_copying: true, ..Self::new(context.tape.clone(), None) };
+        let (number, bytes) = match wanted {
+            Wanted::Entries { from } => return Self { next: Some(from), ..reading },
+            Wanted::Checkpoint { after } => {
+                (after, context.tape.base_after(after).and_then(|it| it.read().ok()))
+            }
+            Wanted::Rosters => (0, std::fs::read(&context.rosters_file).ok().map(Bytes::from)),
+        };
+        match bytes {
+            Some(bytes) => reading.queue_pieces(bytes),
+            None => reading.parts.push_back(TapeMessage::Unreadable { number }),
+        }
+        Self { has_ended: true, ..reading }
     }
 
     pub fn can_be_fed(&self) -> bool {
-        let has_more = |next| !self.parts.is_empty() || self.tape.has_come(next);
-        !self.has_ended && self.tape.is_open() && self.next.is_none_or(has_more)
+        !self.parts.is_empty()
+            || !self.has_ended && self.tape.is_open() && self.next.is_none_or(|next| self.tape.has_come(next))
     }
 
     /// Reads one entry at most, and sends one part's worth of it.
     pub fn feed(&mut self, wire: &mut Wire) {
-        let mut send = |message| wire.send(&Message::Tape(message));
+        if self.parts.is_empty() {
+            self.read();
+        }
+        self.parts.pop_front().into_iter().for_each(|part| wire.send(&Message::Tape(part)));
+    }
+
+    fn read(&mut self) {
         let Some(next) = self.next else {
             let next = *self.next.insert(self.from.unwrap_or(self.tape.shown_end()));
-            return send(TapeMessage::Taping { next });
+            return self.parts.push_back(TapeMessage::Taping { next });
         };
-        if self.parts.is_empty() {
-            match self.tape.entry(next) {
-                Ok(entry) => self.queue(entry, next),
-                Err(ReadError::NotYet) => {}
-                Err(error) => {
-                    self.has_ended = true;
-                    return send(match error {
-                        ReadError::TooOld { first } => TapeMessage::TooOld { first },
-                        _ => TapeMessage::Unreadable { number: next },
-                    });
-                }
+        match self.tape.stored_entry(next) {
+            Ok((entry, bytes)) if self.is_copying => {
+                self.next = Some(entry.certified.tip().blocks);
+                self.queue_pieces(bytes);
+            }
+            Ok((entry, _)) => self.queue(entry, next),
+            Err(ReadError::NotYet) => {}
+            Err(error) => {
+                self.has_ended = true;
+                self.parts.push_back(match error {
+                    ReadError::TooOld { first } => TapeMessage::TooOld { first },
+                    _ => TapeMessage::Unreadable { number: next },
+                });
             }
         }
-        self.parts.pop_front().map(TapeMessage::Block).into_iter().for_each(send);
+    }
+
+    fn queue_pieces(&mut self, mut whole: Bytes) {
+        while !whole.is_empty() {
+            let bytes = whole.split_to(whole.len().min(PART_BYTES));
+            self.parts.push_back(TapeMessage::Piece { more: !whole.is_empty(), bytes });
+        }
     }
 
     fn queue(&mut self, mut entry: Entry, next: u64) {
@@ -84,14 +126,15 @@ impl Reading {
             let mut part = whole.clone();
             for order in orders {
                 if bytes >= PART_BYTES {
-                    self.parts.push_back(Block { more: true, ..std::mem::replace(&mut part, whole.clone()) });
+                    let full = std::mem::replace(&mut part, whole.clone());
+                    self.parts.push_back(TapeMessage::Block(Block { more: true, ..full }));
                     bytes = 0;
                 }
                 bytes +=
                     order.bytes.len() + ORDER_OVERHEAD_BYTES * if order.conditions.is_none() { 1 } else { 2 };
                 part.orders.push(order);
             }
-            self.parts.push_back(part);
+            self.parts.push_back(TapeMessage::Block(part));
         }
     }
 

@@ -56,7 +56,7 @@ mod kind {
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 const FAIRNESS: [Fairness; 3] = [Fairness::Surveying, Fairness::Fair, Fairness::Degraded];
 const FLAGS: [bool; 2] = [false, true];
-const REFUSALS: [Option<Refusal>; 14] = [
+const REFUSALS: [Option<Refusal>; 15] = [
     None,
     Some(Refusal::TooLarge),
     Some(Refusal::IdReused),
@@ -71,8 +71,9 @@ const REFUSALS: [Option<Refusal>; 14] = [
     Some(Refusal::Expired),
     Some(Refusal::OutOfTurn),
     Some(Refusal::Forbidden),
+    Some(Refusal::ReadOnly),
 ];
-const CLOSE_REASONS: [CloseReason; 7] = [
+const CLOSE_REASONS: [CloseReason; 8] = [
     CloseReason::SlowReader,
     CloseReason::ShuttingDown,
     CloseReason::Unauthorized,
@@ -80,6 +81,7 @@ const CLOSE_REASONS: [CloseReason; 7] = [
     CloseReason::BadStream,
     CloseReason::OtherVenue,
     CloseReason::Forbidden,
+    CloseReason::TapeOnly,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -150,6 +152,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
+        Request::Copy(wanted) => tape::encode_wanted(*wanted, out),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -187,7 +190,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
-        other => return Err(DecodeError::UnknownType(other)),
+        other => Request::Copy(tape::decode_wanted(other, body)?),
     };
     if frame.is_empty() { Ok(request) } else { Err(DecodeError::Long) }
 }

@@ -53,11 +53,12 @@ pub enum Error {
 impl Error {
     /// Whether connecting again would end the same way.
     pub fn is_final(&self) -> bool {
-        use CloseReason::{BadStream, Diverged, Forbidden, OtherVenue, Unauthorized, Version};
+        use CloseReason::{BadStream, Diverged, Forbidden, OtherVenue, TapeOnly, Unauthorized, Version};
         matches!(
             self,
-            Self::Closed(Unauthorized | Forbidden | Version | BadStream | OtherVenue | Diverged { .. })
-                | Self::Decode(_)
+            Self::Closed(
+                Unauthorized | Forbidden | TapeOnly | Version | BadStream | OtherVenue | Diverged { .. }
+            ) | Self::Decode(_)
                 | Self::Replaced
                 | Self::OtherVenue { .. }
                 | Self::TooOld { .. }

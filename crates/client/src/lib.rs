@@ -51,6 +51,6 @@ pub use message::{
 };
 pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};
 pub use subscriber::{Start, Subscriber};
-pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder};
+pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted};
 pub use target::{Endpoint, EndpointError, Target};
 pub use tls::Trust;

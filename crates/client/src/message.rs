@@ -6,9 +6,8 @@ use bytes::Bytes;
 use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
-use crate::TapeMessage;
 use crate::spelling::{base64_bytes, hex_id, order_body};
-use crate::{BatchHash, History};
+use crate::{BatchHash, History, TapeMessage, Wanted};
 
 /// The next sequence number of each publisher. It means the same on every node and after any crash.
 pub type Positions = BTreeMap<NodeId, u64>;
@@ -44,6 +43,8 @@ pub enum Request {
     Tape {
         from: Option<u64>,
     },
+    /// For an archive, on the binary stream only. It takes the place of `Tape`.
+    Copy(Wanted),
     /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
     AskTime {
         asked: WallTime,
@@ -289,6 +290,8 @@ pub enum CloseReason {
     Unauthorized,
     #[error("the token lacks a scope: a stream needs `read` or `publish`, and orders and blocks need `read`")]
     Forbidden,
+    #[error("this is an archive, which serves only the tape")]
+    TapeOnly,
     #[error("the node speaks another version of the client protocol")]
     Version,
     #[error("a frame was too large, or the stream could not be understood")]

@@ -17,14 +17,11 @@ pub struct Trust(Option<Arc<ClientConfig>>);
 impl Trust {
     /// Only the certificates in a PEM file: an authority's, or one that the node has signed itself.
     pub fn from_file(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = path.as_ref();
-        let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-        let config = certificates
-            .map_err(|error| error.to_string())
-            .and_then(|all| config(all).ok_or("it holds no certificate in PEM form".into()));
-        let blame =
-            |cause| io::Error::new(io::ErrorKind::InvalidInput, format!("{}: {cause}", path.display()));
-        Ok(Self(Some(config.map_err(blame)?)))
+        let text = std::fs::read_to_string(path)?;
+        let certificates = CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
+        let config = certificates.collect::<Result<_, _>>().ok().and_then(config);
+        let unusable = || io::Error::new(io::ErrorKind::InvalidData, "expected certificates in PEM form");
+        Ok(Self(Some(config.ok_or_else(unusable)?)))
     }
 
     pub(crate) fn terms_for(&self, host: &str) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {

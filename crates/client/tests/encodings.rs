@@ -29,6 +29,8 @@ fn requests() -> impl Strategy<Value = Request> {
                 })
             }
         ),
+        any::<u64>().prop_map(|from| Request::Copy(evencast_client::Wanted::Entries { from })),
+        any::<u64>().prop_map(|after| Request::Copy(evencast_client::Wanted::Checkpoint { after })),
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
         (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
             .prop_map(|(venue, last)| Request::History(History { venue, last })),

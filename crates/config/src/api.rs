@@ -111,7 +111,7 @@ pub(crate) struct WrittenApi {
 }
 
 impl WrittenApi {
-    pub(crate) fn check(self, source: Source) -> Result<ApiConfig, FileError> {
+    pub(crate) fn check(self, source: Source, default: Endpoint) -> Result<ApiConfig, FileError> {
         self.check_listeners(source)?;
         token::check(&self.token, source)?;
         if let (Some(token), None) = (self.token.first(), &self.credential_file) {
@@ -119,14 +119,9 @@ impl WrittenApi {
                 "tokens need a credential_file in [api], since without one every client may do everything";
             return Err(source.error(token.span(), cause));
         }
-        let place = |endpoint: Spanned<Endpoint>| match endpoint.into_inner() {
-            Endpoint::Unix(path) => Endpoint::Unix(source.beside(path)),
-            other => other,
-        };
+        let place = |endpoint: Spanned<Endpoint>| source.endpoint_beside(endpoint.into_inner());
         Ok(ApiConfig {
-            listen: self
-                .listen
-                .map_or(ApiConfig::default().listen, |all| all.into_iter().map(place).collect()),
+            listen: self.listen.map_or(vec![default], |all| all.into_iter().map(place).collect()),
             credential_file: self.credential_file.map(|path| source.beside(path)),
             tls_certificate_file: self.tls_certificate_file.map(|path| source.beside(path.into_inner())),
             tls_key_file: self.tls_key_file.map(|path| source.beside(path.into_inner())),

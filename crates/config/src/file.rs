@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use evencast_client::Endpoint;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use toml::Spanned;
@@ -58,6 +59,13 @@ impl Source<'_> {
     /// Where a path that this file names leads.
     pub fn beside(&self, path: PathBuf) -> PathBuf {
         self.path.parent().unwrap_or(Path::new("")).join(path)
+    }
+
+    pub fn endpoint_beside(&self, endpoint: Endpoint) -> Endpoint {
+        match endpoint {
+            Endpoint::Unix(path) => Endpoint::Unix(self.beside(path)),
+            other => other,
+        }
     }
 
     /// The version is judged first, since a later version may have keys that this one refuses.

@@ -11,7 +11,7 @@ use crate::file::{self, FileError, beside};
 use crate::node::log_dir_in;
 use crate::old_members;
 use crate::signed::write_bare_chain;
-use crate::venue::{Venue, check_first_sight, fingerprint, read_venue_file, write_venue};
+use crate::venue::{Venue, check_first_sight, fingerprint, parse_file, read_venue_file, write_venue};
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
 pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
@@ -120,6 +120,18 @@ pub fn with_kept_rosters(path: &Path, data_dir: &Path) -> Result<Venue, FileErro
         return Ok(offered);
     };
     take_in(&mut chain, &history, path).map(|()| chain.into())
+}
+
+/// `held`, with the later rosters in a venue file that came from anywhere. None if it has none. `origin` labels errors.
+pub fn with_offered_rosters(held: &Venue, origin: &Path, text: &str) -> Result<Option<Chain>, FileError> {
+    let offered = parse_file(file::Source { path: origin, text })?;
+    let Some(mut chain) = held.chain.clone() else {
+        let cause = "the venue has named signers, so take a newer venue file from a member whom you trust";
+        return offered.chain.map_or(Ok(None), |_| Err(FileError::new(origin, cause)));
+    };
+    let history = history_for(&chain, &offered, origin)?;
+    take_in(&mut chain, &history, origin)?;
+    Ok((chain.number() > held.roster.number()).then_some(chain))
 }
 
 /// Only a fork is an error. A change of key that a later roster has overruled is not.

@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod archive;
 mod edit;
 mod file;
 mod in_force;
@@ -20,11 +21,13 @@ mod venue;
 mod written;
 
 pub use api::{ApiConfig, read_credential, write_new_credential};
+pub use archive::{ArchiveConfig, SourceConfig};
 pub use edit::VenueEdit;
 pub use file::{FileError, beside, replace};
 pub use in_force::{
     check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_founding,
     kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
+    with_offered_rosters,
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
@@ -36,6 +39,6 @@ pub use posts::{
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
-pub use token::{Scope, Token, TokenEdit, TokenHash};
+pub use token::{Scope, Token, TokenEdit, TokenHash, read_tokens};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

@@ -206,7 +206,7 @@ impl Written {
             posts_file: self.posts_file.map(beside),
             bind: self.bind,
             signed_only: self.signed_only,
-            api: self.api.check(source)?,
+            api: self.api.check(source, Endpoint::default())?,
             log: LogConfig { retention_mib: retention_mib.unwrap_or(default.log.retention_mib) },
             sender,
             ..default

@@ -15,7 +15,7 @@ use crate::api::{read_credential, write_new_credential};
 use crate::file::{self, FileError, Source};
 use crate::key::write_like;
 use crate::lock::{DirectoryLock, lock_directory_of};
-use crate::{ApiConfig, NodeConfig};
+use crate::{ApiConfig, ArchiveConfig, NodeConfig};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -103,13 +103,26 @@ pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), Fil
     Ok(())
 }
 
+/// The tokens in the config of a node or of an archive.
+pub fn read_tokens(path: &Path) -> Result<Vec<Token>, FileError> {
+    parse(path, &file::read_text(path)?).map(|(api, _)| api.tokens)
+}
+
+fn parse(path: &Path, text: &str) -> Result<(ApiConfig, Option<PathBuf>), FileError> {
+    if ArchiveConfig::is_at(path) {
+        ArchiveConfig::parse(path, text).map(|it| (it.api, None))
+    } else {
+        NodeConfig::parse(path, text).map(|it| (it.api, Some(it.key_file)))
+    }
+}
+
 /// One change to the tokens of a config, which keeps its comments.
 pub struct TokenEdit {
     path: PathBuf,
     document: DocumentMut,
     api: ApiConfig,
-    /// Whoever may read this is to read a new credential.
-    key_file: PathBuf,
+    /// Whoever may read this is to read a new credential. An archive has none.
+    key_file: Option<PathBuf>,
     _lock: DirectoryLock,
 }
 
@@ -117,7 +130,7 @@ impl TokenEdit {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let _lock = lock_directory_of(path)?;
         let text = file::read_text(path)?;
-        let NodeConfig { api, key_file, .. } = NodeConfig::parse(path, &text)?;
+        let (api, key_file) = parse(path, &text)?;
         let document = text.parse().map_err(|error| FileError::new(path, error))?;
         Ok(Self { path: path.into(), document, api, key_file, _lock })
     }
@@ -149,7 +162,10 @@ impl TokenEdit {
             return self.save().map(|()| None);
         }
         let made = self.path.with_extension("credential");
-        write_like(&made, &self.key_file, write_new_credential)?;
+        match &self.key_file {
+            Some(key_file) => write_like(&made, key_file, write_new_credential)?,
+            None => write_new_credential(&made)?,
+        }
         self.table()["credential_file"] = value(&*made.file_name().unwrap_or_default().to_string_lossy());
         self.save().inspect_err(|_| drop(std::fs::remove_file(&made)))?;
         Ok(Some(made))
@@ -157,7 +173,7 @@ impl TokenEdit {
 
     fn save(&self) -> Result<(), FileError> {
         let text = self.document.to_string();
-        NodeConfig::parse(&self.path, &text).map_err(|error| FileError { line: None, ..error })?;
+        parse(&self.path, &text).map_err(|error| FileError { line: None, ..error })?;
         file::replace(&self.path, &text)
     }
 

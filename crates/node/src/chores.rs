@@ -67,7 +67,7 @@ impl Chores {
             match self.signals.take() {
                 Some(Request::Stop) => break,
                 Some(Request::Reload) => {
-                    self.reload_config();
+                    self.shared.config_error.store(self.config.reload().map(Arc::new));
                     self.reload();
                 }
                 None => {}
@@ -167,12 +167,6 @@ impl Chores {
         if has_news {
             self.adopt_roster();
         }
-    }
-
-    fn reload_config(&mut self) {
-        let error =
-            self.config.reload().inspect(|why| tracing::warn!("the config is not wholly in use: {why}"));
-        self.shared.config_error.store(error.map(Arc::new));
     }
 
     fn reload(&mut self) {

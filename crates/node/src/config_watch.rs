@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use evencast_api::Access;
-use evencast_config::{ApiConfig, FileError, NodeConfig, PostConfig, Token, read_key};
+use evencast_config::{ApiConfig, ArchiveConfig, FileError, NodeConfig, PostConfig, Token, read_key};
 use rustls::sign::CertifiedKey;
 use serde_json::Value;
 
@@ -22,6 +22,11 @@ impl Reading {
         let config = NodeConfig::read(path)?;
         let fixed = NodeConfig { api: config.api.listeners_alone(), ..config };
         Self::new(&fixed, config.api)?.with_key(&fixed.key_file)
+    }
+
+    pub fn of_archive(path: &Path) -> Result<Self, FileError> {
+        let config = ArchiveConfig::read(path)?;
+        Self::new(&ArchiveConfig { api: config.api.listeners_alone(), ..config }, config.api)
     }
 
     pub fn of_post(path: &Path) -> Result<Self, FileError> {
@@ -79,6 +84,10 @@ impl ConfigWatch {
 
     /// Returns why the config as it stands is not wholly in use.
     pub fn reload(&mut self) -> Option<String> {
+        self.take_up().inspect(|why| tracing::warn!("the config is not wholly in use: {why}"))
+    }
+
+    fn take_up(&mut self) -> Option<String> {
         let Reading { settings, credential, tokens, certificate } = match (self.read)(&self.path) {
             Ok(reading) => reading,
             Err(error) => return Some(format!("the old config and credential stay, because {error}")),

@@ -14,6 +14,7 @@
 //! | `api` | clients' connections |
 //! | `messages` | standard error |
 
+pub mod archive;
 mod checkers;
 mod chores;
 mod clocks;

@@ -66,7 +66,11 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
     let horizon = Horizon::new(Some(log.reader()), tape_reader.clone());
     let settings = evencast_api::Settings {
-        tape: TapeView { reader: tape_reader.clone(), clock: Arc::new(move || for_clients.read()) },
+        tape: TapeView {
+            reader: tape_reader.clone(),
+            rosters_file: evencast_config::kept_venue_file(&config.data_dir),
+            clock: Arc::new(move || for_clients.read()),
+        },
         listen: config.api.listen.clone(),
         access: config_watch.access.clone(),
         node: me,

@@ -20,8 +20,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_tape::{decode, encode};
-use evencast_types::Instant;
+use evencast_tape::{Ledger, decode, encode};
+use evencast_types::{Instant, Roster};
 
 use crate::{Entry, STOPPED_AFTER};
 
@@ -34,6 +34,8 @@ const AWAITED: &str = "awaited";
 const HEADER_BYTES: usize = 32;
 /// Old segments whose records' places are kept in memory.
 const INDEXED_SEGMENTS: usize = 4;
+/// Where history is what readers come for, each may be in a segment of its own.
+const INDEXED_SEGMENTS_FOR_GOOD: usize = 256;
 const LEAST_ALLOWED_BYTES: u64 = 1 << 20;
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
@@ -169,6 +171,8 @@ struct Contents {
     /// The size of each segment before the last.
     closed: BTreeMap<u64, u64>,
     indexed: VecDeque<Segment>,
+    /// No segment ever goes, however full the disk is.
+    is_for_good: bool,
     last: Option<Segment>,
     /// Blocks that the node has leapt over, and is fetching now.
     awaited: Range<u64>,
@@ -226,10 +230,18 @@ impl Reader {
 
     /// The entry that has this block.
     pub fn entry(&self, number: u64) -> Result<Entry, ReadError> {
+        self.stored_entry(number).map(|(entry, _)| entry)
+    }
+
+    /// The same, with its bytes.
+    pub fn stored_entry(&self, number: u64) -> Result<(Entry, Bytes), ReadError> {
         if !self.has_come(number) {
             return Err(ReadError::NotYet);
         }
-        let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
+        let entry = self.find(number).and_then(|found| {
+            let bytes = found.read()?;
+            Ok((Entry::decode(bytes.clone()).ok_or_else(damaged)?, bytes))
+        });
         if let Err(ReadError::Unreadable(_)) = entry {
             self.lock().damaged = Some(number);
         }
@@ -274,6 +286,15 @@ impl Reader {
         self.look_in(number, |segment| segment.found(0))
     }
 
+    /// The base of the first segment that begins after this block.
+    pub fn base_after(&self, number: u64) -> Option<Found> {
+        let contents = self.lock();
+        let mut firsts = contents.closed.keys().copied().chain(contents.last.as_ref().map(|it| it.first));
+        let first = firsts.find(|&first| first > number)?;
+        drop(contents);
+        self.base(first).ok()
+    }
+
     /// Whether finding this block takes a scan of an old segment.
     pub fn needs_scan(&self, number: u64) -> bool {
         let contents = self.lock();
@@ -308,7 +329,8 @@ impl Reader {
         let found = look(&segment);
         let mut contents = self.lock();
         contents.indexed.push_front(segment);
-        let _unindexed = (contents.indexed.len() > INDEXED_SEGMENTS).then(|| contents.indexed.pop_back());
+        let most = if contents.is_for_good { INDEXED_SEGMENTS_FOR_GOOD } else { INDEXED_SEGMENTS };
+        let _unindexed = (contents.indexed.len() > most).then(|| contents.indexed.pop_back());
         drop(contents);
         Ok(found.ok_or_else(damaged)?)
     }
@@ -328,6 +350,14 @@ impl Reader {
     fn lock(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock().expect("no thread panics with the lock")
     }
+}
+
+/// Where the tape on disk ends.
+pub struct Resumed {
+    pub ledger: Ledger,
+    /// Of the last segment's base.
+    pub base_committee: u32,
+    pub hold_us: Option<u32>,
 }
 
 /// The one writer.
@@ -379,12 +409,39 @@ impl Archive {
         Ok(Self { reader, retention_bytes })
     }
 
+    pub fn open_for_good(reader: Reader) -> io::Result<Self> {
+        reader.lock().is_for_good = true;
+        Self::open(reader, u64::MAX)
+    }
+
+    /// Begins the tape, if there is none.
+    pub fn resume(&mut self, roster: &Roster) -> io::Result<Resumed> {
+        if !self.reader.is_open() {
+            self.begin_segment(0, &Ledger::genesis(roster).encode())?;
+        }
+        let (reader, mut hold_us) = (&self.reader, None);
+        let unsound = || io::Error::new(io::ErrorKind::InvalidData, "its last segment makes no sense");
+        let next = reader.numbers().end;
+        let mut ledger =
+            Ledger::decode(&reader.base(next).map_err(io::Error::other)?.read()?).ok_or_else(unsound)?;
+        let base_committee = ledger.tip().committee;
+        while ledger.blocks() < next {
+            let entry = reader.entry(ledger.blocks()).map_err(io::Error::other)?;
+            hold_us =
+                Some(ledger.replay(&entry.certified).ok().and_then(<[_]>::last).ok_or_else(unsound)?.hold_us);
+        }
+        Ok(Resumed { ledger, base_committee, hold_us })
+    }
+
     pub fn reader(&self) -> &Reader {
         &self.reader
     }
 
     /// It leaves as much free as it takes. The log needs the disk more, since it has orders that nobody else has.
     fn allowed_bytes(&self) -> u64 {
+        if self.reader.lock().is_for_good {
+            return self.retention_bytes;
+        }
         let Ok(space) = nix::sys::statvfs::statvfs(&*self.reader.dir) else { return self.retention_bytes };
         let room = self.reader.lock().bytes() + space.blocks_available() * space.fragment_size();
         self.retention_bytes.min((room / 2).max(LEAST_ALLOWED_BYTES))

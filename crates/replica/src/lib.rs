@@ -2,7 +2,8 @@
 //!
 //! A [`Replica`] follows one peer and feeds others, by [`Note`]s. It keeps each [`Entry`] in an archive, which any
 //! thread can read through a [`Reader`]. [`VenueTime`] and [`Claims`] work out the two things that all publishers
-//! must share for a fair race: the time of day, and the length of the hold.
+//! must share for a fair race: the time of day, and the length of the hold. A [`Vault`] keeps the same files for good,
+//! for somebody who need be no member.
 
 mod archive;
 mod entry;
@@ -16,6 +17,7 @@ mod reach;
 mod replica;
 mod roll_call;
 mod transfer;
+mod vault;
 mod venue_time;
 
 pub use archive::{Found, ReadError, Reader};
@@ -25,6 +27,7 @@ pub use note::{Form, Note};
 pub use proof::{Proof, ProofError, Proven};
 pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};
+pub use vault::{Redraft, Vault, VaultError};
 pub use venue_time::VenueTime;
 
 /// A tape whose last block ended longer ago has stopped. The death of a leader costs less.

@@ -10,7 +10,7 @@ use evencast_proto::batch::Batch;
 use evencast_tape::{Certified, Ledger, Rejection};
 use evencast_types::{Instant, NodeId, Roster, Sequence};
 
-use crate::archive::{Archive, Reader};
+use crate::archive::{Archive, Reader, Resumed};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
@@ -108,20 +108,7 @@ impl<S: Suite> Replica<S> {
         seed: [u8; 32],
     ) -> io::Result<Self> {
         let mut archive = Archive::open(reader, retention_bytes)?;
-        if !archive.reader().is_open() {
-            archive.begin_segment(0, &Ledger::genesis(&roster).encode())?;
-        }
-        let (reader, mut hold_us) = (archive.reader(), None);
-        let unsound = || io::Error::new(io::ErrorKind::InvalidData, "its last segment makes no sense");
-        let next = reader.numbers().end;
-        let mut ledger =
-            Ledger::decode(&reader.base(next).map_err(io::Error::other)?.read()?).ok_or_else(unsound)?;
-        let base_committee = ledger.tip().committee;
-        while ledger.blocks() < next {
-            let entry = reader.entry(ledger.blocks()).map_err(io::Error::other)?;
-            hold_us =
-                Some(ledger.replay(&entry.certified).ok().and_then(<[_]>::last).ok_or_else(unsound)?.hold_us);
-        }
+        let Resumed { ledger, base_committee, hold_us } = archive.resume(&roster)?;
         Ok(Self {
             follower: Follower::new(now, ledger.blocks(), seed),
             roster,

@@ -10,8 +10,9 @@ use evencast_proto::store::{Record, Refused, Unreadable, Visit, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::Checkpoint;
 use crate::entry::Entry;
-use crate::index::Chain;
+use crate::index::{Chain, Index};
 use crate::shared::Shared;
 use crate::tail::Tail;
 
@@ -43,6 +44,12 @@ pub struct Reader {
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self { shared }
+    }
+
+    /// For a daemon that keeps no log.
+    pub fn empty(me: NodeId) -> Self {
+        let start = Checkpoint { position: 0, index: Index::new(me, Sequence(0)) };
+        Self::new(Arc::new(Shared::new(start, Vec::new(), Default::default())))
     }
 
     /// It grows with each record that is appended, and takes no lock.

@@ -40,7 +40,7 @@ pub struct State {
     pub index: Index,
     /// The last records, up to `end`. Every record that is not yet durable is among them.
     pub recent: VecDeque<Entry>,
-    /// Never empty.
+    /// Empty only where there is no log at all.
     pub segments: Vec<Segment>,
     pub damage: Damage,
     pub asks: Asks,
@@ -70,7 +70,7 @@ pub struct State {
 impl State {
     /// The oldest retained position.
     pub fn start(&self) -> u64 {
-        self.segments[0].start
+        self.segments.first().map_or(self.end, |first| first.start)
     }
 
     pub fn pending_bytes(&self) -> u64 {

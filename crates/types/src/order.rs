@@ -67,4 +67,6 @@ pub enum Refusal {
     OutOfTurn,
     #[error("the token does not have the scope `publish`")]
     Forbidden,
+    #[error("this is an archive, which takes no orders")]
+    ReadOnly,
 }

@@ -8,6 +8,21 @@ Example:
 The venue file is read again when it changes. SIGHUP reads it at once, with the credential, tokens and certificate.
 SIGTERM and Ctrl-C stop the node once the orders that it has taken are out. Set EVENCAST_LOG to off, error, warn, info or debug.";
 
+const ARCHIVE_HELP: &str = "\
+It needs no key and no membership. It checks every block against the venue file, so it need not trust its sources.
+
+A config:
+  version = 1
+  venue_file = \"venue.toml\"
+  data_dir = \"archive\"
+
+  [[source]]
+  api = \"127.0.0.1:7411\"
+
+Then:
+  evencast archive --config archive.toml &
+  evencast tape --api 127.0.0.1:7421 --from 0";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a node
@@ -17,18 +32,25 @@ pub enum Command {
         #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml")]
         config: PathBuf,
     },
+    /// Keep the whole tape in files, and serve it to clients
+    #[command(after_help = ARCHIVE_HELP)]
+    Archive {
+        /// The archive's config
+        #[arg(long, value_name = "FILE", default_value = "archive.toml")]
+        config: PathBuf,
+    },
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {
-            Self::Node { config } => {
-                evencast_node::init_logging()?;
-                if let Err(error) = evencast_node::run(&config, crate::commands::dice::parts()) {
-                    evencast_node::last_words(&format!("error: {error:#}\n"));
-                    return Ok(ExitCode::FAILURE);
-                }
-            }
+        evencast_node::init_logging()?;
+        let outcome = match self {
+            Self::Node { config } => evencast_node::run(&config, crate::commands::dice::parts()),
+            Self::Archive { config } => evencast_node::archive::run(&config),
+        };
+        if let Err(error) = outcome {
+            evencast_node::last_words(&format!("error: {error:#}\n"));
+            return Ok(ExitCode::FAILURE);
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -46,7 +46,7 @@ pub enum Command {
     Config(setup::Config),
     /// Add, list and withdraw the tokens that let clients in
     Token(token::Args),
-    /// Check a node's files, or a venue file, without starting anything
+    /// Check the files of a node or of an archive, or a venue file, without starting anything
     Validate(setup::Validate),
     /// Check that this host can run a fair node, and say how to fix what is wrong
     Doctor(doctor::Args),

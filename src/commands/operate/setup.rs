@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use evencast_client::{Endpoint, Target};
 use evencast_config::{
-    NodeConfig, Venue, generate_key, read_key, read_newest_venue, read_venue_file, write_key,
+    ArchiveConfig, NodeConfig, Venue, generate_key, read_key, read_newest_venue, read_venue_file, write_key,
 };
 use evencast_node::status::Status;
 use evencast_roster::Chain;
@@ -253,6 +253,9 @@ impl Validate {
     pub fn run(self) -> anyhow::Result<()> {
         let found = match self.venue {
             Some(venue) => summary(&read_venue_file(&venue)?),
+            None if ArchiveConfig::is_at(&self.node.config) => {
+                format!("an archive of {}", summary(&ArchiveConfig::read(&self.node.config)?.check_files()?))
+            }
             None => {
                 let files = NodeFiles::read(&self.node.config)?;
                 // The fingerprint must not be of an older roster than the node runs on.

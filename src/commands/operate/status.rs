@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use evencast_client::Target;
 use evencast_distance::{Readiness, Verdict};
+use evencast_node::archive::ArchiveStatus;
 use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, TapeStatus, Totals};
 use evencast_proto::fairness::{Claim, Spread};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
@@ -48,9 +49,14 @@ impl Args {
             return watch(&target, self.json).map(|()| ExitCode::SUCCESS);
         }
         let json = fetch(&target, "/status")?;
-        let status = parse(&json)?;
-        print(&if self.json { json } else { render(&status, None) })?;
-        Ok(if troubles(&status).is_empty() { ExitCode::SUCCESS } else { UNHEALTHY.into() })
+        let (page, is_well) = match serde_json::from_str::<ArchiveStatus>(&json) {
+            Ok(archive) => {
+                (render_archive(&archive), archive.behind_because.is_none() && archive.missing.is_empty())
+            }
+            Err(_) => parse(&json).map(|status| (render(&status, None), troubles(&status).is_empty()))?,
+        };
+        print(if self.json { &json } else { &page })?;
+        Ok(if is_well { ExitCode::SUCCESS } else { UNHEALTHY.into() })
     }
 }
 
@@ -66,6 +72,9 @@ fn watch(target: &Target, as_json: bool) -> anyhow::Result<()> {
         let page = match fetch(target, "/status") {
             Ok(json) if as_json => json,
             Err(error) if as_json => serde_json::json!({ "error": format!("{error:#}") }).to_string(),
+            Ok(json) if let Ok(archive) = serde_json::from_str(&json) => {
+                format!("{clear}{}", render_archive(&archive))
+            }
             Ok(json) => {
                 let status = parse(&json)?;
                 let same_run = last.as_ref().filter(|(before, _)| before.uptime_s <= status.uptime_s);
@@ -83,6 +92,27 @@ fn watch(target: &Target, as_json: bool) -> anyhow::Result<()> {
         }
         thread::sleep(REFRESH);
     }
+}
+
+fn render_archive(status: &ArchiveStatus) -> String {
+    let ArchiveStatus { archive_of, version, roster_number, first, next, lag_ms, .. } = status;
+    let mut lines = vec![
+        format!("archive of venue {archive_of:?} at roster {roster_number}, version {version}"),
+        match next - first {
+            0 => "waiting for its first block".into(),
+            _ => format!("blocks {first} to {}, the last of which ended {lag_ms} ms ago", next - 1),
+        },
+    ];
+    lines.extend(status.source.iter().map(|source| format!("following {source}")));
+    lines.extend(status.behind_because.iter().map(|why| format!("BEHIND: {}", plain(why))));
+    lines.extend(
+        status
+            .missing
+            .iter()
+            .map(|it| format!("MISSING: blocks {} to {}, until a source has them", it.start, it.end - 1)),
+    );
+    lines.extend(status.config_error.iter().map(|why| format!("config: {}", plain(why))));
+    lines.join("\n")
 }
 
 fn troubles(Status { health, name, claim, degraded_because, moved_to, .. }: &Status) -> Vec<String> {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use evencast_config::{NodeConfig, Scope, TokenEdit};
+use evencast_config::{Scope, TokenEdit, read_tokens};
 
 use super::text::print;
 
@@ -19,7 +19,7 @@ A change counts from the next reload: `systemctl reload evencast`, or SIGHUP.";
 pub struct Args {
     #[command(subcommand)]
     action: Action,
-    /// The node's config
+    /// The config of a node or of an archive
     #[arg(long, global = true, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml")]
     config: PathBuf,
 }
@@ -60,7 +60,7 @@ impl Args {
                 print(&format!("removed {name}; it works until the next reload"))?;
             }
             Action::List => {
-                for token in NodeConfig::read(&self.config)?.api.tokens {
+                for token in read_tokens(&self.config)? {
                     let scopes: Vec<_> = token.scopes.iter().map(Scope::to_string).collect();
                     print(&format!("{} {}", token.name, scopes.join(",")))?;
                 }

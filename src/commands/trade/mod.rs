@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_client::{Endpoint, Target, Trust};
+use evencast_client::{Endpoint, Target};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -59,9 +59,8 @@ pub struct NodeArgs {
 
 impl NodeArgs {
     pub fn target(&self) -> anyhow::Result<Target> {
-        let credential = self.credential_file.as_deref().map(evencast_config::read_credential).transpose()?;
-        let trust = self.ca_file.as_ref().map(Trust::from_file).transpose()?.unwrap_or_default();
-        Ok(Target { credential, trust, ..Target::new(self.api.clone()) })
+        let (credential_file, ca_file) = (self.credential_file.clone(), self.ca_file.clone());
+        Ok(evencast_config::SourceConfig { api: self.api.clone(), credential_file, ca_file }.target()?)
     }
 
     fn explain<T>(&self, outcome: Result<T, evencast_client::Error>) -> anyhow::Result<T> {

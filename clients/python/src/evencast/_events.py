@@ -38,6 +38,7 @@ class Refusal(StrEnum):
     EXPIRED = auto()
     OUT_OF_TURN = auto()
     FORBIDDEN = auto()
+    READ_ONLY = auto()
 
 
 # Not frozen, because that would treble the cost of making one.

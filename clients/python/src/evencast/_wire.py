@@ -47,6 +47,7 @@ _CLOSE_REASONS = (
     "bad_stream",
     "other_venue",
     "forbidden",
+    "tape_only",
 )
 
 _HEAD = struct.Struct("<IB")

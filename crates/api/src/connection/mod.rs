@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
+use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal, Terms};
 use evencast_config::Scope;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
@@ -282,7 +282,8 @@ impl Connection {
             Question::Node(Query::Metrics) => self.respond(http::OK, http::PROMETHEUS, reply, context),
             Question::Node(_) => self.respond(http::OK, http::JSON, reply, context),
             Question::Alive => {
-                let is_well = context.health == Health::GOOD && reply.is_empty();
+                let refusal = context.is_archive.then_some(Refusal::ReadOnly);
+                let is_well = context.health == Health { refusal, ..Health::GOOD } && reply.is_empty();
                 let status = if is_well { http::OK } else { http::UNAVAILABLE };
                 let mut body = serde_json::to_value(context.health).expect("health has a JSON form");
                 body["tape_lag_ms"] =

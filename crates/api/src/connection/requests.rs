@@ -12,7 +12,7 @@ use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 use super::{Connection, Input, Phase};
 use crate::context::Context;
 use crate::http::{self, Route};
-use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
+use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
 use crate::room;
 use crate::steady::SteadyClock;
@@ -133,6 +133,17 @@ impl Connection {
         self.wants_body = wants_body;
         let tally = &context.tally;
         match route {
+            Route::Ask(Question::Node(Query::Peers | Query::Fairness | Query::Sites))
+            | Route::Batch { .. }
+                if context.is_archive =>
+            {
+                self.respond(
+                    http::NOT_FOUND,
+                    http::TEXT,
+                    &format!("Sorry: {}.\n", CloseReason::TapeOnly),
+                    context,
+                )
+            }
             Route::Ask(question) => {
                 context.questions.push(question);
                 self.enter(Phase::Asking(question), context.now);
@@ -190,11 +201,14 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
-            (Incoming::Request(Request::Subscribe { .. } | Request::Tape { .. }), _)
+            (Incoming::Request(Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_)), _)
                 if !self.pass.allows(Scope::Read) =>
             {
                 context.tally.connections_denied.add(1);
                 self.close(CloseReason::Forbidden, context);
+            }
+            (Incoming::Request(Request::Subscribe { .. }), _) if context.is_archive => {
+                self.close(CloseReason::TapeOnly, context)
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
                 (self.terms, self.has_sent_terms) = (terms, true);
@@ -208,11 +222,14 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
-            (Incoming::Request(Request::Tape { .. }), _) if self.tape.is_some() => {
+            (Incoming::Request(Request::Tape { .. } | Request::Copy(_)), _) if self.tape.is_some() => {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
                 self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+            }
+            (Incoming::Request(Request::Copy(wanted)), _) => {
+                self.tape = Some(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });

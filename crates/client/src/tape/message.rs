@@ -14,7 +14,22 @@ const BLOCK: u8 = 0x41;
 const TOO_OLD: u8 = 0x42;
 const STOPPED: u8 = 0x43;
 const UNREADABLE: u8 = 0x44;
-pub(crate) const KINDS: std::ops::RangeInclusive<u8> = TAPING..=UNREADABLE;
+const WANT_ENTRIES: u8 = 0x50;
+const WANT_CHECKPOINT: u8 = 0x51;
+const WANT_ROSTERS: u8 = 0x52;
+const PIECE: u8 = 0x53;
+pub(crate) const KINDS: &[u8] = &[TAPING, BLOCK, TOO_OLD, STOPPED, UNREADABLE, PIECE];
+
+/// What an archive copies. It comes as the source has stored it, so that the archive can check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// Certified blocks with their signed batches, without end.
+    Entries { from: u64 },
+    /// The first place after this block from which the tape can be checked.
+    Checkpoint { after: u64 },
+    /// The newest venue file.
+    Rosters,
+}
 const VOIDS: [Option<Void>; 2] = [None, Some(Void::Expired)];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,6 +51,12 @@ pub enum TapeMessage {
     /// The node's disk cannot give the next block. No more blocks come.
     Unreadable {
         number: u64,
+    },
+    /// Part of something that is [`Wanted`]. All but its last part have `more`.
+    #[serde(skip)]
+    Piece {
+        more: bool,
+        bytes: Bytes,
     },
 }
 
@@ -98,11 +119,31 @@ pub(crate) fn encode(message: &TapeMessage, out: &mut Vec<u8>) {
     let (kind, number) = match message {
         TapeMessage::Taping { next } => (TAPING, next),
         TapeMessage::Block(block) => return frame(out, BLOCK, |out| put_block(out, block)),
+        TapeMessage::Piece { more, bytes } => {
+            return frame(out, PIECE, |out| out.put([u8::from(*more)].chain(&bytes[..])));
+        }
         TapeMessage::TooOld { first } => (TOO_OLD, first),
         TapeMessage::TapeStopped { lag_ms } => (STOPPED, lag_ms),
         TapeMessage::Unreadable { number } => (UNREADABLE, number),
     };
     frame(out, kind, |out| out.put_u64_le(*number));
+}
+
+pub(crate) fn encode_wanted(wanted: Wanted, out: &mut Vec<u8>) {
+    match wanted {
+        Wanted::Entries { from } => frame(out, WANT_ENTRIES, |out| out.put_u64_le(from)),
+        Wanted::Checkpoint { after } => frame(out, WANT_CHECKPOINT, |out| out.put_u64_le(after)),
+        Wanted::Rosters => frame(out, WANT_ROSTERS, |_| ()),
+    }
+}
+
+pub(crate) fn decode_wanted(kind: u8, body: &mut Bytes) -> Result<Wanted, DecodeError> {
+    match kind {
+        WANT_ENTRIES => Ok(Wanted::Entries { from: body.try_get_u64_le()? }),
+        WANT_CHECKPOINT => Ok(Wanted::Checkpoint { after: body.try_get_u64_le()? }),
+        WANT_ROSTERS => Ok(Wanted::Rosters),
+        other => Err(DecodeError::UnknownType(other)),
+    }
 }
 
 fn put_block(out: &mut Vec<u8>, block: &Block) {
@@ -131,6 +172,9 @@ fn put_block(out: &mut Vec<u8>, block: &Block) {
 }
 
 pub(crate) fn decode(kind: u8, body: &mut Bytes) -> Result<TapeMessage, DecodeError> {
+    if kind == PIECE {
+        return Ok(TapeMessage::Piece { more: body.try_get_u8()? != 0, bytes: std::mem::take(body) });
+    }
     let number = body.try_get_u64_le()?;
     Ok(match kind {
         TAPING => TapeMessage::Taping { next: number },

@@ -6,7 +6,7 @@ mod proof;
 use crate::subscriber::Reopening;
 use crate::{Connection, Error, Message, Request, Target, Welcome};
 
-pub use message::{Block, BlockHash, TapeMessage, TapeOrder};
+pub use message::{Block, BlockHash, TapeMessage, TapeOrder, Wanted};
 pub use proof::BlockProof;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,0 +1,251 @@
+//! Fills the vault from one source at a time: new blocks as they come, and meanwhile those that are missing.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use arc_swap::ArcSwap;
+use evencast_client::{Endpoint, Wanted};
+use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
+use evencast_replica::{Redraft, Vault};
+use evencast_sys::host::clock;
+use evencast_tape::Ledger;
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::sleep;
+
+use super::source::{Download, is_lack};
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+const SYNC_EVERY: Duration = Duration::from_millis(500);
+const MEND_EVERY: Duration = Duration::from_secs(2);
+/// A block can name a roster before its source has that.
+const ASK_FOR_ROSTERS_EVERY: Duration = Duration::from_secs(1);
+/// A node has fewer.
+const MOST_CHECKPOINTS: usize = 1024;
+
+#[derive(Clone, Default)]
+pub struct Progress {
+    pub source: Option<Endpoint>,
+    /// Why no source has given the next block.
+    pub trouble: Option<String>,
+    pub roster_number: u32,
+    pub missing: Vec<Range<u64>>,
+}
+
+/// Its tasks share one thread, and none holds a cell while it waits.
+pub struct Follower {
+    config: ArchiveConfig,
+    venue: RefCell<Venue>,
+    vault: RefCell<Vault>,
+    progress: Arc<ArcSwap<Progress>>,
+    wake_readers: Box<dyn Fn() + Send>,
+}
+
+impl Follower {
+    pub fn new(
+        config: ArchiveConfig,
+        venue: Venue,
+        vault: Vault,
+        progress: Arc<ArcSwap<Progress>>,
+        wake_readers: Box<dyn Fn() + Send>,
+    ) -> Self {
+        let follower = Self { config, venue: venue.into(), vault: vault.into(), progress, wake_readers };
+        follower.announce_growth(None);
+        follower
+    }
+
+    pub async fn run(self) {
+        tokio::join!(self.keep_up(), self.keep_whole(), self.keep_synced());
+    }
+
+    async fn keep_up(&self) {
+        loop {
+            let (wanted, mut failures) = (self.next(), Vec::new());
+            for source in &self.config.sources {
+                let Err(error) = self.follow(source).await;
+                if self.progress.load().source.is_some() {
+                    tracing::warn!("no longer following {}: {error:#}", source.api);
+                    self.report(|progress| progress.source = None);
+                }
+                failures.push((source, error));
+            }
+            if self.next() == wanted && !self.leap(&failures).await {
+                let causes = failures.iter().map(|(source, error)| format!("from {}: {error:#}", source.api));
+                let trouble = causes.collect::<Vec<_>>().join("; ");
+                if self.progress.load().trouble.as_ref() != Some(&trouble) {
+                    tracing::error!("cannot get block {wanted} {trouble}");
+                }
+                self.report(|progress| progress.trouble = Some(trouble));
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    async fn follow(&self, source: &SourceConfig) -> anyhow::Result<Infallible> {
+        let mut download = self.download(source, Wanted::Entries { from: self.next() }).await?;
+        let mut ask_at = clock::mono();
+        loop {
+            let entry = download.entry().await?;
+            let (tip, known) = (entry.certified.tip(), self.venue.borrow().roster.number());
+            if tip.committee > known || tip.roster.number > known && clock::mono() >= ask_at {
+                // A failure matters only if the blocks are then refused.
+                let _ = self.fetch_rosters(source).await;
+                ask_at = clock::mono() + ASK_FOR_ROSTERS_EVERY;
+            }
+            let appended = self.vault.borrow_mut().append(entry, &self.venue.borrow().roster);
+            if let Err(error) = appended {
+                // The clerks may already sign by a roster that no block has named yet.
+                self.fetch_rosters(source).await.with_context(|| error.to_string())?;
+                return Err(error.into());
+            }
+            if self.progress.load().source.is_none() {
+                tracing::info!("following {} at block {}", source.api, self.next() - 1);
+            }
+            self.announce_growth(Some(source));
+            yield_now().await;
+        }
+    }
+
+    async fn fetch_rosters(&self, source: &SourceConfig) -> anyhow::Result<()> {
+        let file =
+            self.download(source, Wanted::Rosters).await?.whole().await.ok().context("it gave no rosters")?;
+        let mut venue = self.venue.borrow_mut();
+        if let Some(chain) = with_offered_rosters(&venue, "its venue file".as_ref(), str::from_utf8(&file)?)?
+        {
+            keep_chain(&self.config.data_dir, &chain)?;
+            tracing::info!("took up roster {}", chain.number());
+            *venue = chain.into();
+        }
+        Ok(())
+    }
+
+    /// Goes on from the earliest checkpoint, since waiting for blocks that are gone would lose later ones too. But an
+    /// empty archive hears every source first, because it will never ask for what came before its first block.
+    async fn leap(&self, failures: &[(&SourceConfig, anyhow::Error)]) -> bool {
+        let is_empty = self.vault.borrow().reader().numbers().is_empty();
+        if is_empty && !failures.iter().all(|(_, error)| is_lack(error)) {
+            return false;
+        }
+        let mut checkpoints = Vec::new();
+        for (source, _) in failures.iter().filter(|(_, error)| is_lack(error)) {
+            checkpoints.extend(self.fetch_checkpoint(source).await);
+        }
+        let Some(checkpoint) = checkpoints.into_iter().min_by_key(Ledger::blocks) else { return false };
+        let wanted = self.next();
+        let leapt = self.vault.borrow_mut().leap(checkpoint);
+        match &leapt {
+            Ok(()) => {
+                tracing::warn!("no source has block {wanted}, so it goes on from block {}", self.next())
+            }
+            Err(error) => tracing::error!("{error}"),
+        }
+        leapt.is_ok()
+    }
+
+    /// The first that can be believed. Earlier ones may be of clerks who left long ago.
+    async fn fetch_checkpoint(&self, source: &SourceConfig) -> Option<Ledger> {
+        let (_, mut after) = (self.fetch_rosters(source).await, self.next());
+        for _ in 0..MOST_CHECKPOINTS {
+            let bytes = self.download(source, Wanted::Checkpoint { after }).await.ok()?.whole().await.ok()?;
+            let checkpoint = Ledger::decode(&bytes).filter(|it| it.blocks() > after)?;
+            if self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster) {
+                return Some(checkpoint);
+            }
+            after = checkpoint.blocks();
+        }
+        None
+    }
+
+    async fn keep_whole(&self) {
+        loop {
+            sleep(MEND_EVERY).await;
+            if let Err(error) = self.vault.borrow_mut().note_damage() {
+                tracing::error!("cannot note a damaged block: {error}");
+            }
+            self.report(|_| ());
+            for source in &self.config.sources {
+                let mut tried = 0;
+                while let Some(number) = self.missing(tried) {
+                    let outcome = self.mend(source, number).await;
+                    tried += usize::from(
+                        outcome.inspect_err(|why| tracing::debug!("block {number}: {why:#}")).is_err(),
+                    );
+                    self.report(|_| ());
+                }
+            }
+        }
+    }
+
+    /// Writes one segment afresh, as far as the source can help.
+    async fn mend(&self, source: &SourceConfig, number: u64) -> anyhow::Result<()> {
+        // Usually no source has the block, and asking costs less than copying a segment.
+        self.download(source, Wanted::Entries { from: number }).await?.whole().await?;
+        let mut redraft = self.vault.borrow_mut().redraft(number, &self.venue.borrow().roster)?;
+        let filled = self.fill(source, &mut redraft).await;
+        if self.vault.borrow_mut().finish(redraft)? {
+            tracing::info!("fetched missing blocks from {number} on, from {}", source.api);
+        }
+        filled
+    }
+
+    async fn fill(&self, source: &SourceConfig, redraft: &mut Redraft) -> anyhow::Result<()> {
+        let mut open = None;
+        loop {
+            let lacking = self.vault.borrow().lacks(redraft, &self.venue.borrow().roster)?;
+            let Some(from) = lacking else { return Ok(()) };
+            let mut download = match open.take() {
+                Some((next, download)) if next == from => download,
+                _ => self.download(source, Wanted::Entries { from }).await?,
+            };
+            let entry = download.entry().await?;
+            open = Some((entry.certified.tip().blocks, download));
+            redraft.append(entry, &self.venue.borrow().roster)?;
+            yield_now().await;
+        }
+    }
+
+    async fn keep_synced(&self) {
+        loop {
+            sleep(SYNC_EVERY).await;
+            let reader = self.vault.borrow().reader().clone();
+            if let Ok(Err(error)) = spawn_blocking(move || reader.sync()).await {
+                tracing::error!("the disk does not sync its blocks: {error}");
+            }
+        }
+    }
+
+    async fn download(&self, source: &SourceConfig, wanted: Wanted) -> anyhow::Result<Download> {
+        let venue = self.venue.borrow().roster.name().to_owned();
+        Download::open(source, &venue, wanted).await
+    }
+
+    fn next(&self) -> u64 {
+        self.vault.borrow().ledger().blocks()
+    }
+
+    fn missing(&self, index: usize) -> Option<u64> {
+        self.vault.borrow().missing().get(index).map(|blocks| blocks.start)
+    }
+
+    fn announce_growth(&self, source: Option<&SourceConfig>) {
+        let (vault, now) = (self.vault.borrow(), clock::now());
+        self.report(|progress| (progress.source, progress.trouble) = (source.map(|it| it.api.clone()), None));
+        if self.next() > 0 {
+            vault.reader().set_lag(now.mono, now.wall - vault.ledger().tip().end);
+        }
+        (self.wake_readers)();
+    }
+
+    fn report(&self, change: impl FnOnce(&mut Progress)) {
+        let mut progress = Progress {
+            roster_number: self.venue.borrow().roster.number(),
+            missing: self.vault.borrow().missing().into(),
+            ..Progress::clone(&self.progress.load())
+        };
+        change(&mut progress);
+        self.progress.store(Arc::new(progress));
+    }
+}

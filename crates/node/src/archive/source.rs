@@ -1,0 +1,63 @@
+//! One thing that an archive has asked of a source, as it comes in.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::{Bytes, BytesMut};
+use evencast_client::{Connection, Error, Message, Request, TapeMessage, Wanted};
+use evencast_config::SourceConfig;
+use evencast_replica::Entry;
+use tokio::time::timeout;
+
+/// Even an idle tape has two blocks a second.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// All that a source can make the archive hold.
+const MOST_BYTES: usize = 1 << 30;
+
+pub struct Download(Connection);
+
+impl Download {
+    pub async fn open(source: &SourceConfig, venue: &str, wanted: Wanted) -> anyhow::Result<Self> {
+        let (mut connection, welcome) = Connection::open(&source.target()?).await?;
+        ensure!(welcome.venue == venue, "it is of the venue {:?}", welcome.venue);
+        connection.send(&Request::Copy(wanted));
+        Ok(Self(connection))
+    }
+
+    /// Its certificate is yet to be checked.
+    pub async fn entry(&mut self) -> anyhow::Result<Entry> {
+        Entry::decode(self.whole().await?).context("it sent orders that are not those of their blocks")
+    }
+
+    pub async fn whole(&mut self) -> anyhow::Result<Bytes> {
+        let mut whole = BytesMut::new();
+        loop {
+            let (more, bytes) =
+                timeout(PATIENCE, self.piece()).await.ok().context("it has no new blocks")??;
+            ensure!(whole.len() < MOST_BYTES, "it sent over {} MiB in one piece", MOST_BYTES >> 20);
+            whole.extend_from_slice(&bytes);
+            if !more {
+                return Ok(whole.freeze());
+            }
+        }
+    }
+
+    async fn piece(&mut self) -> Result<(bool, Bytes), Error> {
+        loop {
+            match self.0.receive().await? {
+                Message::Tape(TapeMessage::Piece { more, bytes }) => return Ok((more, bytes)),
+                Message::Tape(TapeMessage::TooOld { first }) => return Err(Error::TooOld { first }),
+                Message::Tape(TapeMessage::Unreadable { number }) => {
+                    return Err(Error::UnreadableBlock { number });
+                }
+                Message::Invalid { .. } => return Err(Error::NoTape),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Whether the source has said that it lacks the block, so that only a checkpoint leads on.
+pub fn is_lack(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::TooOld { .. } | Error::UnreadableBlock { .. }))
+}

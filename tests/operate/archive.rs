@@ -1,0 +1,152 @@
+//! `evencast archive`, beside real nodes.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::venue::{Venue, wait_until};
+
+impl Venue {
+    /// It knows only the venue file as it was when the first archive started.
+    fn start_archive(&mut self, name: &str, sources: &[&str]) {
+        self.shell("test -e founding.toml || cp venue.toml founding.toml");
+        let sources: String =
+            sources.iter().map(|it| format!("[[source]]\napi = 'unix:{it}.sock'\n")).collect();
+        let head = format!("version = 1\nvenue_file = 'founding.toml'\ndata_dir = '{name}'\n");
+        let config = format!("{head}{sources}[api]\nlisten = ['unix:{name}.sock']\n");
+        fs::write(self.path(format!("{name}.toml")), config).unwrap();
+        self.start_with(name, self.command(&format!("archive --config {name}.toml")));
+        wait_until(|| !self.status(name).is_null());
+    }
+
+    fn wait_until_level(&self, archive: &str, node: &str) {
+        let next = self.status(node)["tape"]["next"].as_u64();
+        wait_until(|| self.status(archive)["next"].as_u64() > next);
+    }
+
+    fn publish_large(&self, node: &str, count: usize) {
+        fs::write(self.path("orders"), ("x".repeat(4000) + "\n").repeat(count)).unwrap();
+        let mut publish = self.command(&format!("publish --api unix:{node}.sock --timeout 60"));
+        assert!(
+            publish.stdin(fs::File::open(self.path("orders")).unwrap()).output().unwrap().status.success()
+        );
+    }
+
+    fn edit_blocks(&self, archive: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let file = self.path(format!("{archive}/blocks/{:020}.tape", 0));
+        let mut bytes = fs::read(&file).unwrap();
+        edit(&mut bytes);
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+#[test]
+fn an_archive_has_the_nodes_tape_through_a_crash_a_dead_source_and_a_change_of_every_clerk() {
+    let mut venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
+    venue.start_archive("kept", &["a", "d"]);
+    venue.publish("a", "first");
+    venue.wait_for_tape(&["kept", "a"], &["first"]);
+    assert!(venue.fails("archive --config kept.toml").contains("another archive is using it"));
+    for command in ["publish order", "subscribe", "peers"] {
+        assert!(venue.fails(&format!("{command} --api unix:kept.sock")).contains("this is an archive"));
+    }
+
+    venue.stop("kept", "KILL");
+    venue.edit_blocks("kept", |bytes| bytes.truncate(bytes.len() - 7));
+    venue.publish("b", "second");
+    venue.start_archive("kept", &["a", "d"]);
+    venue.add("d");
+    venue.start("d");
+    venue.wait_until_healthy("d");
+    venue.ok("venue clerks d");
+    wait_until(|| venue.status("d")["tape"]["clerk"]["voting"] == true);
+    wait_until(|| venue.status("b")["tape"]["clerks"] == 1);
+    venue.stop("a", "KILL");
+    venue.publish("b", "third");
+    venue.wait_for_tape(&["kept", "b"], &["first", "second", "third"]);
+    assert_eq!(venue.status("kept")["roster_number"], 3);
+
+    // With no node left, it still serves, and another archive can check all of it from the founding on.
+    ["b", "c", "d"].iter().for_each(|name| venue.stop(name, "KILL"));
+    venue.stop("kept", "TERM");
+    venue.start_archive("kept", &["a"]);
+    venue.start_archive("copy", &["kept"]);
+    venue.wait_for_tape(&["copy", "kept"], &["first", "second", "third"]);
+    let last = venue.blocks("copy", 3).len() - 1;
+    fs::write(venue.path("proof"), venue.ok(&format!("tape --api unix:copy.sock --proof {last}"))).unwrap();
+    assert!(venue.ok("verify proof").contains("third"));
+    wait_until(|| venue.run("status --api unix:kept.sock").status.code() == Some(3));
+}
+
+#[test]
+fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_another() {
+    let mut venue = Venue::new(&["a"]);
+    venue.shell("sed -i 's/^retention_mib.*/retention_mib = 1/' a.toml");
+    venue.start("a");
+    ["whole", "away"].iter().for_each(|name| venue.start_archive(name, &["a"]));
+    venue.wait_until_healthy("a");
+    venue.publish("a", "first");
+    venue.wait_for_tape(&["away"], &["first"]);
+    let held = venue.status("away")["next"].as_u64().unwrap();
+    venue.stop("away", "TERM");
+    venue.wait_until_level("whole", "a");
+    let (gone, mut orders) = (venue.status("whole")["next"].as_u64(), 1);
+    while venue.status("a")["tape"]["first"].as_u64() <= gone {
+        venue.publish_large("a", 12);
+        orders += 12;
+        venue.wait_until_level("whole", "a");
+    }
+    let blocks = venue.blocks("whole", orders);
+
+    venue.start_archive("late", &["a"]);
+    venue.wait_until_healthy("late");
+    assert!(venue.status("late")["first"].as_u64() > gone);
+    assert_eq!(venue.run("tape --api unix:late.sock --from 0").status.code(), Some(3));
+
+    venue.start_archive("away", &["a"]);
+    venue.wait_until_level("away", "a");
+    assert!(venue.status("away")["missing"][0]["start"].as_u64() >= Some(held));
+    assert_eq!(venue.run("status --api unix:away.sock").status.code(), Some(3));
+    assert!(venue.fails("tape --api unix:away.sock --from 0").contains("cannot read block"));
+    venue.stop("away", "KILL");
+    venue.start_archive("away", &["a", "whole"]);
+    wait_until(|| venue.status("away")["missing"] == json!([]));
+    assert_eq!(venue.blocks("away", orders), blocks);
+
+    venue.edit_blocks("away", |bytes| {
+        let order = bytes.windows(5).position(|it| it == b"first").unwrap();
+        bytes[order] ^= 1;
+    });
+    let read = "tape --api unix:away.sock --from 0 --count 1";
+    assert!(venue.fails(read).contains("cannot read block"));
+    wait_until(|| venue.run(read).status.success());
+    assert_eq!(venue.blocks("away", orders), blocks);
+}
+
+#[test]
+fn an_archive_takes_no_block_from_other_clerks_under_the_same_name() {
+    let (mut venue, impostor) = (Venue::new(&["a"]), Venue::started(&["a"]));
+    impostor.publish("a", "forged");
+    venue.start_archive("kept", &[impostor.path("a").to_str().unwrap(), "a"]);
+    wait_until(|| venue.status("kept")["behind_because"].to_string().contains("not signed by a quorum"));
+    assert_eq!(venue.status("kept")["next"], 0);
+    venue.start("a");
+    venue.wait_until_healthy("a");
+    venue.publish("a", "true");
+    venue.wait_for_tape(&["kept", "a"], &["true"]);
+}
+
+#[test]
+fn an_archive_with_a_full_disk_deletes_nothing_and_goes_on_when_there_is_room() {
+    let mut venue = Venue::started(&["a"]);
+    venue.shell("mkdir kept && mount -t tmpfs -o size=2m tmpfs kept");
+    venue.start_archive("kept", &["a"]);
+    (0..3).for_each(|_| venue.publish_large("a", 200));
+    wait_until(|| venue.status("kept")["behind_because"].to_string().contains("No space left"));
+    venue.stop("kept", "KILL");
+    venue.start_archive("kept", &["a"]);
+    assert_eq!(venue.blocks("kept", 200), venue.blocks("a", 200));
+    venue.shell("mount --options-mode ignore -o remount,size=16m kept");
+    assert_eq!(venue.blocks("kept", 600), venue.blocks("a", 600));
+}
