@@ -11,7 +11,9 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
-use crate::{CloseReason, Endpoint, Message, Request, Target, Trust, VERSION, Welcome, tls};
+use crate::{
+    CloseReason, Conditions, Endpoint, Event, Message, Request, Target, Trust, VERSION, Welcome, tls,
+};
 
 const READ_BYTES: usize = 16 * 1024;
 /// How a TLS server begins its complaint about bytes that are not TLS.
@@ -76,6 +78,8 @@ pub struct Connection {
     /// TLS may still hold bytes that it has taken.
     is_flushed: bool,
     frame: Vec<u8>,
+    /// Whether the next order has expired, and its conditions.
+    conditions: Option<(bool, Conditions)>,
     silence_limit: Duration,
     heard: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
@@ -96,6 +100,7 @@ impl Connection {
             output: binary::PREAMBLE[..].into(),
             is_flushed: true,
             frame: Vec::new(),
+            conditions: None,
             silence_limit: limit,
             heard: Instant::now(),
             alarm: Box::pin(sleep(limit)),
@@ -172,6 +177,13 @@ impl Connection {
         while let Some(frame) = binary::split_frame(&mut self.input)? {
             match binary::decode_message(frame) {
                 Ok(Message::Closed { reason }) => return Err(Error::Closed(reason)),
+                Ok(Message::Conditions { expired, conditions }) => {
+                    self.conditions = Some((expired, conditions))
+                }
+                Ok(Message::Event(Event::Order(mut order))) if self.conditions.is_some() => {
+                    (order.expired, order.conditions) = self.conditions.take().unwrap_or_default();
+                    return Ok(Some(Message::Event(Event::Order(order))));
+                }
                 Err(DecodeError::UnknownType(_)) => {}
                 other => return Ok(Some(other?)),
             }

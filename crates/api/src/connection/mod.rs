@@ -14,7 +14,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
 use crate::access::Pass;
-use crate::acks::Acks;
+use crate::acks::{Acks, Awaited};
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::http;
@@ -168,10 +168,12 @@ impl Connection {
     }
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
-        let has_input = self.take_input(context)?;
+        let mut has_more = self.take_input(context)?;
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
+            let me = context.welcome.node;
+            has_more |= self.acks.expiries.take_turn(me, &context.tape, |message| self.wire.send(&message));
             if self.is_tape_due()
                 && let Some(tape) = &mut self.tape
             {
@@ -197,7 +199,7 @@ impl Connection {
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        Ok(has_input || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+        Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
     }
 
     fn is_tape_due(&self) -> bool {
@@ -264,7 +266,9 @@ impl Connection {
         self.acks.unanswered -= answers.len();
         for answer in answers {
             match answer.outcome {
-                Ok(sequence) => self.acks.expect(answer.id, sequence),
+                Ok(sequence) => {
+                    self.acks.expect(Awaited { sequence, id: answer.id, may_expire: answer.may_expire })
+                }
                 Err(reason) => self.refuse(answer.id, reason, context),
             }
         }
