@@ -40,6 +40,11 @@ impl Venue {
         let rig = Rig::build(&world.plan).unwrap();
         let program = Path::new(env!("CARGO_BIN_EXE_evencast"));
         let mut daemons = Daemons::prepare(program, &world, &rig, &world.facts).unwrap();
+        // The first block waits for every founding clerk.
+        let clerks: Vec<_> = (0..nodes).map(|id| id.to_string()).collect();
+        let naming: Vec<_> =
+            ["venue", "clerks"].into_iter().chain(clerks.iter().map(String::as_str)).collect();
+        daemons.output(0, &naming).expect("the clerks are named");
         (0..nodes).for_each(|id| daemons.start(id, "trace").unwrap());
         Self { daemons, _rig: rig }
     }
