@@ -38,6 +38,8 @@ class Resting:
     place: int
     name: str
     size: int
+    # Its writer's firm and name, if it has a writer.
+    owner: str | None = None
 
 
 @dataclass
@@ -53,20 +55,33 @@ class Book:
     ids: dict[str, int] = field(default_factory=dict)
 
     def apply(self, block: evencast.Block) -> list[Trade]:
-        """Price, then time. What is not an order such as `buy 10 at 99` is passed over."""
+        """Price, then time. It knows orders such as `buy 10 at 99`, and a writer's `cancel all`."""
         while self.ids and self.ids[oldest := next(iter(self.ids))] < block.end_ns - ID_MEMORY_NS:
             del self.ids[oldest]
         trades: list[Trade] = []
+        for lapse in block.lapsed:
+            self.cancel(f"{lapse.firm}/{lapse.name}")
         for order in block.orders:
+            if order.void:
+                continue
+            owner = f"{order.firm}/{order.writer.name}" if order.writer else None
             id = f"{order.publisher}:{order.id:x}"
-            if not order.void and id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
+            if owner and order.data == b"cancel all":
+                self.cancel(owner)
+            elif id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
                 self.ids[id] = block.end_ns
                 name, is_buy = f"{order.publisher}:{order.sequence}", parsed[1] == b"buy"
-                trades += self.match(block.number, name, is_buy, int(parsed[2]), int(parsed[3]))
+                trades += self.match(block.number, name, owner, is_buy, int(parsed[2]), int(parsed[3]))
         self.next_block, self.last_hash = block.number + 1, block.hash
         return trades
 
-    def match(self, block: int, name: str, is_buy: bool, size: int, price: int) -> Iterator[Trade]:
+    def cancel(self, owner: str) -> None:
+        for side in self.bids, self.asks:
+            side[:] = sorted(resting for resting in side if resting.owner != owner)
+
+    def match(
+        self, block: int, name: str, owner: str | None, is_buy: bool, size: int, price: int
+    ) -> Iterator[Trade]:
         own, facing, limit = (self.bids, self.asks, price) if is_buy else (self.asks, self.bids, -price)
         while size and facing and facing[0].price <= limit:
             filled = min(size, facing[0].size)
@@ -76,7 +91,7 @@ class Book:
             if not facing[0].size:
                 heapq.heappop(facing)
         if size:
-            heapq.heappush(own, Resting(-limit, self.places, name, size))
+            heapq.heappush(own, Resting(-limit, self.places, name, size, owner))
             self.places += 1
 
     def save(self, path: Path) -> None:

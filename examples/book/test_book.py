@@ -47,6 +47,20 @@ def test_an_order_that_is_sent_twice_trades_once():
     assert len(book.apply(block(2, ["buy 1 at 100"], first=901, ids=[9]))) == 1
 
 
+def test_void_orders_do_not_trade_and_a_lapse_cancels_only_that_writers_quotes():
+    book, quotes = (
+        Book(),
+        block(0, ["sell 1 at 97", "sell 1 at 98", "sell 1 at 99", "sell 1 at 100", "cancel all"]),
+    )
+    for order, firm in zip(quotes.orders, [1, 2, 3, 4, 3], strict=True):
+        order.firm, order.writer = firm, evencast.Turn("maker", 0, 1)
+    quotes.orders[0].void = evencast.Void.FENCED
+    book.apply(quotes)
+    taking = block(1, ["buy 9 at 100"], first=5)
+    taking.lapsed.append(evencast.Lapse(2, "maker", 0))
+    assert book.apply(taking) == [Trade(1, "0:3", "0:5", 100, 1)]
+
+
 def test_four_replicas_converge_under_faults():
     script = Path(__file__).with_name("converge.py")
     subprocess.run(

@@ -21,3 +21,4 @@ mod trials;
 mod upgrade;
 mod venue;
 mod wires;
+mod writers;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use evencast_client::Message;
-use evencast_types::OrderId;
+use evencast_types::{Conditions, OrderId};
 
 use crate::expiries::Expiries;
 
@@ -14,11 +14,30 @@ pub struct Watermarks {
     pub confirmed: u64,
 }
 
+/// What a client is told once its order is final.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    Confirmed,
+    ConfirmedOrExpired,
+    /// Nothing. A writer reads its outcomes in the blocks, since another node's copy may be the one that stands.
+    InBlocks,
+}
+
+impl Ending {
+    pub fn of(conditions: &Conditions) -> Self {
+        match conditions {
+            Conditions { writer: Some(_), .. } => Self::InBlocks,
+            Conditions { expires: Some(_), .. } => Self::ConfirmedOrExpired,
+            _ => Self::Confirmed,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Awaited {
     pub sequence: u64,
     pub id: OrderId,
-    pub may_expire: bool,
+    pub ending: Ending,
 }
 
 /// Both queues are sorted by sequence number.
@@ -45,13 +64,13 @@ impl Acks {
             emit(Message::Accepted { id: order.id, sequence: order.sequence });
             insert(&mut self.unconfirmed, order);
         }
-        while let Some(Awaited { sequence, id, may_expire }) =
+        while let Some(Awaited { sequence, id, ending }) =
             self.unconfirmed.pop_front_if(|it| it.sequence < marks.confirmed)
         {
-            if may_expire {
-                self.expiries.add(id, sequence);
-            } else {
-                emit(Message::Confirmed { id, sequence });
+            match ending {
+                Ending::Confirmed => emit(Message::Confirmed { id, sequence }),
+                Ending::ConfirmedOrExpired => self.expiries.add(id, sequence),
+                Ending::InBlocks => {}
             }
         }
     }

@@ -10,7 +10,7 @@ use evencast_store::Reader;
 use evencast_sys::host::clock;
 use evencast_types::{OrderId, Refusal, Roster};
 
-use crate::acks::Watermarks;
+use crate::acks::{Ending, Watermarks};
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
@@ -117,7 +117,8 @@ impl Link {
         {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
                 || expires.is_some_and(|moment| moment < clock::mono())
-                || terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
+                // A writer's order must take its turn all the same.
+|| terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
@@ -142,12 +143,7 @@ impl Link {
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            self.answers.push(Answer {
-                connection,
-                id,
-                outcome,
-                may_expire: terms.conditions.expires.is_some(),
-            });
+            self.answers.push(Answer { connection, id, outcome, ending: Ending::of(&terms.conditions) });
         }
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);

@@ -103,7 +103,7 @@ impl OldOrders {
         let read = self.log.read_back(self.me, *end, &mut |batch| {
             // What lies before a gap may have been abandoned in it.
             let stands = || self.log.jump_over(self.me, batch.header().end()).is_none();
-            for order in batch.orders() {
+            for order in batch.orders().filter(|it| it.conditions.writer.is_none()) {
                 if let Some(&bytes) =
                     sought.get(&order.id).filter(|it| **it == blake3::hash(order.bytes) && stands())
                 {
@@ -168,7 +168,12 @@ mod tests {
         look_up(&mut old, now);
         let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
         old.search = Some(Search { end: Sequence::MAX, sought });
-        old.handle_answer(&Answer { may_expire: false, connection: 0, id: OrderId(9), outcome: Ok(101) });
+        old.handle_answer(&Answer {
+            ending: crate::acks::Ending::Confirmed,
+            connection: 0,
+            id: OrderId(9),
+            outcome: Ok(101),
+        });
         old.handle_tick(later);
         old.look_up(later, true, OrderId(9), b"order");
         while old.take_turn(later) {}

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOrder};
 use evencast_replica::{Entry, Proof, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
-use evencast_tape::Placed;
-use evencast_types::{Now, Void};
+use evencast_tape::{Judge, Placed};
+use evencast_types::{Lapse, NodeId, Now, WriterName};
 
 use crate::http;
 use crate::wire::Wire;
@@ -16,6 +16,7 @@ use crate::wire::Wire;
 const PART_BYTES: usize = 96 * 1024;
 /// What an order takes beyond its own bytes, in the same measure.
 const ORDER_OVERHEAD_BYTES: usize = 48;
+const PART_LAPSES: usize = 1024;
 
 /// The node's tape, and the venue's time. That dates the orders, so it is the only time that clients are told.
 #[derive(Clone)]
@@ -38,13 +39,19 @@ pub struct Reading {
     /// None until the reader has been told where it starts.
     next: Option<u64>,
     from: Option<u64>,
+    /// The firm and the name of the only writer that is shown.
+    writer: Option<(NodeId, WriterName)>,
     parts: VecDeque<Block>,
     has_ended: bool,
 }
 
 impl Reading {
     pub fn new(tape: Reader, from: Option<u64>) -> Self {
-        Self { tape, next: None, from, parts: VecDeque::new(), has_ended: false }
+        Self { tape, next: None, from, writer: None, parts: VecDeque::new(), has_ended: false }
+    }
+
+    pub fn of_writer(self, firm: NodeId, name: WriterName) -> Self {
+        Self { writer: Some((firm, name)), ..self }
     }
 
     pub fn can_be_fed(&self) -> bool {
@@ -78,10 +85,23 @@ impl Reading {
     fn queue(&mut self, mut entry: Entry, next: u64) {
         entry.start_at(next);
         self.next = Some(entry.certified.tip().blocks);
-        for (block, batches) in entry.blocks() {
+        for (block, mut batches) in entry.blocks() {
+            batches.retain(|it| self.writer.is_none() || it.batch.has_writers());
             let mut whole = client_block(block, &batches);
-            let (orders, mut bytes) = (std::mem::take(&mut whole.orders), 0);
-            let mut part = whole.clone();
+            let (mut lapsed, mut orders) =
+                (std::mem::take(&mut whole.lapsed), std::mem::take(&mut whole.orders));
+            if let Some((firm, name)) = self.writer {
+                lapsed.retain(|it| (it.firm, it.name) == (firm, name));
+                orders.retain(|it| {
+                    it.firm == Some(firm) && it.conditions.writer.is_some_and(|it| it.name == name)
+                });
+            }
+            let with_lapses =
+                |lapsed: &[Lapse]| Block { more: true, lapsed: lapsed.to_vec(), ..whole.clone() };
+            let mut lapses = lapsed.chunks(PART_LAPSES);
+            let (mut part, mut bytes) =
+                (Block { more: false, ..with_lapses(lapses.next_back().unwrap_or_default()) }, 0);
+            self.parts.extend(lapses.map(with_lapses));
             for order in orders {
                 if bytes >= PART_BYTES {
                     self.parts.push_back(Block { more: true, ..std::mem::replace(&mut part, whole.clone()) });
@@ -105,19 +125,22 @@ impl Reading {
 
 /// A block as a client is shown it.
 pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
-    let orders = batches.iter().flat_map(|Placed { batch, time, late }| {
-        batch.orders().map(|order| TapeOrder {
-            publisher: batch.header().publisher,
+    let (mut judge, mut orders) = (Judge::of(block), Vec::new());
+    for Placed { batch, time, late } in batches {
+        let publisher = batch.header().publisher;
+        orders.extend(batch.orders().map(|order| TapeOrder {
+            publisher,
             sequence: order.sequence.0,
             id: order.id,
             instant: batch.header().instant,
             time: *time,
             late: *late,
-            void: order.conditions.has_expired(*time).then_some(Void::Expired),
+            void: judge.next(publisher, *time, &order),
+            firm: order.conditions.writer.map(|_| block.writers.firm_of(publisher)),
             conditions: order.conditions,
             bytes: batch.bytes().slice_ref(order.bytes),
-        })
-    });
+        }));
+    }
     Block {
         number: block.number,
         end: block.end,
@@ -125,7 +148,8 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
         parent: BlockHash(block.parent),
         roster: block.roster.number,
         more: false,
-        orders: orders.collect(),
+        lapsed: judge.lapses().collect(),
+        orders,
     }
 }
 

@@ -1,7 +1,7 @@
 //! The binary stream: after [`PREAMBLE`], frames of a `u32` length, a type byte and little-endian fields.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
-use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, WriterName};
 
 use crate::tape::message as tape;
 use crate::{
@@ -21,6 +21,7 @@ mod kind {
     pub const ASK_TIME: u8 = 0x06;
     pub const HISTORY: u8 = 0x07;
     pub const STEADY: u8 = 0x08;
+    pub const WRITER: u8 = 0x09;
     pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
@@ -37,6 +38,7 @@ mod kind {
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
     pub const EXPIRED: u8 = 0x23;
+    pub const FIRM: u8 = 0x24;
     pub const SUBSCRIBED: u8 = 0x30;
     pub const ORDER: u8 = 0x31;
     pub const LIVE: u8 = 0x32;
@@ -150,6 +152,10 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
+        Request::Writer { name, from } => frame(out, kind::WRITER, |out| {
+            name.encode(out);
+            put_positions(out, &from.iter().copied().collect());
+        }),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -185,6 +191,10 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         kind::STEADY => Request::Steady,
         kind::TAPE if body.is_empty() => Request::Tape { from: None },
         kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
+        kind::WRITER => Request::Writer {
+            name: get_name(body)?,
+            from: if body.is_empty() { None } else { Some((get_node(body)?, body.try_get_u64_le()?)) },
+        },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
         other => return Err(DecodeError::UnknownType(other)),
@@ -213,6 +223,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u128(id.0);
             put_code(out, &REFUSALS, Some(*reason));
         }),
+        Message::Firm { firm } => frame(out, kind::FIRM, |out| out.put_u16_le(firm.0)),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
         Message::Time { asked, time } => frame(out, kind::TIME, |out| {
             out.put_u64_le(asked.as_nanos());
@@ -314,6 +325,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
             id: get_id(body)?,
             reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
         },
+        kind::FIRM => Message::Firm { firm: get_node(body)? },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
         kind::TIME => Message::Time {
             asked: WallTime::from_nanos(body.try_get_u64_le()?),
@@ -405,7 +417,11 @@ pub(crate) fn get_conditions(body: &mut Bytes) -> Result<Conditions, DecodeError
     Conditions::decode(body).ok_or(DecodeError::Value)
 }
 
-fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
+pub(crate) fn get_name(body: &mut Bytes) -> Result<WriterName, DecodeError> {
+    WriterName::decode(body).ok_or(DecodeError::Value)
+}
+
+pub(crate) fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
     Ok(NodeId(body.try_get_u16_le()?))
 }
 

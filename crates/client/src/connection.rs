@@ -11,6 +11,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
+use crate::target::HASTE;
 use crate::{
     CloseReason, Conditions, Endpoint, Event, Message, Request, Target, Trust, VERSION, Welcome, tls,
 };
@@ -19,6 +20,8 @@ const READ_BYTES: usize = 16 * 1024;
 /// How a TLS server begins its complaint about bytes that are not TLS.
 pub(crate) const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 pub(crate) const WANTS_TLS: &str = "that port speaks only TLS, so write it as tls:HOST:PORT";
+/// All of a client's nodes may be unfit at once.
+const SHORTEST_STAY: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -46,6 +49,10 @@ pub enum Error {
     OtherTape { number: u64 },
     #[error("the node is of a release that has no tape")]
     NoTape,
+    #[error("the node is cut off or catching up")]
+    Unfit,
+    #[error(transparent)]
+    Writer(#[from] crate::WriterEnd),
     #[error("{0}")]
     Tls(String),
 }
@@ -64,6 +71,7 @@ impl Error {
                 | Self::UnreadableBlock { .. }
                 | Self::OtherTape { .. }
                 | Self::NoTape
+                | Self::Writer(_)
                 | Self::Tls(_)
         )
     }
@@ -80,14 +88,42 @@ pub struct Connection {
     frame: Vec<u8>,
     /// Whether the next order has expired, and its conditions.
     conditions: Option<(bool, Conditions)>,
-    silence_limit: Duration,
+    /// It begins with this connection's node.
+    target: Box<Target>,
+    opened: Instant,
+    is_unfit: bool,
     heard: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
     alarm: Pin<Box<Sleep>>,
 }
 
 impl Connection {
+    /// Reaches the first of the target's nodes that answers.
     pub async fn open(target: &Target) -> Result<(Self, Welcome), Error> {
+        for rotated in if target.has_others() { target.rotations() } else { Vec::new() } {
+            if let Ok(Ok(opened)) = timeout(HASTE, Self::open_first(&rotated)).await {
+                return Ok(opened);
+            }
+        }
+        let mut errors = Vec::new();
+        for rotated in target.rotations() {
+            match Self::open_first(&rotated).await {
+                Ok(opened) => return Ok(opened),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors.into_iter().min_by_key(Error::is_final).expect("there is a node"))
+    }
+
+    pub(crate) fn target(&self) -> &Target {
+        &self.target
+    }
+
+    pub(crate) fn is_worth_leaving(&self) -> bool {
+        self.is_unfit && self.target.has_others() && self.opened.elapsed() > SHORTEST_STAY
+    }
+
+    async fn open_first(target: &Target) -> Result<(Self, Welcome), Error> {
         let limit = target.silence_limit;
         let dialled =
             timeout(limit, dial(&target.endpoint, &target.trust)).await.map_err(|_| Error::Silent(limit))?;
@@ -101,7 +137,9 @@ impl Connection {
             is_flushed: true,
             frame: Vec::new(),
             conditions: None,
-            silence_limit: limit,
+            target: Box::new(target.clone()),
+            opened: Instant::now(),
+            is_unfit: false,
             heard: Instant::now(),
             alarm: Box::pin(sleep(limit)),
         };
@@ -163,10 +201,10 @@ impl Connection {
                     self.heard = Instant::now();
                 }
                 () = &mut self.alarm => {
-                    if self.heard.elapsed() >= self.silence_limit {
-                        return Err(Error::Silent(self.silence_limit));
+                    if self.heard.elapsed() >= self.target.silence_limit {
+                        return Err(Error::Silent(self.target.silence_limit));
                     }
-                    self.alarm.as_mut().reset(self.heard + self.silence_limit);
+                    self.alarm.as_mut().reset(self.heard + self.target.silence_limit);
                 }
             }
         }
@@ -183,6 +221,10 @@ impl Connection {
                 Ok(Message::Event(Event::Order(mut order))) if self.conditions.is_some() => {
                     (order.expired, order.conditions) = self.conditions.take().unwrap_or_default();
                     return Ok(Some(Message::Event(Event::Order(order))));
+                }
+                Ok(message @ Message::Event(Event::Health(health))) => {
+                    self.is_unfit = health.is_unfit();
+                    return Ok(Some(message));
                 }
                 Err(DecodeError::UnknownType(_)) => {}
                 other => return Ok(Some(other?)),

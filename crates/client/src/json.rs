@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use evencast_types::{Arrival, Conditions, NodeId, OrderId, WallTime};
+use evencast_types::{Act, Arrival, Conditions, LEASES_MS, NodeId, OrderId, WallTime, WriterName, WriterTag};
 use serde::Deserialize;
 
 use crate::{BatchHash, Event, History, LastOrder, Meant, Order, Positions, Request, Terms};
@@ -27,9 +27,15 @@ pub enum DecodeError {
     #[error("`tape` takes `from`, which is a block's number, and nothing else")]
     Tape,
     #[error(
-        "`deadline_ns`, `expires_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
+        "`deadline_ns`, `expires_ns`, `writer`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
     )]
     Terms,
+    #[error(
+        "a `writer` has a `name`, and either `number` and `turn`, or `since` and a `lease_ms` from 100 to 60000"
+    )]
+    Tag,
+    #[error("a message of the type `writer` takes a `name`, and `firm` and `from` together or not at all")]
+    Writer,
 }
 
 /// One flat struct, because a tagged enum would first copy whatever the client sent into a tree.
@@ -44,15 +50,43 @@ struct Fields {
     cursor: Option<BTreeMap<u16, u64>>,
     deadline_ns: Option<WallTime>,
     expires_ns: Option<WallTime>,
+    writer: Option<Tag>,
+    name: Option<WriterName>,
+    firm: Option<NodeId>,
     follows: Option<bool>,
     retry: Option<bool>,
     venue: Option<String>,
     last: Option<BTreeMap<NodeId, LastOrder>>,
 }
 
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Tag {
+    name: WriterName,
+    number: Option<u64>,
+    turn: Option<u64>,
+    since: Option<u64>,
+    lease_ms: Option<u16>,
+    standby: Option<bool>,
+}
+
+impl Tag {
+    fn checked(self) -> Result<WriterTag, DecodeError> {
+        let act = match (self.number, self.turn, self.since, self.lease_ms, self.standby) {
+            (Some(number), Some(turn), None, None, None) => Act::Write { number, turn },
+            (None, None, Some(since), Some(lease_ms), standby) if LEASES_MS.contains(&lease_ms) => {
+                Act::Open { since, lease_ms, standby: standby.unwrap_or_default() }
+            }
+            _ => return Err(DecodeError::Tag),
+        };
+        Ok(WriterTag { name: self.name, act })
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Type {
+    Writer,
     Terms,
     Publish,
     Subscribe,
@@ -104,7 +138,9 @@ pub fn meant(text: &str) -> Meant {
         Ok(Type::Publish) => Meant::Publish,
         // It is no JSON, as with a deadline of `NaN`, or its type is misspelt.
         Err(_)
-            if ["\"terms\"", "\"deadline_ns\"", "\"expires_ns\""].iter().any(|word| text.contains(word)) =>
+            if ["\"terms\"", "\"deadline_ns\"", "\"expires_ns\"", "\"turn\""]
+                .iter()
+                .any(|word| text.contains(word)) =>
         {
             Meant::Terms
         }
@@ -116,7 +152,8 @@ pub fn meant(text: &str) -> Meant {
 pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let fields: Fields = serde_json::from_str(text)?;
     let Fields { deadline_ns: deadline, follows, retry, .. } = fields;
-    let conditions = Conditions { expires: fields.expires_ns };
+    let conditions =
+        Conditions { expires: fields.expires_ns, writer: fields.writer.map(Tag::checked).transpose()? };
     match fields {
         Fields { r#type: Type::History, venue: Some(venue), last, from: None, cursor: None, .. } => {
             Ok(Request::History(History { venue, last: last.unwrap_or_default() }))
@@ -124,6 +161,20 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         Fields { r#type: Type::History, .. }
         | Fields { venue: Some(_), .. }
         | Fields { last: Some(_), .. } => Err(DecodeError::History),
+        Fields { r#type: Type::Writer, name: Some(name), firm, from, cursor: None, .. }
+            if conditions.is_none() =>
+        {
+            match (firm, from) {
+                (None, None) => Ok(Request::Writer { name, from: None }),
+                (Some(firm), Some(Origin::Block(number))) => {
+                    Ok(Request::Writer { name, from: Some((firm, number)) })
+                }
+                _ => Err(DecodeError::Writer),
+            }
+        }
+        Fields { r#type: Type::Writer, .. } | Fields { name: Some(_), .. } | Fields { firm: Some(_), .. } => {
+            Err(DecodeError::Writer)
+        }
         Fields {
             r#type: Type::Terms, id: None, text: None, base64: None, from: None, cursor: None, ..
         } => {

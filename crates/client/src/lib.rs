@@ -2,7 +2,7 @@
 //!
 //! A [`Publisher`] hands orders to the trader's own node, and a [`Subscriber`] reads every order in
 //! the venue as it lands. A [`Tape`] reads them in their final sequence. All reconnect by themselves,
-//! without losing or doubling an order.
+//! without losing or doubling an order. A [`Writer`] also fails over to another node, or to a standby.
 //!
 //! ```no_run
 //! use evencast_client::{Event, Publisher, Start, Subscriber, Target};
@@ -40,7 +40,10 @@ mod tls;
 
 pub use connection::{Connection, Error, dial};
 pub use cursor::{Cursor, CursorError};
-pub use evencast_types::{Arrival, Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime};
+pub use evencast_types::{
+    Act, Arrival, Conditions, Lapse, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName,
+    WriterTag,
+};
 pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
@@ -49,7 +52,9 @@ pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
     VERSION, Welcome,
 };
-pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};
+pub use publisher::{
+    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, tells_its_age,
+};
 pub use subscriber::{Start, Subscriber};
 pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder};
 pub use target::{Endpoint, EndpointError, Target};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, WriterName};
 use serde::{Deserialize, Serialize};
 
 use crate::TapeMessage;
@@ -44,6 +44,12 @@ pub enum Request {
     Tape {
         from: Option<u64>,
     },
+    /// Reads the tape as `Tape` does, but with only one writer's orders and lapses. They are its outcomes.
+    Writer {
+        name: WriterName,
+        /// The firm, and the first block. By default they are the node's own firm, and the next block.
+        from: Option<(NodeId, u64)>,
+    },
     /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
     AskTime {
         asked: WallTime,
@@ -81,7 +87,7 @@ pub enum Message {
         id: OrderId,
         sequence: u64,
     },
-    /// The order is on enough peers' disks to outlive this node's.
+    /// The order is final on the tape.
     Confirmed {
         #[serde(serialize_with = "hex_id")]
         id: OrderId,
@@ -103,6 +109,10 @@ pub enum Message {
     Conditions {
         expired: bool,
         conditions: Conditions,
+    },
+    /// Answers [`Request::Writer`] with the node's own firm.
+    Firm {
+        firm: NodeId,
     },
     /// Where the subscription starts.
     Subscribed {
@@ -232,6 +242,13 @@ pub struct Order {
     pub bytes: Bytes,
 }
 
+impl Order {
+    /// It only opens a writer, or renews its lease.
+    pub fn is_blank(&self) -> bool {
+        self.conditions.writer.is_some() && self.bytes.is_empty()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fairness {
@@ -257,6 +274,12 @@ pub struct Health {
 }
 
 impl Health {
+    /// Whether another node would serve better. Load is no reason, since moving would only add to it.
+    pub(crate) fn is_unfit(self) -> bool {
+        use Refusal::{Barred, CatchingUp, Disk, Surveying};
+        self.cut_off || matches!(self.refusal, Some(CatchingUp | Surveying | Disk | Barred))
+    }
+
     /// How a node starts.
     pub const STARTING: Self = Self {
         refusal: Some(Refusal::CatchingUp),

@@ -17,6 +17,7 @@ pub enum Start {
 }
 
 pub struct Subscriber {
+    /// For the next connection.
     target: Target,
     cursor: Cursor,
     clock: NodeClock,
@@ -71,7 +72,7 @@ impl Subscriber {
         let mut cursor = cursor.unwrap_or_else(|| positions.into());
         cursor.venue = Some(welcome.venue);
         Ok(Self {
-            target,
+            target: connection.target().rotated(),
             cursor,
             clock,
             own_clock,
@@ -89,6 +90,7 @@ impl Subscriber {
         }
         let error = loop {
             match &mut self.state {
+                State::Open(connection) if connection.is_worth_leaving() => break Error::Unfit,
                 State::Open(connection) => match connection.receive().await {
                     Ok(Message::Event(mut event)) => {
                         if !self.cursor.admit(&mut event) {
@@ -116,6 +118,7 @@ impl Subscriber {
                 State::Reopening(reopening) => match reopening.await {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
                         self.clock.handle_reconnection();
+                        self.target = connection.target().rotated();
                         connection.send(&Request::Steady);
                         connection.send(&Request::AskTime { asked: self.own_clock.now() });
                         subscribe(&mut connection, &welcome, Some(&self.cursor));

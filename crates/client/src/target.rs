@@ -112,6 +112,9 @@ impl From<Endpoint> for String {
     }
 }
 
+/// How long one of several nodes has to answer, before the next is tried.
+pub(crate) const HASTE: Duration = Duration::from_millis(400);
+
 /// A node, as a client reaches it.
 #[derive(Clone)]
 pub struct Target {
@@ -121,11 +124,46 @@ pub struct Target {
     pub trust: Trust,
     /// A node sends two heartbeats a second. A connection that is silent for this long is given up.
     pub silence_limit: Duration,
+    /// See [`Target::or`].
+    pub others: Vec<Target>,
 }
 
 impl Target {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, credential: None, trust: Trust::default(), silence_limit: Duration::from_secs(3) }
+        Self {
+            endpoint,
+            credential: None,
+            trust: Trust::default(),
+            silence_limit: Duration::from_secs(3),
+            others: Vec::new(),
+        }
+    }
+
+    /// Adds a node to move to when the one in use is down, silent or unfit. It has its own credential and trust.
+    pub fn or(mut self, mut other: Self) -> Self {
+        let rest = std::mem::take(&mut other.others);
+        self.others.extend([other].into_iter().chain(rest));
+        self
+    }
+
+    pub(crate) fn has_others(&self) -> bool {
+        !self.others.is_empty()
+    }
+
+    /// The same nodes, with the first one last.
+    pub(crate) fn rotated(&self) -> Self {
+        let nodes = self.others.iter().cloned().chain([Self { others: Vec::new(), ..self.clone() }]);
+        nodes.reduce(Self::or).expect("there is a node")
+    }
+
+    pub(crate) fn rotations(&self) -> Vec<Self> {
+        std::iter::successors(Some(self.clone()), |it| Some(it.rotated()))
+            .take(1 + self.others.len())
+            .collect()
+    }
+
+    pub(crate) fn first_in_haste(&self) -> Self {
+        Self { others: Vec::new(), silence_limit: HASTE, ..self.clone() }
     }
 
     pub fn with_credential(self, credential: impl Into<String>) -> Self {

@@ -2,13 +2,25 @@
 
 use bytes::{Bytes, BytesMut};
 use evencast_client::{
-    BatchHash, Conditions, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, binary, json,
+    Act, BatchHash, Conditions, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, WriterTag,
+    binary, json,
 };
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
 fn conditions() -> impl Strategy<Value = Conditions> {
-    any::<Option<u64>>().prop_map(|nanos| Conditions { expires: nanos.map(WallTime::from_nanos) })
+    let acts = prop_oneof![
+        any::<(u64, u64)>().prop_map(|(number, turn)| Act::Write { number, turn }),
+        (any::<(u64, bool)>(), 100..=60_000_u16).prop_map(|((since, standby), lease_ms)| Act::Open {
+            since,
+            lease_ms,
+            standby
+        }),
+    ];
+    let tags =
+        ("[a-z0-9._-]{1,24}", acts).prop_map(|(name, act)| WriterTag { name: name.parse().unwrap(), act });
+    (any::<Option<u64>>(), proptest::option::of(tags))
+        .prop_map(|(nanos, writer)| Conditions { expires: nanos.map(WallTime::from_nanos), writer })
 }
 
 fn requests() -> impl Strategy<Value = Request> {

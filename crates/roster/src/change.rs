@@ -118,6 +118,10 @@ pub enum Change {
     SetClerks {
         ids: Vec<u16>,
     },
+    /// Just these nodes are one firm, which goes by the first one's id.
+    SetFirm {
+        ids: Vec<u16>,
+    },
     /// This roster's clerks make block `next`, and no earlier clerks' block from there on stands.
     RestartTape {
         next: u64,
@@ -241,6 +245,12 @@ impl fmt::Display for Change {
             ),
             Self::Reseed { seed } => {
                 write!(f, "draws new panels and assessors, by the seed {}", hex::encode(seed))
+            }
+            Self::SetFirm { ids } => {
+                f.write_str(
+                    "makes one firm, in which each can use and fence the others' writers, of the nodes",
+                )?;
+                ids.iter().try_for_each(|id| write!(f, " {id}"))
             }
             Self::SetClerks { ids } => {
                 f.write_str("names as the clerks the nodes")?;

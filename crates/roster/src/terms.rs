@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
-    Departure, Ending, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Replacement,
-    Roster, Rules, TapeEnd, TapeRules, WireSwitch,
+    Departure, Ending, Firms, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey,
+    Replacement, Roster, Rules, TapeEnd, TapeRules, WireSwitch,
 };
 use ipnet::Ipv4Net;
 
@@ -65,6 +65,8 @@ pub struct Terms {
     key_spans: Vec<KeySpan>,
     digests: Vec<[u8; 32]>,
     clerks: Clerks,
+    /// Each naming of a firm, with its roster's number. Only amendments have them.
+    firms: Vec<(u32, Vec<NodeId>)>,
     tape: TapeRules,
     wire: WireSwitch,
     lenders: BTreeSet<NodeId>,
@@ -89,6 +91,7 @@ impl Terms {
             number: 0,
             digests: vec![roster.digest()],
             clerks: Clerks::found(roster),
+            firms: Vec::new(),
             tape: roster.tape(),
             wire: roster.wire(),
             lenders: roster.lenders().iter().copied().collect(),
@@ -148,7 +151,8 @@ impl Terms {
     }
 
     fn try_roster(&self) -> Result<Roster, String> {
-        let members = self.members().cloned().collect();
+        let (members, mut firms) = (self.members().cloned().collect(), Firms::default());
+        self.firms.iter().for_each(|(roster, nodes)| firms.name(*roster, nodes));
         let former =
             self.entries.iter().flat_map(|(&id, entry)| entry.former_keys.iter().map(move |&key| (id, key)));
         Roster::new(
@@ -162,6 +166,7 @@ impl Terms {
             let roster = self.clerks.named().iter().fold(roster, |roster, named| roster.with_clerks(named));
             roster
                 .with_history(self.number, self.key_spans.clone())
+                .with_firms(firms)
                 .with_digests(self.digests.clone())
                 .with_committees(self.clerks.committees().to_vec())
                 .with_tape(self.tape)
@@ -275,6 +280,9 @@ impl Terms {
         changes.extend((target.tape != self.tape).then(|| target.tape.into()));
         changes.extend((target.wire != self.wire).then(|| target.wire.into()));
         changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
+        let named = target.firms.iter().skip(self.firms.len());
+        changes
+            .extend(named.map(|(_, nodes)| Change::SetFirm { ids: nodes.iter().map(|id| id.0).collect() }));
         changes.extend(self.clerks.restart_to(&target.clerks));
         let staying = self.lenders.iter().filter(|&&id| target.has_member(id));
         changes.extend(staying.ne(&target.lenders).then(|| target.naming_lenders()));
@@ -380,6 +388,13 @@ impl Terms {
             Change::SetClerks { ids } => {
                 ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
                 self.clerks.name(&ids)?;
+            }
+            Change::SetFirm { ids } => {
+                ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
+                if ids.is_empty() || BTreeSet::from_iter(&ids).len() != ids.len() {
+                    return Err("a firm has at least one node, each named once".into());
+                }
+                self.firms.push((number, ids.into_iter().map(NodeId).collect()));
             }
             Change::RestartTape { next, parent } => self.clerks.restart(TapeEnd { next, parent }),
             Change::SetLenders { ids } => {

@@ -7,8 +7,8 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Row;
 use crate::codec::hash_of;
+use crate::{Row, WriterChanges};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RosterMark {
@@ -51,6 +51,8 @@ pub struct Block {
     pub inherited: Vec<Row>,
     /// The chains to which no later block adds, in order of publisher.
     pub closed: Vec<(NodeId, Closure)>,
+    /// They follow from the entries' order, so they are added once that is fixed.
+    pub writers: WriterChanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,8 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
-use crate::{Block, Certificate, Certified, Cut, Entry, Ledger, RosterMark, Row};
+use crate::writers::Writers;
+use crate::{Block, Certificate, Certified, Cut, Entry, Ledger, RosterMark, Row, WriterChanges};
 
 /// The two low bits of an entry's second number.
 const ON_TIME: u64 = 0;
@@ -25,6 +26,7 @@ struct ShortBlock {
     steps: Vec<u64>,
     inherited: Vec<Row>,
     closed: Vec<(NodeId, Closure)>,
+    writers: WriterChanges,
 }
 
 /// It takes about two bytes for each batch, where a [`Certified`] takes fifty.
@@ -46,6 +48,7 @@ impl Brief {
                 steps: steps_of(block, &cut, &instant_of),
                 inherited: block.inherited.clone(),
                 closed: block.closed.clone(),
+                writers: block.writers.after(&Writers::default()),
             };
             cut.advance(block);
             roster = block.roster;
@@ -85,8 +88,10 @@ impl Brief {
                 entries,
                 inherited: short.inherited.clone(),
                 closed: short.closed.clone(),
+                writers: WriterChanges::default(),
             };
             block.sort();
+            block.writers = short.writers.after(&cut.writers);
             cut.advance(&block);
             parent = block.hash();
             blocks.push(block);

@@ -1,7 +1,7 @@
 //! How counted rows become entries. A row is appended if it leads back by hashes to its publisher's head, so the first
 //! version of a batch to be final wins everywhere.
 
-use evencast_proto::batch::{Header, Place};
+use evencast_proto::batch::{Batch, Header, Place};
 use evencast_types::WallTime;
 
 use crate::{Counted, Cut, Entry, Row};
@@ -9,9 +9,13 @@ use crate::{Counted, Cut, Entry, Row};
 /// The most batches in one block that no counted row names. The publishers in the block share them equally.
 pub const MOST_CARRIED: usize = 16_384;
 
-/// The headers of the batches that a clerk holds.
+/// The batches that a clerk holds.
 pub trait Links {
-    fn header(&self, row: &Row) -> Option<Header>;
+    fn batch(&self, row: &Row) -> Option<&Batch>;
+
+    fn header(&self, row: &Row) -> Option<Header> {
+        self.batch(row).map(|it| *it.header())
+    }
 }
 
 /// Whether the batch may come straight after `head`.

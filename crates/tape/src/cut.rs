@@ -10,6 +10,7 @@ use evencast_types::{NodeId, Roster, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::seams::Seams;
+use crate::writers::Writers;
 use crate::{Block, Row};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,7 @@ pub struct Cut {
     inherited: BTreeSet<NodeId>,
     closed: BTreeMap<NodeId, Closure>,
     seams: Arc<Seams>,
+    pub(crate) writers: Arc<Writers>,
 }
 
 impl Cut {
@@ -54,6 +56,11 @@ impl Cut {
         later.map(row).collect()
     }
 
+    /// How many chains are open.
+    pub(crate) fn publishers(&self) -> usize {
+        self.heads.len().saturating_sub(self.closed.len())
+    }
+
     pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
         self.closed.get(&publisher).copied()
     }
@@ -77,6 +84,9 @@ impl Cut {
                 seams.push((entry.publisher, Seam { last: Place { end, hash }, next: entry.end }));
             }
         }
+        if block.writers.count() > 0 {
+            Arc::make_mut(&mut self.writers).advance(&block.writers);
+        }
         if !seams.is_empty() {
             Arc::make_mut(&mut self.seams).add(seams);
         }
@@ -87,7 +97,7 @@ impl Cut {
     }
 
     pub fn hash(&self) -> Hash {
-        let mut bytes = crate::encode(&(&self.inherited, &self.closed, self.seams.hash()));
+        let mut bytes = crate::encode(&(&self.inherited, &self.closed, self.seams.hash(), &self.writers));
         bytes.reserve(self.heads.len() * 42);
         for (publisher, (end, hash)) in &self.heads {
             bytes.extend(publisher.0.to_le_bytes());

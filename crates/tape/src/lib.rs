@@ -22,6 +22,7 @@ mod report;
 mod seams;
 pub mod slot;
 mod tray;
+mod writers;
 
 pub use bench::{Bench, Seat, quorum_of};
 pub use block::{Block, Entry, Placed, RosterMark};
@@ -38,3 +39,4 @@ pub use patience::Patience;
 pub use proposal::{MOST_BLOCKS, MOST_PROPOSAL_BYTES, Parent, Proposal};
 pub use report::{Report, Row, Sighting, Stance, Wish, most_rows};
 pub use tray::{Series, Tray};
+pub use writers::{Judge, WriterChanges};

@@ -2,11 +2,14 @@
 //! before it votes, so a certificate vouches for the blocks themselves.
 
 use evencast_proto::Suite;
+use evencast_types::Roster;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::hash_of;
-use crate::{Ballot, Bench, Block, Bundle, Cut, Handover, Ledger, Links, Row, Tip, chain, slot};
+use crate::{
+    Ballot, Bench, Block, Bundle, Cut, Handover, Ledger, Links, Row, Tip, WriterChanges, chain, slot,
+};
 
 /// After a stall the tape catches up by so many blocks a proposal.
 pub const MOST_BLOCKS: usize = 40;
@@ -55,6 +58,8 @@ pub struct Proposal {
 pub struct Parent<'a> {
     pub bench: &'a Bench,
     pub ballot: &'a Ballot,
+    /// The newest that the clerk has.
+    pub roster: &'a Roster,
     /// As it is after that ballot's blocks.
     pub cut: &'a Cut,
 }
@@ -87,12 +92,16 @@ impl Proposal {
 
     /// Its leader could not have put more in it.
     pub fn is_full(&self) -> bool {
-        let rows = self.rounds.iter().map(|it| it.rest.rows.len() + it.block.entries.len());
+        let rows = self
+            .rounds
+            .iter()
+            .map(|it| it.rest.rows.len() + it.block.entries.len() + it.block.writers.count());
         self.rounds.len() == MOST_BLOCKS || rows.sum::<usize>() >= FULL_ROWS
     }
 
     /// Uses as many of `bundles` as come before the epoch's end. They must be sound, and in a row. After the epoch's
-    /// end a proposal is empty, and serves only to make its parent final. The error lists batches to fetch.
+    /// end a proposal is empty, and serves only to make its parent final. The error lists batches to fetch, or none if
+    /// a later roster is needed.
     pub fn build(
         parent: Parent<'_>,
         bundles: &[Bundle],
@@ -100,9 +109,9 @@ impl Proposal {
         links: &impl Links,
     ) -> Result<Self, Vec<Row>> {
         let (bench, mut tip, mut cut) = (parent.bench, parent.ballot.tip.clone(), parent.cut.clone());
-        let mut rounds = Vec::new();
+        let (mut rounds, mut writers) = (Vec::new(), 0);
         for (at, bundle) in bundles.iter().enumerate() {
-            if tip.next.is_some() {
+            if tip.next.is_some() || writers >= FULL_ROWS {
                 break;
             }
             let end = slot::end(bundle.slot());
@@ -124,8 +133,17 @@ impl Proposal {
                 entries,
                 inherited,
                 closed: bundle.closed(bench, &cut),
+                writers: WriterChanges::default(),
             };
             block.sort();
+            let placed = block
+                .rows()
+                .zip(&block.entries)
+                .map(|(row, it)| (links.batch(&row).expect("an entry has its batch"), it.time));
+            let placed: Vec<_> = placed.filter(|it| it.0.has_writers()).collect();
+            block.writers =
+                cut.writers.changes(&block, &placed, parent.roster, cut.publishers()).ok_or(Vec::new())?;
+            writers += block.writers.count();
             cut.advance(&block);
             let next = bundle.successor(bench, tip.epoch);
             let next = next.map(|committee| Handover { committee, welcomed: welcomed.to_vec() });

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Ending, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS, WireSwitch};
+use crate::{Committee, Ending, Firms, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS, WireSwitch};
 
 /// A member's number. It outlives key rotations, and names the member's stream of orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -144,6 +144,7 @@ pub struct Roster {
     clerks: Vec<NodeId>,
     names_clerks: bool,
     committees: Vec<Committee>,
+    firms: Firms,
     tape: TapeRules,
     wire: WireSwitch,
     lenders: Vec<NodeId>,
@@ -198,6 +199,7 @@ impl Roster {
             clerks: Vec::new(),
             names_clerks: false,
             committees: Vec::new(),
+            firms: Firms::default(),
             tape: TapeRules::default(),
             wire: WireSwitch::default(),
             lenders: Vec::new(),
@@ -259,6 +261,15 @@ impl Roster {
     /// Every committee that the venue has had, the founding one first and the present one last.
     pub fn committees(&self) -> &[Committee] {
         &self.committees
+    }
+
+    #[must_use]
+    pub fn with_firms(self, firms: Firms) -> Self {
+        Self { firms, ..self }
+    }
+
+    pub fn firms(&self) -> &Firms {
+        &self.firms
     }
 
     /// None for a roster later than this one.

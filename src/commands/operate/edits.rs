@@ -83,6 +83,14 @@ pub enum Edit {
         #[arg(required = true)]
         members: Vec<String>,
     },
+    /// Make just these nodes one firm, so that its writers can use any of them
+    ///
+    /// Each of them can then trade as the others' writers, and fence them, so sign this only if all have asked for it.
+    Firm {
+        /// Names or ids. The firm goes by the first one's id, and its writers lapse if that changes
+        #[arg(required = true)]
+        members: Vec<String>,
+    },
     /// Go on with the tape although too few of its clerks are left to hand over
     ///
     /// Take both values from `evencast status` at the node that has the most blocks. Any later block is given up, with
@@ -236,6 +244,7 @@ impl Edit {
                 format!("named {}", counted(ids.len(), "clerk"))
             }
             Self::Wire { .. } => bail!("only a signed roster can switch the wire"),
+            Self::Firm { .. } => bail!("only a signed roster can name a firm: put `propose` after `venue`"),
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Lenders { members } => {
                 let ids =

@@ -19,6 +19,11 @@ pub fn everything(venue: &Venue) -> String {
         block => format!("wire: {}, from block {block}", roster.wire().wire()),
     });
     settings.push(format!("clerks: {}", clerks(roster)));
+    for firm in roster.firms().joined(roster.number()).chunk_by(|a, b| a.0 == b.0) {
+        let nodes = std::iter::once(firm[0].0).chain(firm.iter().map(|it| it.1));
+        let names: Vec<_> = nodes.filter_map(|id| Some(format!("{:?}", roster.member(id)?.name))).collect();
+        settings.push(format!("firm {}: {}", firm[0].0, names.join(", ")));
+    }
     if !roster.lenders().is_empty() {
         let names = roster.lenders().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));
         settings.push(format!("lenders: {}", names.collect::<Vec<_>>().join(", ")));

@@ -17,7 +17,7 @@ use super::edits::{Edit, check_date};
 use super::files::VenueFiles;
 use super::list;
 use super::signing::describe;
-use super::text::{plain, print};
+use super::text::{counted, plain, print};
 
 #[derive(clap::Subcommand)]
 pub enum Proposed {
@@ -122,6 +122,14 @@ impl Open {
             let member = VenueEdit::open_draft(&draft)?.find(member).map_err(|it| anyhow!(it.cause))?;
             self.changes.push(Change::ReplaceKey { id: member.id.0, key: (*key).into() });
             return Ok((self, format!("{:?} has only the new key; restart its node with it", member.name)));
+        }
+        if let Edit::Firm { members } = &edit {
+            let draft = VenueEdit::open_draft(&draft)?;
+            let id_of = |name: &String| draft.find(name).map(|it| it.id.0).map_err(|it| anyhow!(it.cause));
+            let ids: Vec<_> = members.iter().map(id_of).collect::<Result<_, _>>()?;
+            let done = format!("firm {} has {}", ids[0], counted(ids.len(), "node"));
+            self.changes.push(Change::SetFirm { ids });
+            return Ok((self, done));
         }
         let done = edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
         Ok((self.with_difference(changes_to(&start, &draft)?)?, done))

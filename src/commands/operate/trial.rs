@@ -45,7 +45,7 @@ impl VenueFiles {
                 true
             }
             // Nodes that had run elsewhere would refuse the file, and go on trusting the stolen key.
-            Edit::Revoke { .. } | Edit::RestartTape { .. } | Edit::Wire { .. } => false,
+            Edit::Revoke { .. } | Edit::RestartTape { .. } | Edit::Firm { .. } | Edit::Wire { .. } => false,
             _ => !has_run_here && !is_marked_as_run(&self.venue, &venue.roster),
         };
         if !is_of_the_founding {

@@ -46,9 +46,9 @@ impl Command {
 /// Which node to talk to.
 #[derive(clap::Args)]
 pub struct NodeArgs {
-    /// The node's client API: ADDRESS:PORT, tls:HOST:PORT or unix:PATH
-    #[arg(long, value_name = "ENDPOINT", env = "EVENCAST_API", default_value_t)]
-    api: Endpoint,
+    /// The node's client API: ADDRESS:PORT, tls:HOST:PORT or unix:PATH. To fail over, give several with commas between
+    #[arg(long, value_name = "ENDPOINT", env = "EVENCAST_API", default_value_t = Endpoints(vec![Endpoint::default()]))]
+    api: Endpoints,
     /// A file that holds the node's credential or a token, if it asks for one
     #[arg(long, value_name = "FILE", env = "EVENCAST_CREDENTIAL_FILE")]
     credential_file: Option<PathBuf>,
@@ -57,11 +57,35 @@ pub struct NodeArgs {
     ca_file: Option<PathBuf>,
 }
 
+#[derive(Clone)]
+struct Endpoints(Vec<Endpoint>);
+
+impl std::str::FromStr for Endpoints {
+    type Err = evencast_client::EndpointError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // Every endpoint has a colon, and a socket's path may have a comma.
+        let count = if text.split(',').all(|it| it.contains(':')) { usize::MAX } else { 1 };
+        text.splitn(count, ',').map(|it| it.trim().parse()).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl std::fmt::Display for Endpoints {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().map(Endpoint::to_string)).join(","))
+    }
+}
+
 impl NodeArgs {
     pub fn target(&self) -> anyhow::Result<Target> {
         let credential = self.credential_file.as_deref().map(evencast_config::read_credential).transpose()?;
         let trust = self.ca_file.as_ref().map(Trust::from_file).transpose()?.unwrap_or_default();
-        Ok(Target { credential, trust, ..Target::new(self.api.clone()) })
+        let node = |endpoint| Target {
+            credential: credential.clone(),
+            trust: trust.clone(),
+            ..Target::new(endpoint)
+        };
+        Ok(self.api.0.iter().cloned().map(node).reduce(Target::or).expect("there is an endpoint"))
     }
 
     fn explain<T>(&self, outcome: Result<T, evencast_client::Error>) -> anyhow::Result<T> {

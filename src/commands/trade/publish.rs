@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use evencast_client::json::parse_id;
-use evencast_client::{MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Submission};
+use evencast_client::{
+    MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Submission, Writer, WriterName,
+    WriterOptions,
+};
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
@@ -26,6 +29,7 @@ Examples:
   evencast publish --id 7f3a 'buy 10 at 99'       under an id of your own
   evencast publish --retry 7f3a 'buy 10 at 99'    after an unknown outcome
   evencast publish --rate 1000 < orders.txt       one order for each line
+  ./quotes | evencast publish --writer maker --expires-in 0.3 --api unix:a.sock,unix:b.sock
 
 In a pipe, the last line needs its line end too, since its writer may have died.
 
@@ -33,8 +37,8 @@ While the node is catching up, surveying, cut off or overloaded, orders wait for
 in turn, until their timeout. Pass --expires-in for orders that go stale, or --fail-fast.
 
 Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
-and otherwise 1: something was refused, not sent or expired. A retry that cannot
-reach the node is unknown.";
+and otherwise 1: something was refused, not sent, expired or fenced. A retry that
+cannot reach the node is unknown.";
 
 const UNKNOWN_OUTCOME: u8 = 3;
 const MAX_UNREPORTED_ORDERS: usize = 1 << 16;
@@ -64,6 +68,15 @@ pub struct Args {
     /// Have the tape void an order that gets its place later than this, such as 0.3. Allow for the venue's hold
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     expires_in: Option<Duration>,
+    /// Publish as the writer of this name, through any of the firm's nodes. That fences the last one
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["retry", "fail_fast"])]
+    writer: Option<WriterName>,
+    /// The writer lapses this long after the command has ended or lost its nodes
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "1", requires = "writer")]
+    lease: Duration,
+    /// Fence nobody: wait until the name is free, and read no order before that
+    #[arg(long, requires = "writer")]
+    standby: bool,
     /// Give up on an order at its first refusal
     #[arg(long)]
     fail_fast: bool,
@@ -81,7 +94,7 @@ pub struct Args {
 enum Wait {
     /// On the node's own disk
     Accepted,
-    /// On enough peers' disks to outlive the node's
+    /// Final on the tape
     Confirmed,
 }
 
@@ -108,7 +121,11 @@ impl Args {
     /// The exit status of the orders that were sent, and what kept the rest from being sent.
     async fn publish(&self) -> anyhow::Result<(u8, anyhow::Result<()>)> {
         let deadline = Instant::now() + self.timeout();
-        let publisher = self.connect(deadline).await?;
+        let writer = self.open_writer().await?;
+        let publisher = match &writer {
+            Some(writer) => Publisher::clone(writer),
+            None => self.connect(deadline).await?,
+        };
         tokio::spawn(tell_why_orders_wait(publisher.held_by()));
         tokio::spawn(tell_why_orders_wait(publisher.turned_away()));
         let (submitted, pending) = mpsc::channel(MAX_UNREPORTED_ORDERS);
@@ -117,6 +134,7 @@ impl Args {
         let send = async {
             tokio::select! {
                 sent = self.send(&publisher, submitted, deadline) => sent,
+                Some(end) = async { Some(writer.as_ref()?.ended().await) } => Err(end.into()),
                 () = stop_sending.next() => Err(anyhow!("interrupted")),
             }
         };
@@ -126,6 +144,25 @@ impl Args {
 
     fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout.into())
+    }
+
+    async fn open_writer(&self) -> anyhow::Result<Option<Writer>> {
+        let Some(name) = self.writer else { return Ok(None) };
+        let opening = Writer::open(
+            self.node.target()?,
+            name,
+            WriterOptions { lease: self.lease, standby: self.standby },
+        );
+        let opened = timeout(if self.standby { Duration::MAX } else { self.timeout() }, opening).await;
+        let late = "the writer's opening did not reach the tape in time, and `evencast status` says why";
+        let writer = self.node.explain(opened.ok().context(late)?)?;
+        let _ = writeln!(
+            io::stderr(),
+            "writing as {name}, number {}, of firm {}",
+            writer.number(),
+            writer.firm()
+        );
+        Ok(Some(writer))
     }
 
     /// A retry waits for its node, since a restart is the usual cause of an unknown outcome.
@@ -254,6 +291,7 @@ impl Args {
             Err(PublishError::Expired { sequence }) => {
                 json!({"type": "expired", "id": id, "sequence": sequence})
             }
+            Err(PublishError::Fenced) => json!({"type": "fenced", "id": id}),
             Err(PublishError::NotSent) => json!({"type": "not_sent", "id": id}),
             Err(PublishError::Unknown { last_refusal, .. }) => {
                 json!({"type": "unknown", "id": id, "last_refusal": last_refusal})

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use evencast_client::{Block, BlockProof, Error, Tape, TapeEvent, TapeMessage};
+use evencast_client::{Block, BlockProof, Error, Tape, TapeEvent, TapeMessage, TapeOrder};
 use evencast_proto::Production;
 use evencast_replica::Proof;
 use evencast_types::Roster;
@@ -16,8 +16,9 @@ const TOO_OLD: u8 = 3;
 
 const HELP: &str = "\
 Each line is one order: its block, its publisher's id, its sequence number, `late` or `on_time`, and its bytes.
-An order that is void has the cause, such as `expired`, in place of its timing.
-Blocks with no orders show only with --json, where each line is one block.
+An order that is void has the cause, such as `expired`, in place of its timing. A writer's lapse has a line
+too: its block, its firm, its number, `lapsed`, and its name.
+Blocks with no orders, and writers' empty orders, show only with --json, where each line is one block.
 
 To resume, give --from the number after the last block that you have whole. It means the same on every node.
 It exits with 3 if that block is past the node's retention.
@@ -66,7 +67,7 @@ impl Args {
                     if std::mem::take(&mut is_stopped) {
                         say("the tape goes on");
                     }
-                    orders += block.orders.len() as u64;
+                    orders += shown(&block).count() as u64;
                     let text = if self.json { json(block)? + "\n" } else { lines(&block) };
                     if !unless_closed(io::stdout().write_all(text.as_bytes()))? {
                         break;
@@ -104,8 +105,16 @@ fn json(block: Block) -> serde_json::Result<String> {
     serde_json::to_string(&TapeMessage::Block(block))
 }
 
+fn shown(block: &Block) -> impl Iterator<Item = &TapeOrder> {
+    block.orders.iter().filter(|it| !it.is_blank())
+}
+
 fn lines(block: &Block) -> String {
-    block.orders.iter().fold(String::new(), |mut text, order| {
+    let lapses = block
+        .lapsed
+        .iter()
+        .map(|it| format!("{} {} {} lapsed {}\n", block.number, it.firm, it.number, it.name));
+    shown(block).fold(lapses.collect::<Vec<_>>().concat(), |mut text, order| {
         let (timing, bytes) = (if order.late { "late" } else { "on_time" }, order.bytes.escape_ascii());
         let timing = order.void.map_or_else(|| timing.into(), |void| void.to_string());
         let _ = writeln!(text, "{} {} {} {timing} {bytes}", block.number, order.publisher, order.sequence);

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_proto::batch::{Batch, Header};
+use evencast_proto::batch::Batch;
 use evencast_proto::{SecretKey, Store};
 use evencast_tape::{Bench, Certificate, Certified, Links, Parent, Proposal, Row, Series, Tray, slot};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Roster};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,15 +32,9 @@ pub struct Consensus {
 #[derive(Default)]
 struct Clerks(BTreeMap<NodeId, Clerk>);
 
-impl Clerks {
+impl Links for Clerks {
     fn batch(&self, row: &Row) -> Option<&Batch> {
         self.0.values().find_map(|clerk| clerk.desk.batch(row))
-    }
-}
-
-impl Links for Clerks {
-    fn header(&self, row: &Row) -> Option<Header> {
-        self.batch(row).map(|it| *it.header())
     }
 }
 
@@ -93,11 +87,17 @@ impl Consensus {
         }
         let Some(&leader) = voters.choose(&mut self.rng) else { return Vec::new() };
         voters.retain(|&id| reaches(venue, leader, id));
-        self.decide(now, &bench, &voters, reel).map_or_else(Vec::new, |()| voters)
+        self.decide(now, (&bench, venue.roster()), &voters, reel).map_or_else(Vec::new, |()| voters)
     }
 
     /// None if the quorum that was drawn has nothing to decide.
-    fn decide(&mut self, now: Instant, bench: &Bench, voters: &[NodeId], reel: &mut Reel) -> Option<()> {
+    fn decide(
+        &mut self,
+        now: Instant,
+        (bench, roster): (&Bench, &Roster),
+        voters: &[NodeId],
+        reel: &mut Reel,
+    ) -> Option<()> {
         let (first, mut tray) = (slot::of(reel.ledger().tip().end), Tray::default());
         for &id in voters.iter().choose_multiple(&mut self.rng, bench.quorum()) {
             self.clerks.0[&id].reports.from(first).take(MOST_REPORTS).for_each(|it| tray.add(id, it.clone()));
@@ -105,7 +105,7 @@ impl Consensus {
         let bundles = tray.bundles(bench, (NodeId(u16::MAX), &Series::default()), first, true);
         bundles.first()?;
         let ballot = Proposal::opening(reel.ledger(), bench);
-        let parent = Parent { bench, ballot: &ballot, cut: reel.ledger().cut() };
+        let parent = Parent { bench, roster, ballot: &ballot, cut: reel.ledger().cut() };
         let proposal = Proposal::build(parent, &bundles, &[], &self.clerks).ok()?;
         let certificate =
             Certificate { ballot: proposal.ballot.clone(), view: 0, parent_view: 0, signatures: Vec::new() };

@@ -1,8 +1,18 @@
 """The traders' client for Evencast. Its classes reconnect without losing or doubling an order."""
 
-from ._blocks import Block, TapeOrder, TapeStopped
-from ._conditions import Void
-from ._errors import EvencastError, Expired, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected, TooOld
+from ._blocks import Block, Lapse, TapeOrder, TapeStopped
+from ._conditions import Opening, Turn, Void
+from ._errors import (
+    EvencastError,
+    Expired,
+    Fenced,
+    NoEvidence,
+    NotSent,
+    OutcomeUnknown,
+    Refused,
+    Rejected,
+    TooOld,
+)
 from ._events import (
     Abandoned,
     Ahead,
@@ -28,6 +38,7 @@ from ._roster import KeyEnd
 from ._subscriber import Subscriber
 from ._tape import Tape
 from ._wire import MAX_ORDER_BYTES
+from ._writer import Writer
 
 __all__ = [
     "MAX_ORDER_BYTES",
@@ -40,6 +51,7 @@ __all__ = [
     "Event",
     "Expired",
     "Fairness",
+    "Fenced",
     "Fork",
     "Gap",
     "Health",
@@ -47,9 +59,11 @@ __all__ = [
     "KeyEnd",
     "KeyEnded",
     "KeyReplaced",
+    "Lapse",
     "Live",
     "NoEvidence",
     "NotSent",
+    "Opening",
     "Order",
     "OutcomeUnknown",
     "Pending",
@@ -65,8 +79,10 @@ __all__ = [
     "TapeOrder",
     "TapeStopped",
     "TooOld",
+    "Turn",
     "Verified",
     "Void",
+    "Writer",
     "fetch_batch",
     "verify_batch",
 ]

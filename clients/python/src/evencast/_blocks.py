@@ -1,17 +1,18 @@
 """What a node says to a reader of the tape."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from . import _conditions
-from ._conditions import Void
+from ._conditions import Opening, Turn, Void
 
 KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE = range(0x40, 0x45)
 
 _BLOCK_HEAD = struct.Struct("<QQ32s32sI?I")
 _ORDER_HEAD = struct.Struct("<HQ16sQQ?H")
-_MARK = struct.Struct("<IB")
+_MARK = struct.Struct("<IBH")
+_LAPSE = struct.Struct("<HQ")
 _VOIDS = (None, *Void)
 
 
@@ -28,6 +29,18 @@ class TapeOrder:
     void: Void | None = None
     """An engine must pass over an order that has this."""
     expires_ns: int | None = None
+    writer: Turn | Opening | None = None
+    firm: int | None = None
+    """For a writer's order, the firm whose writer that is."""
+
+
+@dataclass(frozen=True)
+class Lapse:
+    """A writer whose lease has run out. None of its later orders stands."""
+
+    firm: int
+    name: str
+    number: int
 
 
 @dataclass(slots=True)
@@ -41,6 +54,8 @@ class Block:
     roster: int
     """The number of the roster in force for it."""
     orders: list[TapeOrder]
+    lapsed: list[Lapse] = field(default_factory=list)
+    """These came before the first of its orders."""
 
 
 @dataclass(frozen=True)
@@ -84,11 +99,17 @@ def decode(kind: int, body: bytes) -> TapeMessage:
         at += _ORDER_HEAD.size + length
         data = body[at - length : at]
         orders.append(TapeOrder(publisher, sequence, int.from_bytes(id), instant_ns, time_ns, late, data))
+    lapsed, (count,), at = [], struct.unpack_from("<I", body, at), at + 4
+    for _ in range(count):
+        firm, writer = _LAPSE.unpack_from(body, at)
+        name, at = _conditions.decode_name(body, at + _LAPSE.size)
+        lapsed.append(Lapse(firm, name, writer))
     while at < len(body):
-        place, void = _MARK.unpack_from(body, at)
+        place, void, firm = _MARK.unpack_from(body, at)
         order = orders[place]
         order.void = _VOIDS[void]
-        order.expires_ns, at = _conditions.decode(body, at + _MARK.size)
+        order.expires_ns, order.writer, at = _conditions.decode(body, at + _MARK.size)
+        order.firm = firm if order.writer else None
     if at > len(body):
         raise ValueError("a block is cut short")
-    return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders), has_more)
+    return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders, lapsed), has_more)

@@ -10,28 +10,54 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from typing import TypeAlias
 
 from . import _tls, _wire
 from ._errors import Rejected
+from ._events import Health
 
 DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
 _PAGE_TIMEOUT_S = 5.0
 RECONNECT_PAUSE_S = 0.1
+# How long one of several nodes has to answer, before the next is tried.
+HASTE_S = 0.4
+# All of a client's nodes may be unfit at once.
+_SHORTEST_STAY_S = 1.0
+
+Endpoints: TypeAlias = str | Sequence[str] | None
 
 
 @dataclass(frozen=True)
 class Target:
-    endpoint: str | None
+    endpoint: Endpoints
     credential: str | None = field(repr=False)
     silence_limit_s: float
     ca_file: _tls.CaFile = None
 
+    def endpoints(self) -> list[str]:
+        if not (self.endpoint is None or isinstance(self.endpoint, str)):
+            if not self.endpoint:
+                raise ValueError("the list of endpoints is empty")
+            return list(self.endpoint)
+        text = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
+        parts = [part.strip() for part in text.split(",")]
+        # Every endpoint has a colon, and a socket's path may have a comma.
+        return parts if all(":" in part for part in parts) else [text]
+
+    def rotations(self) -> list["Target"]:
+        """The same nodes, beginning with each in turn."""
+        nodes = self.endpoints()
+        return [replace(self, endpoint=nodes[at:] + nodes[:at]) for at in range(len(nodes))]
+
+    def rotated(self) -> "Target":
+        return self.rotations()[:2][-1]
+
     def dial(self) -> socket.socket:
-        endpoint = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
+        endpoint = self.endpoints()[0]
         if endpoint.startswith("unix:"):
             stream = socket.socket(socket.AF_UNIX)
             try:
@@ -77,9 +103,12 @@ class Connection:
     A signal's handler may raise in any of its methods. No byte is then lost or sent twice.
     """
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, greeting_limit_s: float | None = None) -> None:
+        # It begins with this connection's node.
+        self.target = target
+        self._leave_at: float | None = None
         self.messages: deque[_wire.Message] = deque()
-        self._silence_limit_s = target.silence_limit_s
+        self._silence_limit_s = greeting_limit_s or target.silence_limit_s
         self._input: list[bytes] = []
         self._is_decoded = True
         # What the next `send` writes first.
@@ -87,9 +116,9 @@ class Connection:
         self._is_in_transit = False
         self._closed: _wire.Closed | None = None
         self._process = os.getpid()
-        self._socket = target.dial()
+        self._socket = replace(target, silence_limit_s=self._silence_limit_s).dial()
         self._socket.setblocking(False)
-        self._heard = time.monotonic()
+        self._opened = self._heard = time.monotonic()
         self._poll = select.poll()
         try:
             self.send(_wire.hello(target.credential or ""))
@@ -101,7 +130,18 @@ class Connection:
             if isinstance(error, OSError) and b"".join(self._input).startswith(_tls.ALERT):
                 raise Rejected("that port speaks only TLS, so write it as tls:HOST:PORT") from None
             raise
-        self.welcome = welcome
+        self.welcome, self._silence_limit_s = welcome, target.silence_limit_s
+
+    def handle_health(self, health: Health) -> None:
+        may_leave = health._is_unfit() and len(self.target.endpoints()) > 1
+        self._leave_at = self._opened + _SHORTEST_STAY_S if may_leave else None
+
+    def is_worth_leaving(self) -> bool:
+        return self._leave_at is not None and time.monotonic() > self._leave_at
+
+    def check_fit(self) -> None:
+        if self.is_worth_leaving():
+            raise ConnectionError("the node is cut off or catching up")
 
     def close(self) -> None:
         # A forked child holds the socket too, and must neither keep it open nor end it.
@@ -180,6 +220,20 @@ class Connection:
         return False
 
 
+def connect(target: Target) -> Connection:
+    """Reaches the first of the target's nodes that answers."""
+    rotations, errors = target.rotations(), []
+    for rotated in rotations if len(rotations) > 1 else ():
+        with suppress(OSError, Rejected):
+            return Connection(rotated, HASTE_S)
+    for rotated in rotations:
+        try:
+            return Connection(rotated)
+        except (OSError, Rejected) as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: isinstance(error, Rejected))
+
+
 class Attempt:
     """One try at a connection, on a thread of its own, since a node that hangs would hold up the caller."""
 
@@ -216,7 +270,7 @@ class Attempt:
     def _run(self, target: Target, pause_s: float, on_done: Callable[[], None]) -> None:
         time.sleep(pause_s)
         try:
-            self._outcome = Connection(target)
+            self._outcome = connect(target)
         except (OSError, Rejected, ValueError) as error:
             self._outcome = error
         if not self._is_wanted:

@@ -34,6 +34,10 @@ class Expired(EvencastError):
         return f"the tape has it as sequence {self.sequence}, but too late to count"
 
 
+class Fenced(EvencastError):
+    """The writer has been opened again, or its lease has lapsed. The order does not count, and never will."""
+
+
 class OutcomeUnknown(EvencastError):
     """The order may have been published. Publishing it again with `retry_of=error.id` finds out."""
 

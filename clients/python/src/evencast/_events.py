@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from enum import StrEnum, auto
 from typing import TypeAlias
 
+from ._conditions import Opening, Turn
+
 
 class Arrival(StrEnum):
     """How an order reached the subscriber."""
@@ -62,6 +64,8 @@ class Order:
     # Its instant, or its arrival at the node, is after its expiry. The tape has the last word.
     expired: bool = False
     expires_ns: int | None = None
+    # Only the tape says whether a writer's order counts. After a failover it can come from two nodes.
+    writer: Turn | Opening | None = None
 
 
 @dataclass(frozen=True)
@@ -140,6 +144,15 @@ class Health:
     cut_off: bool
     confirming: bool
     disk_ok: bool
+
+    def _is_unfit(self) -> bool:
+        """Whether another node would serve better. Load is no reason, since moving would only add to it."""
+        return self.cut_off or self.refusal in (
+            Refusal.CATCHING_UP,
+            Refusal.SURVEYING,
+            Refusal.DISK,
+            Refusal.BARRED,
+        )
 
 
 @dataclass(frozen=True)

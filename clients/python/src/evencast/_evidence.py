@@ -7,6 +7,7 @@ import struct
 from dataclasses import dataclass
 
 from . import _conditions
+from ._conditions import Opening, Turn
 from ._connection import get_page
 from ._errors import NoEvidence
 from ._in_force import read_keys
@@ -27,6 +28,7 @@ class SignedOrder:
     id: int
     data: bytes
     expires_ns: int | None = None
+    writer: Turn | Opening | None = None
 
 
 @dataclass(frozen=True)
@@ -105,12 +107,14 @@ def _read_orders(body: bytes, sequences: range) -> tuple[SignedOrder, ...]:
     orders, at = [], 0
     for sequence in sequences:
         id, length = _ORDER.unpack_from(body, at)
-        at, expires_ns = at + _ORDER.size, None
+        at, expires_ns, writer = at + _ORDER.size, None, None
         if length & _CONDITIONAL:
-            expires_ns, at = _conditions.decode(body, at)
+            expires_ns, writer, at = _conditions.decode(body, at)
         length &= ~_CONDITIONAL
         at += length
-        orders.append(SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at], expires_ns))
+        orders.append(
+            SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at], expires_ns, writer)
+        )
     if at != len(body):
         raise struct.error
     return tuple(orders)

@@ -70,9 +70,14 @@ class Ledger:
 
     def follow(self, node: int) -> bool:
         """Whether orders may go to `node`. Any but the node that took an order would publish it again."""
+        self.must_reconnect = False
         if not any(order._is_in_doubt for order in self.open.values()):
             self._node = node
         return self._node == node
+
+    def wants_another_node(self, now: float, is_worth_leaving: bool) -> bool:
+        """It leaves a node that is cut off only with no order that the node may have."""
+        return is_worth_leaving and all(order._is_unsent() for order in self.open.values())
 
     def add(self, order: Pending) -> None:
         if len(order._data) > _wire.MAX_ORDER_BYTES:
@@ -82,7 +87,7 @@ class Ledger:
                 return order._finish(Refused(Refusal.ID_REUSED))
             earlier._is_in_doubt |= order._is_in_doubt
             earlier._twins += (order,)
-            return None if earlier._sequence is None else order._accept(earlier._sequence)
+            return None if earlier._sequence is None else order._accept(self._node, earlier._sequence)
         if doubt := self._doubts.get(order.id):
             is_same = doubt.checksum == crc32(order._data)
             if doubt.node != self._node:
@@ -107,9 +112,7 @@ class Ledger:
             run = self._run = _Run()
         while self._waiting:
             _, order = heapq.heappop(self._waiting)
-            # The monotonic clock stops while a host is suspended, and the wall clock does not.
-            if (slept_s := (wall - order._submitted_at) - (now - order._submitted)) > 0:
-                order._submitted, order._deadline = order._submitted - slept_s, order._deadline - slept_s
+            order._count_sleep(now, wall)
             if order._state is State.WAITING and now < order._give_up_at():
                 take_by = _take_by(order)
                 deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0
@@ -131,7 +134,7 @@ class Ledger:
             if not message.is_confirmed:
                 self._count_answer(message.id)
             if order := self.open.get(message.id):
-                order._accept(message.sequence)
+                order._accept(self._node, message.sequence)
                 if message.is_confirmed:
                     self._finish(now, order, Expired(message.sequence) if message.has_expired else None)
         elif isinstance(message, _wire.Refusing):

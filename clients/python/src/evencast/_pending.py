@@ -50,6 +50,7 @@ class Pending:
         "_turn",
         "_twins",
         "id",
+        "publisher",
     )
 
     def __init__(
@@ -65,6 +66,8 @@ class Pending:
         expires_in_s: float = math.inf,
     ) -> None:
         self.id = id
+        # The node whose sequence number it has.
+        self.publisher: int | None = None
         self._data = data
         # Whatever the node has under this id is this order, however old that is.
         self._is_retry = is_retry
@@ -111,24 +114,35 @@ class Pending:
         assert self._sequence is not None
         return self._sequence
 
+    def _is_unsent(self) -> bool:
+        return self._state is State.WAITING and not self._is_in_doubt
+
+    def _stale_at(self) -> float:
+        return min(self._deadline, self._submitted + self._expires_in_s)
+
+    def _count_sleep(self, now: float, wall: float) -> None:
+        """The monotonic clock stops while a host is suspended, and the wall clock does not."""
+        if (slept_s := (wall - self._submitted_at) - (now - self._submitted)) > 0:
+            self._submitted, self._deadline = self._submitted - slept_s, self._deadline - slept_s
+
     def _give_up_at(self) -> float:
-        is_unsent = self._state is State.WAITING and not self._is_in_doubt
-        return min(self._deadline, self._submitted + self._expires_in_s) if is_unsent else self._deadline
+        return self._stale_at() if self._is_unsent() else self._deadline
 
     def _failure(self, cause: str | None = None) -> EvencastError:
         """Why it ends, if it is given up now."""
-        if self._state is not State.WAITING or self._is_in_doubt:
+        if not self._is_unsent():
             return OutcomeUnknown(self.id, self._refusal)
         return Refused(self._refusal) if self._refusal else NotSent(cause or "the node could not be reached")
 
-    def _accept(self, sequence: int) -> None:
+    def _accept(self, publisher: int, sequence: int) -> None:
+        self.publisher = publisher
         is_first, self._sequence = self._sequence is None, sequence
         # A library's id needs no such word, which after a lost disk would cost a search of the node's log.
         self._state, self._is_retry = State.ACCEPTED, self._is_retry or self.id % 2**32 != ID_TAG
         if is_first:
             self._accepted.release()
         for twin in self._twins:
-            twin._accept(sequence)
+            twin._accept(publisher, sequence)
 
     def _finish(self, error: EvencastError | None) -> None:
         self._error = error

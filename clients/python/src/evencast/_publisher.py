@@ -15,17 +15,18 @@ from collections import deque
 from contextlib import suppress
 from typing import Self
 
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
 from ._tls import CaFile
+from ._turns import Turns
 from ._wire import steady
 
 _MAX_PENDING_ORDERS = 1 << 16
 _SWEEP_PERIOD_S = 0.1
-_READY_POLL_S = 0.002
+READY_POLL_S = 0.002
 # A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
 _MAX_EXPIRY_S = 86_400.0
@@ -39,18 +40,21 @@ class Publisher:
 
     def __init__(
         self,
-        endpoint: str | None = None,
+        endpoint: Endpoints = None,
         *,
         credential: str | None = None,
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
-        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
-        connection = Connection(self._target)
+        connection = connect(Target(endpoint, credential, silence_limit_s, ca_file))
+        self._start(connection, Ledger(connection.welcome.node), _SWEEP_PERIOD_S)
+
+    def _start(self, connection: Connection, ledger: Ledger | Turns, tick_s: float) -> None:
+        self._target = connection.target.rotated()
         connection.send(steady())
         self._link: Connection | Attempt = connection
         self._venue = connection.welcome.venue
-        self._ledger = Ledger(connection.welcome.node)
+        self._ledger, self._tick_s = ledger, tick_s
         self._inbox: deque[Pending] = deque()
         # Orders whose `submit` has yet to return.
         self._held: list[Pending] = []
@@ -77,7 +81,7 @@ class Publisher:
         while (health := self._health) is None or health.refusal:
             if self._has_ended or (timeout_s is not None and time.monotonic() - began >= timeout_s):
                 return False
-            time.sleep(_READY_POLL_S)
+            time.sleep(READY_POLL_S)
         return True
 
     def publish(
@@ -121,7 +125,7 @@ class Publisher:
             wall=time.time(),
             timeout_s=timeout_s,
             age_s=0.0 if retry_of is None else _age_s(id),
-            expires_in_s=checked_expiry(expires_in_s),
+            expires_in_s=_checked_expiry(expires_in_s),
         )
         if self._is_closing:
             raise order._failure("the publisher is closed")
@@ -191,7 +195,7 @@ class Publisher:
             bell.register(self._bell, select.POLLIN)
             bell.poll(_SWEEP_PERIOD_S * 1000)
         elif not link.messages:
-            link.read(_SWEEP_PERIOD_S)
+            link.read(self._tick_s)
         with suppress(BlockingIOError):
             os.read(self._bell, 4096)
         for _ in range(len(self._inbox)):
@@ -199,26 +203,32 @@ class Publisher:
             ledger.add(order)
         if isinstance(link, Attempt):
             self._adopt(link.outcome())
-        elif ledger.must_reconnect:
+        elif isinstance(ledger, Ledger) and ledger.must_reconnect:
             self._disconnect(0)
         else:
             now = time.monotonic()
             while link.messages:
                 if isinstance(message := link.messages.popleft(), Health):
                     self._health = message
+                    link.handle_health(message)
                 ledger.handle(now, message)
-            link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
+            if ledger.wants_another_node(now, link.is_worth_leaving()):
+                self._disconnect(0)
+            else:
+                link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
 
     def _adopt(self, outcome: Connection | Exception | None) -> None:
         if outcome is None:
             return
+        if isinstance(outcome, Connection):
+            self._target = outcome.target.rotated()
         if isinstance(outcome, Connection) and outcome.welcome.venue != self._venue:
             outcome = Rejected("a node of another venue now answers at this address")
         self._ledger.turned_away = str(outcome) if isinstance(outcome, Rejected) else None
         if isinstance(outcome, Connection) and self._ledger.follow(outcome.welcome.node):
             outcome.wake_on(self._bell)
             outcome.output += steady()
-            self._link, self._ledger.must_reconnect = outcome, False
+            self._link = outcome
         else:
             self._disconnect(RECONNECT_PAUSE_S)
 
@@ -238,19 +248,23 @@ class Publisher:
                 order._handed.release()
 
 
+def new_id() -> int:
+    # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
+    return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | ID_TAG
+
+
 def _choose_id(id: int | None, retry_of: int | None) -> int:
     if id is not None and retry_of is not None:
         raise ValueError("give id or retry_of, not both")
     given = retry_of if id is None else id
     if given is None:
-        # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
-        return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | ID_TAG
+        return new_id()
     if not 0 <= (chosen := operator.index(given)) < 1 << 128:
         raise ValueError("an order id is a number of 128 bits")
     return chosen
 
 
-def checked_expiry(expires_in_s: float | None) -> float:
+def _checked_expiry(expires_in_s: float | None) -> float:
     if expires_in_s is None:
         return math.inf
     if math.isnan(expires_in_s):

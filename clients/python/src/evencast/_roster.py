@@ -34,6 +34,7 @@ _FIELDS = {
     "set_rules": list(_RULES),
     "reseed": ["seed"],
     "set_clerks": ["ids"],
+    "set_firm": ["ids"],
     "set_tape": list(_TAPE),
 }
 _OPENING = '# Keep this line and the line "# end of venue file": they show that the file is whole.'

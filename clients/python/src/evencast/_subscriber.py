@@ -5,10 +5,10 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._cursor import Cursor
 from ._errors import Rejected
-from ._events import Disconnected, Event, Heartbeat, Order
+from ._events import Disconnected, Event, Health, Heartbeat, Order
 from ._node_clock import NodeClock, SteadyClock
 from ._tls import CaFile
 
@@ -27,7 +27,7 @@ class Subscriber:
 
     def __init__(
         self,
-        endpoint: str | None = None,
+        endpoint: Endpoints = None,
         *,
         start: Literal["now", "beginning"] | Mapping[int, int] | Mapping[str, Any] = "now",
         credential: str | None = None,
@@ -42,7 +42,8 @@ class Subscriber:
         self._is_closed = self._is_receiving = self._wants_time = False
         self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()
-        connection = Connection(self._target)
+        connection = connect(self._target)
+        self._target = connection.target.rotated()
         greeted_ns = time.monotonic_ns()
         early = []
         try:
@@ -84,7 +85,9 @@ class Subscriber:
         """The orders that have not expired, each once. This hides abandonments, gaps and all other news."""
         while event := self.receive():
             # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
-            if event.__class__ is Order and not (event.repeat or event.expired):
+            if event.__class__ is Order and not (
+                event.repeat or event.expired or (event.writer and not event.data)
+            ):
                 yield event
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
@@ -119,6 +122,8 @@ class Subscriber:
                     self._wants_time |= self._should_ask_time(event)
                     if isinstance(event, _wire.Skew):
                         self._clock.skew_ns = event.skew_ns
+                    elif isinstance(event, Health):
+                        link.handle_health(event)
                     elif isinstance(event, Heartbeat):
                         event = Heartbeat(event.time_ns + self._clock.skew_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
@@ -137,6 +142,7 @@ class Subscriber:
                 self._adopt(link.outcome(left_s))
                 continue
             try:
+                link.check_fit()
                 link.send()
                 link.read(left_s)
             except OSError as error:
@@ -167,7 +173,7 @@ class Subscriber:
             history = _wire.history(outcome.welcome.venue, self._cursor.last)
             outcome.output += _wire.steady() + _wire.ask_time(self._now_ns())
             outcome.output += history + _wire.subscribe(self._cursor.positions)
-            self._link = outcome
+            self._link, self._target = outcome, outcome.target.rotated()
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)
             if not isinstance(outcome, OSError):

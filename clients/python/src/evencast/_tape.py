@@ -8,9 +8,9 @@ from typing import Self
 
 from . import _wire
 from ._blocks import Block, Lacking, Part, TapeStopped, Taping
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import Rejected, TooOld
-from ._events import Disconnected
+from ._events import Disconnected, Health
 from ._tls import CaFile
 
 _LONGEST_WAIT_S = 0.5
@@ -25,7 +25,7 @@ class Tape:
 
     def __init__(
         self,
-        endpoint: str | None = None,
+        endpoint: Endpoints = None,
         *,
         start: int | None = None,
         parent: str | None = None,
@@ -37,7 +37,8 @@ class Tape:
             raise ValueError(f"start is a block's number, not {start!r}")
         self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._parent, self._is_closed = parent, False
-        connection = Connection(self._target)
+        connection = connect(self._target)
+        self._target = connection.target.rotated()
         try:
             connection.send(_wire.tape(start))
             while not isinstance(message := connection.receive(), Taping):
@@ -101,6 +102,8 @@ class Tape:
             match left.popleft():
                 case Lacking(first):
                     raise Rejected("the node cannot read that block") if first is None else TooOld(first)
+                case Health() as health:
+                    link.handle_health(health)
                 case TapeStopped() as stopped if not parts:
                     return stopped, left
                 case Part(block, has_more) as part:
@@ -109,13 +112,15 @@ class Tape:
                     parts.append(part)
                     if not has_more:
                         orders = [order for it in parts for order in it.block.orders]
-                        return replace(block, orders=orders), left
+                        lapsed = [lapse for it in parts for lapse in it.block.lapsed]
+                        return replace(block, orders=orders, lapsed=lapsed), left
         left.extend(parts)
         return None, left
 
     def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
         if isinstance(link, Connection):
             try:
+                link.check_fit()
                 link.send()
                 link.read(timeout_s)
             except OSError as error:
@@ -129,7 +134,7 @@ class Tape:
                 outcome.close()
                 raise Rejected("another venue now answers at this address")
             outcome.output += _wire.tape(self._next)
-            self._link = outcome
+            self._link, self._target = outcome, outcome.target.rotated()
         elif isinstance(outcome, OSError):
             self._link = Attempt(self._target, RECONNECT_PAUSE_S)
         elif outcome:

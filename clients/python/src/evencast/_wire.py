@@ -32,10 +32,10 @@ _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
-_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED = range(0x20, 0x24)
+_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM = range(0x20, 0x25)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD, _CONDITIONS = range(0x39, 0x3C)
-_TAPE = 0x0F
+_WRITER, _TAPE = 0x09, 0x0F
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
@@ -86,6 +86,11 @@ class Subscribed:
 
 
 @dataclass(frozen=True)
+class Firm:
+    firm: int
+
+
+@dataclass(frozen=True)
 class Time:
     asked_ns: int
     time_ns: int
@@ -106,7 +111,16 @@ class Closed:
 
 
 Message: TypeAlias = (
-    Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Skew | Closed | _blocks.TapeMessage
+    Event
+    | Welcome
+    | Acknowledgement
+    | Refusing
+    | Subscribed
+    | Firm
+    | Time
+    | Skew
+    | Closed
+    | _blocks.TapeMessage
 )
 
 
@@ -143,6 +157,12 @@ def subscribe(cursor: Mapping[int, int] | None) -> bytes:
 
 def tape(start: int | None) -> bytes:
     return _frame(_TAPE, b"" if start is None else start.to_bytes(8, "little"))
+
+
+def writer(name: str, firm: int = 0, start: int | None = None) -> bytes:
+    return _frame(
+        _WRITER, _conditions.encode_name(name) + (b"" if start is None else _POSITION.pack(firm, start))
+    )
 
 
 def ask_time(now_ns: int) -> bytes:
@@ -203,7 +223,7 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
     if not isinstance(order, Order):
         raise ValueError("conditions have no order")
     order.expired = bool(conditions[0])
-    order.expires_ns, _ = _conditions.decode(conditions, 1)
+    order.expires_ns, order.writer, _ = _conditions.decode(conditions, 1)
     return order
 
 
@@ -228,6 +248,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Heartbeat(*struct.unpack_from("<Q", body))
     if kind == _TIME:
         return Time(*struct.unpack_from("<QQ", body))
+    if kind == _FIRM:
+        return Firm(*struct.unpack_from("<H", body))
     if kind == _SKEW:
         return Skew(*struct.unpack_from("<q", body))
     if kind == _CLOSED:

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
 use evencast_config::Scope;
+use evencast_types::NodeId;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
@@ -90,6 +91,8 @@ pub struct Connection {
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
     tape: Option<crate::tape::Reading>,
+    /// What a writer was last told of the node's firm.
+    firm: Option<NodeId>,
 }
 
 impl Connection {
@@ -117,6 +120,7 @@ impl Connection {
             wanted_start: None,
             subscription: None,
             tape: None,
+            firm: None,
         })
     }
 
@@ -266,9 +270,7 @@ impl Connection {
         self.acks.unanswered -= answers.len();
         for answer in answers {
             match answer.outcome {
-                Ok(sequence) => {
-                    self.acks.expect(Awaited { sequence, id: answer.id, may_expire: answer.may_expire })
-                }
+                Ok(sequence) => self.acks.expect(Awaited { sequence, id: answer.id, ending: answer.ending }),
                 Err(reason) => self.refuse(answer.id, reason, context),
             }
         }
@@ -308,6 +310,9 @@ impl Connection {
                 self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n", context);
             }
             Phase::Streaming => {
+                if self.firm.is_some() {
+                    self.tell_firm(context);
+                }
                 self.tape.iter().for_each(|it| it.handle_tick(&mut self.wire));
                 let behind_since =
                     self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));

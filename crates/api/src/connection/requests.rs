@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
 use evencast_config::Scope;
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
 use crate::context::Context;
@@ -190,14 +190,15 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
-            (Incoming::Request(Request::Subscribe { .. } | Request::Tape { .. }), _)
-                if !self.pass.allows(Scope::Read) =>
+            (Incoming::Request(request), _)
+                if scope_to_read(&request).is_some_and(|it| !self.pass.allows(it)) =>
             {
                 context.tally.connections_denied.add(1);
                 self.close(CloseReason::Forbidden, context);
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
-                (self.terms, self.has_sent_terms) = (terms, true);
+                let is_retry = terms.is_retry && terms.conditions.writer.is_none();
+                (self.terms, self.has_sent_terms) = (Terms { is_retry, ..terms }, true);
                 self.end_if_time_is_stale(context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
@@ -208,11 +209,17 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
-            (Incoming::Request(Request::Tape { .. }), _) if self.tape.is_some() => {
+            (Incoming::Request(Request::Tape { .. } | Request::Writer { .. }), _) if self.tape.is_some() => {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
                 self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+            }
+            (Incoming::Request(Request::Writer { name, from }), _) => {
+                let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
+                let reading = tape::Reading::new(context.tape.clone(), from);
+                let firm = Some(firm.unwrap_or(own)).filter(|&it| it == own || self.pass.allows(Scope::Read));
+                self.tape = firm.map(|firm| reading.of_writer(firm, name));
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });
@@ -309,6 +316,16 @@ impl Connection {
         }
     }
 
+    /// The node's firm, which the client is told unless it knows it.
+    pub(super) fn tell_firm(&mut self, context: &Context) -> NodeId {
+        let roster = context.roster.load();
+        let firm = roster.firms().of(context.welcome.node, roster.number());
+        if self.firm.replace(firm) != Some(firm) {
+            self.wire.send(&Message::Firm { firm });
+        }
+        firm
+    }
+
     fn subscribe(&mut self, from: Option<Positions>, context: &mut Context) {
         if self.is_subscribed() {
             return self.reject("a connection holds one subscription", context);
@@ -331,5 +348,14 @@ impl Connection {
         // A parser's message can quote the whole frame.
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
         self.wire.send(&Message::Invalid { detail });
+    }
+}
+
+/// A writer reads only its own orders.
+fn scope_to_read(request: &Request) -> Option<Scope> {
+    match request {
+        Request::Subscribe { .. } | Request::Tape { .. } => Some(Scope::Read),
+        Request::Writer { .. } => Some(Scope::Publish),
+        _ => None,
     }
 }

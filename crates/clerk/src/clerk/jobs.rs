@@ -90,7 +90,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
         let bundles = task.bundles.as_ref()?;
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
-        let parent = Parent { bench, ballot: &task.job.ancestors[0].ballot, cut: &cut };
+        let parent = Parent { bench, roster: &self.roster, ballot: &task.job.ancestors[0].ballot, cut: &cut };
         let built = Proposal::build(parent, bundles, &self.recall.nonces(now.mono), &self.desk);
         built.map_err(|rows| task.missing = rows).ok()
     }
@@ -128,7 +128,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             }
         }
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
-        let parent = Parent { bench, ballot: &parent.ballot, cut: &cut };
+        let parent = Parent { bench, roster: &self.roster, ballot: &parent.ballot, cut: &cut };
         let follows = proposal.follows(parent, task.bundles.as_ref()?, &self.desk);
         let is_right = follows.map_err(|rows| task.missing = rows).ok()?;
         if is_right {

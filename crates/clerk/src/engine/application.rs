@@ -198,7 +198,12 @@ mod tests {
         let roster = Roster::new(String::new(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
         let ledger = Ledger::genesis(&roster);
         let bench = ledger.bench(&roster).unwrap();
-        let parent = Parent { bench: &bench, ballot: &Proposal::opening(&ledger, &bench), cut: ledger.cut() };
+        let parent = Parent {
+            bench: &bench,
+            roster: &roster,
+            ballot: &Proposal::opening(&ledger, &bench),
+            cut: ledger.cut(),
+        };
         let [real, mut swapped] = [1, 2].map(|slot| {
             let sighting = Sighting { slot, ..Sighting::default() };
             let report = Report::sign::<Production>(sighting, Stance::default(), &bench, &key);

@@ -5,14 +5,62 @@ use std::time::Duration;
 use evencast_types::WallTime;
 use tokio::time::Instant;
 
+use crate::{Event, Message, Request};
+
 /// This host's clock is taken to gain at most one part in so many on the node's.
 const DRIFT: u32 = 1000;
 /// A smaller doubt is not worth a question.
 const MOMENT: Duration = Duration::from_millis(1);
 
+/// What one connection has said of the time.
+#[derive(Default)]
+pub struct NodeTime {
+    deadlines: Option<Deadlines>,
+    skew_ns: i64,
+}
+
+impl NodeTime {
+    pub fn handle_message(&mut self, now: Instant, message: &Message) {
+        match *message {
+            Message::Event(Event::Heartbeat { time }) => {
+                self.deadlines = Some(Deadlines::after_heartbeat(self.deadlines, now, time));
+            }
+            Message::Time { time, .. } => self.deadlines.iter_mut().for_each(|it| it.handle_time(now, time)),
+            Message::Skew { skew_ns } => self.skew_ns = skew_ns,
+            _ => {}
+        }
+    }
+
+    /// `None` until the connection's first heartbeat.
+    pub fn read(&mut self, wall: WallTime, now: Instant, send: &mut impl FnMut(Request)) -> Option<Clock> {
+        let deadlines = self.deadlines.as_mut()?;
+        if deadlines.ask(now) {
+            send(Request::AskTime { asked: wall });
+        }
+        Some(Clock { deadlines: *deadlines, skew_ns: self.skew_ns })
+    }
+}
+
+pub struct Clock {
+    deadlines: Deadlines,
+    skew_ns: i64,
+}
+
+impl Clock {
+    /// By the connection's steady clock, as deadlines go.
+    pub fn at_node(&self, moment: Instant) -> WallTime {
+        self.deadlines.at_node(moment)
+    }
+
+    /// By the venue's clock, as expiries go.
+    pub fn at_venue(&self, moment: Instant) -> WallTime {
+        WallTime::from_nanos(self.at_node(moment).as_nanos().saturating_add_signed(self.skew_ns))
+    }
+}
+
 /// It errs early, since a heartbeat is read only after it was written.
 #[derive(Clone, Copy)]
-pub struct Deadlines {
+struct Deadlines {
     heard: Instant,
     /// The node's clock had reached this at `heard`.
     reached: WallTime,

@@ -2,26 +2,31 @@
 
 mod deadlines;
 mod doubts;
+mod entry;
 mod ids;
 mod ledger;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod turns;
+mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::{NodeId, OrderId, Refusal, WallTime};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
+use entry::{Entry, Waiter};
 pub use ids::tells_its_age;
-use ledger::{Entry, Ledger, Waiter};
+use ledger::Ledger;
 use submission::Outcome;
 pub use submission::{PublishError, Published, Submission};
+pub use writer::{Writer, WriterEnd, WriterOptions};
 
 /// How many orders may await their outcome. `submit` waits when there are more.
 const MAX_PENDING_ORDERS: usize = 1 << 16;
@@ -53,7 +58,7 @@ impl Pending {
         self.accepted_as.unwrap_or(Err(PublishError::Unknown { id: self.id, last_refusal: None }))
     }
 
-    /// Waits until the order is on enough peers' disks to outlive the node's.
+    /// Waits until the order is final on the tape.
     pub async fn confirmed(self) -> Outcome {
         self.confirmed.await.unwrap_or(Err(PublishError::Unknown { id: self.id, last_refusal: None }))
     }
@@ -84,7 +89,7 @@ impl Publisher {
         Self::start(target, Ledger::new(true)).await
     }
 
-    async fn start(target: Target, mut ledger: Ledger) -> Result<Self, Error> {
+    async fn start(target: Target, mut ledger: impl Account) -> Result<Self, Error> {
         let (mut connection, welcome) = Connection::open(&target).await?;
         ledger.follow(welcome.node);
         let first_health = loop {
@@ -98,7 +103,7 @@ impl Publisher {
         let (has_backlog_out, has_backlog) = watch::channel(false);
         let (turned_away_out, turned_away) = watch::channel(None);
         let submitter = Submitter {
-            target,
+            target: connection.target().rotated(),
             venue: welcome.venue,
             inbox,
             health: health_out,
@@ -164,7 +169,34 @@ impl Publisher {
     }
 }
 
-struct Submitter {
+/// The orders whose outcome is open. It has no socket and no clock.
+trait Account: Send + 'static {
+    fn is_empty(&self) -> bool;
+
+    /// Whether orders may go to `node`, which a new connection has reached.
+    fn follow(&mut self, node: NodeId) -> bool;
+
+    fn add(&mut self, entry: Entry);
+
+    /// Returns when to call again, if anything waits only for a time. `wall` must be read before `now`.
+    fn send_waiting(&mut self, wall: WallTime, now: Instant, send: impl FnMut(Request)) -> Option<Instant>;
+
+    fn is_backed_up(&self, now: Instant) -> bool;
+
+    fn held_by(&self) -> Option<Refusal>;
+
+    fn handle_message(&mut self, now: Instant, message: &Message);
+
+    fn must_reconnect(&self, now: Instant, is_worth_leaving: bool) -> bool;
+
+    fn handle_disconnect(&mut self);
+
+    /// Gives up the orders whose time is over.
+    fn sweep(&mut self, now: Instant);
+}
+
+struct Submitter<A> {
+    /// For the next connection.
     target: Target,
     venue: String,
     inbox: mpsc::UnboundedReceiver<Entry>,
@@ -172,10 +204,10 @@ struct Submitter {
     held_by: watch::Sender<Option<Refusal>>,
     has_backlog: watch::Sender<bool>,
     turned_away: watch::Sender<Option<String>>,
-    ledger: Ledger,
+    ledger: A,
 }
 
-impl Submitter {
+impl<A: Account> Submitter<A> {
     async fn run(mut self, connection: Connection) {
         let mut connection = Some(with_steady_clock(connection));
         let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
@@ -183,9 +215,12 @@ impl Submitter {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut is_wanted, mut entries) = (true, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
-            let held_by = self.ledger.held_by;
+            let held_by = self.ledger.held_by();
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
             let (wall, now) = (wall_clock(), Instant::now());
+            if connection.as_ref().is_some_and(|it| self.ledger.must_reconnect(now, it.is_worth_leaving())) {
+                self.disconnect(&mut connection);
+            }
             let next_send = connection
                 .as_mut()
                 .and_then(|it| self.ledger.send_waiting(wall, now, |request| it.send(&request)));
@@ -196,9 +231,6 @@ impl Submitter {
                 count = self.inbox.recv_many(&mut entries, 1024), if is_wanted => {
                     is_wanted = count > 0;
                     entries.drain(..).for_each(|entry| self.ledger.add(entry));
-                    if self.ledger.must_reconnect {
-                        self.disconnect(&mut connection);
-                    }
                 }
                 heard = hear(connection.as_mut(), &mut self.ledger, &self.health), if connection.is_some() => {
                     if heard.is_err() {
@@ -206,6 +238,9 @@ impl Submitter {
                     }
                 }
                 reopened = &mut reopening, if connection.is_none() => {
+                    if let Ok((reached, _)) = &reopened {
+                        self.target = reached.target().rotated();
+                    }
                     let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
                     let reopened = reopened.and_then(|it| is_fit(&it.1).then_some(it).ok_or(Error::Replaced));
                     let why = reopened.as_ref().err().map(Error::to_string);
@@ -236,16 +271,16 @@ fn with_steady_clock(mut connection: Connection) -> Connection {
 /// Waits for a message, and takes in all that came with it.
 async fn hear(
     connection: Option<&mut Connection>,
-    ledger: &mut Ledger,
+    ledger: &mut impl Account,
     health: &watch::Sender<Option<Health>>,
 ) -> Result<(), Error> {
     let connection = connection.ok_or(Error::Ended)?;
     let mut next = Some(connection.receive().await?);
     while let Some(message) = next {
-        match message {
-            Message::Event(Event::Health(now)) => drop(health.send_replace(Some(now))),
-            other => ledger.handle_message(Instant::now(), &other),
+        if let Message::Event(Event::Health(now)) = message {
+            health.send_replace(Some(now));
         }
+        ledger.handle_message(Instant::now(), &message);
         next = connection.try_receive()?;
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::{NodeId, OrderId, Refusal};
 
 use super::ids::new_id;
 use crate::node_clock::wall_clock;
@@ -74,6 +74,8 @@ impl Submission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Published {
     pub id: OrderId,
+    /// The node whose sequence number this is.
+    pub publisher: NodeId,
     pub sequence: u64,
 }
 
@@ -88,6 +90,9 @@ pub enum PublishError {
     /// The order is on the tape, which marks it as void.
     #[error("expired: the tape has it as sequence {sequence}, but too late to count")]
     Expired { sequence: u64 },
+    /// The order's writer had ended, so it does not count, and never will.
+    #[error("fenced: its writer has been opened again, or its lease has lapsed")]
+    Fenced,
     /// The order may have been published. [`Submission::retry_of`] finds out.
     #[error("unknown: order {:032x} may have been published{}", id.0, last_word(*last_refusal))]
     Unknown { id: OrderId, last_refusal: Option<Refusal> },

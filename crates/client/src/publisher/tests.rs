@@ -7,8 +7,10 @@ use evencast_types::{NodeId, OrderId, Refusal, WallTime};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
+use super::Account;
+use super::entry::{Entry, Waiter};
 use super::ids;
-use super::ledger::{Entry, Ledger, Waiter};
+use super::ledger::Ledger;
 use super::submission::{Outcome, PublishError, Submission};
 use crate::{Event, Message, Request, Terms};
 

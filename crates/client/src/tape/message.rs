@@ -3,10 +3,10 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::{Conditions, NodeId, OrderId, Void, WallTime};
+use evencast_types::{Conditions, Lapse, NodeId, OrderId, Void, WallTime};
 use serde::Serialize;
 
-use crate::binary::{DecodeError, frame, get_code, get_conditions, put_code};
+use crate::binary::{DecodeError, frame, get_code, get_conditions, get_name, get_node, put_code};
 use crate::spelling::{hex_id, order_body};
 
 const TAPING: u8 = 0x40;
@@ -15,7 +15,14 @@ const TOO_OLD: u8 = 0x42;
 const STOPPED: u8 = 0x43;
 const UNREADABLE: u8 = 0x44;
 pub(crate) const KINDS: std::ops::RangeInclusive<u8> = TAPING..=UNREADABLE;
-const VOIDS: [Option<Void>; 2] = [None, Some(Void::Expired)];
+const VOIDS: [Option<Void>; 6] = [
+    None,
+    Some(Void::Expired),
+    Some(Void::Fenced),
+    Some(Void::Repeat),
+    Some(Void::OutOfTurn),
+    Some(Void::TooMany),
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -69,6 +76,9 @@ pub struct Block {
     /// A large block comes in parts, and this is set in all but the last. [`Tape`](crate::Tape) joins them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub more: bool,
+    /// The writers whose leases ran out before the first of its orders.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lapsed: Vec<Lapse>,
     pub orders: Vec<TapeOrder>,
 }
 
@@ -88,10 +98,20 @@ pub struct TapeOrder {
     /// An engine must pass over an order that has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub void: Option<Void>,
+    /// For a writer's order, the firm whose writer that is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub firm: Option<NodeId>,
     #[serde(flatten)]
     pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
+}
+
+impl TapeOrder {
+    /// It only opens a writer, or renews its lease.
+    pub fn is_blank(&self) -> bool {
+        self.conditions.writer.is_some() && self.bytes.is_empty()
+    }
 }
 
 pub(crate) fn encode(message: &TapeMessage, out: &mut Vec<u8>) {
@@ -123,9 +143,16 @@ fn put_block(out: &mut Vec<u8>, block: &Block) {
         out.put_u16_le(order.bytes.len() as u16);
         out.put_slice(&order.bytes);
     }
+    out.put_u32_le(block.lapsed.len() as u32);
+    for lapse in &block.lapsed {
+        out.put_u16_le(lapse.firm.0);
+        out.put_u64_le(lapse.number);
+        lapse.name.encode(out);
+    }
     for (place, order) in (0..).zip(&block.orders).filter(|(_, it)| !it.conditions.is_none()) {
         out.put_u32_le(place);
         put_code(out, &VOIDS, order.void);
+        out.put_u16_le(order.firm.unwrap_or_default().0);
         order.conditions.encode(out);
     }
 }
@@ -155,12 +182,18 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         roster: body.try_get_u32_le()?,
         more: body.try_get_u8()? != 0,
         orders: (0..body.try_get_u32_le()?).map(|_| get_order(body)).collect::<Result<_, _>>()?,
+        lapsed: (0..body.try_get_u32_le()?).map(|_| get_lapse(body)).collect::<Result<_, _>>()?,
     };
     while body.has_remaining() {
         let order = block.orders.get_mut(body.try_get_u32_le()? as usize).ok_or(DecodeError::Value)?;
-        (order.void, order.conditions) = (get_code(body, &VOIDS)?, get_conditions(body)?);
+        let (void, firm, conditions) = (get_code(body, &VOIDS)?, get_node(body)?, get_conditions(body)?);
+        (order.void, order.firm, order.conditions) = (void, conditions.writer.map(|_| firm), conditions);
     }
     Ok(block)
+}
+
+fn get_lapse(body: &mut Bytes) -> Result<Lapse, DecodeError> {
+    Ok(Lapse { firm: get_node(body)?, number: body.try_get_u64_le()?, name: get_name(body)? })
 }
 
 fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
@@ -172,6 +205,7 @@ fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
         time: WallTime::from_nanos(body.try_get_u64_le()?),
         late: body.try_get_u8()? != 0,
         void: None,
+        firm: None,
         conditions: Conditions::NONE,
         bytes: match usize::from(body.try_get_u16_le()?) {
             length if length <= body.len() => body.split_to(length),

@@ -24,6 +24,7 @@ pub enum TapeEvent {
 }
 
 pub struct Tape {
+    /// For the next connection.
     target: Target,
     venue: String,
     next: u64,
@@ -51,7 +52,14 @@ impl Tape {
                 _ => {}
             }
         };
-        Ok(Self { target, venue, next, last_hash: None, begun: None, state: State::Open(connection) })
+        Ok(Self {
+            target: connection.target().rotated(),
+            venue,
+            next,
+            last_hash: None,
+            begun: None,
+            state: State::Open(connection),
+        })
     }
 
     /// The number of the next block. It is all that is needed to resume, on any node.
@@ -72,6 +80,7 @@ impl Tape {
     pub async fn next_event(&mut self) -> Result<TapeEvent, Error> {
         let error = loop {
             let outcome = match &mut self.state {
+                State::Open(connection) if connection.is_worth_leaving() => Err(Error::Unfit),
                 State::Open(connection) => connection.receive().await.and_then(|it| self.take(it)),
                 State::Reopening(reopening) => reopening.await.and_then(|it| self.resume(it)).map(|()| None),
             };
@@ -91,6 +100,7 @@ impl Tape {
             return Err(Error::Replaced);
         }
         connection.send(&Request::Tape { from: Some(self.next) });
+        self.target = connection.target().rotated();
         self.state = State::Open(connection);
         Ok(())
     }
@@ -113,7 +123,8 @@ impl Tape {
         }
         if let Some(mut begun) = self.begun.take() {
             begun.orders.append(&mut block.orders);
-            block.orders = begun.orders;
+            begun.lapsed.append(&mut block.lapsed);
+            (block.orders, block.lapsed) = (begun.orders, begun.lapsed);
         }
         if block.more {
             self.begun = Some(block);

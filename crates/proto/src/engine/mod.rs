@@ -252,7 +252,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.submit_with(now, id, order, &Conditions::NONE)
     }
 
-    /// A retry leaves the first attempt's conditions as they were.
+    /// A retry leaves the first attempt's conditions as they were. A writer's order is always published, since the
+    /// tape knows a repeat by its turn.
     pub fn submit_with(
         &mut self,
         now: Now,
@@ -262,7 +263,8 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) -> Result<Sequence, Refusal> {
         self.estimator.handle_demand(now.mono);
         self.judge_waits(now.mono);
-        let outcome = self.publisher.ids.find(now.mono, id, order).unwrap_or_else(|| {
+        let known = conditions.writer.is_none().then(|| self.publisher.ids.find(now.mono, id, order));
+        let outcome = known.flatten().unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
             let (confirmed, durable) = (self.confirmed, self.durable);
             let (publisher, mut signing) = self.signing(now);

@@ -70,7 +70,10 @@ impl Past {
 
     pub fn remember(&mut self, now: Instant, batch: &Batch, aged: Sequence) {
         let is_old = batch.header().end() <= aged;
-        batch.orders().for_each(|it| self.ids.insert_earlier(now, is_old, it.id, it.bytes, it.sequence));
+        batch
+            .orders()
+            .filter(|it| it.conditions.writer.is_none())
+            .for_each(|it| self.ids.insert_earlier(now, is_old, it.id, it.bytes, it.sequence));
     }
 }
 

@@ -335,7 +335,9 @@ impl Publisher {
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
         self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
         self.draft.push_with(id, order, conditions);
-        self.ids.insert(now, id, order, sequence);
+        if conditions.writer.is_none() {
+            self.ids.insert(now, id, order, sequence);
+        }
         Ok(sequence)
     }
 

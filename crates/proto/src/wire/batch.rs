@@ -162,6 +162,7 @@ pub struct Order<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     header: Header,
+    has_writers: bool,
     bytes: Bytes,
 }
 
@@ -173,10 +174,11 @@ impl Batch {
         }
         let header = Header::decode(&mut &bytes[..])?;
         let mut orders = bytes.get(BATCH_OVERHEAD_BYTES..)?;
+        let mut has_writers = false;
         for _ in 0..header.count {
-            next_order(&mut orders, Sequence::ZERO)?;
+            has_writers |= next_order(&mut orders, Sequence::ZERO)?.conditions.writer.is_some();
         }
-        orders.is_empty().then_some(Self { header, bytes })
+        orders.is_empty().then_some(Self { header, has_writers, bytes })
     }
 
     pub fn header(&self) -> &Header {
@@ -185,6 +187,11 @@ impl Batch {
 
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// Whether any of its orders is a writer's.
+    pub fn has_writers(&self) -> bool {
+        self.has_writers
     }
 
     pub fn orders(&self) -> impl Iterator<Item = Order<'_>> {
@@ -197,7 +204,7 @@ impl Batch {
     pub fn with_signature(&self, signature: &Signature) -> Self {
         let mut bytes = self.bytes.to_vec();
         bytes[HEADER_BYTES..BATCH_OVERHEAD_BYTES].copy_from_slice(signature);
-        Self { header: self.header, bytes: bytes.into() }
+        Self { bytes: bytes.into(), ..*self }
     }
 
     /// Hashes the orders.
@@ -224,6 +231,7 @@ fn next_order<'a>(bytes: &mut &'a [u8], sequence: Sequence) -> Option<Order<'a>>
 #[derive(Clone, Debug, Default)]
 pub struct Draft {
     orders: Vec<u8>,
+    has_writers: bool,
     count: u16,
 }
 
@@ -258,6 +266,7 @@ impl Draft {
         } else {
             self.orders.put_u16_le(order.len() as u16 | CONDITIONAL);
             conditions.encode(&mut self.orders);
+            self.has_writers |= conditions.writer.is_some();
         }
         self.orders.put_slice(order);
         self.count += 1;
@@ -271,6 +280,6 @@ impl Draft {
         header.encode(&mut bytes);
         bytes.put_slice(&S::sign(key, &unsigned.digest(venue)));
         bytes.put_slice(&self.orders);
-        Batch { header, bytes: bytes.into() }
+        Batch { header, has_writers: self.has_writers, bytes: bytes.into() }
     }
 }

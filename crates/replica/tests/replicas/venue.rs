@@ -198,6 +198,7 @@ impl Venue {
             entries,
             inherited: Vec::new(),
             closed: Vec::new(),
+            writers: Default::default(),
         };
         let mut cut = self.ledger.cut().clone();
         cut.advance(&block);

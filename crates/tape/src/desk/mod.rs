@@ -291,8 +291,8 @@ impl Desk {
 }
 
 impl Links for Desk {
-    fn header(&self, row: &Row) -> Option<Header> {
-        self.batch(row).map(|it| *it.header())
+    fn batch(&self, row: &Row) -> Option<&Batch> {
+        Self::batch(self, row)
     }
 }
 

@@ -67,7 +67,7 @@ fn a_brief_expands_to_its_blocks_only_with_the_tapes_own_batches() {
         held.0
             .iter()
             .find(|it| (it.0.publisher, it.0.end) == (publisher, end))
-            .map(|it| (it.0.hash, it.1.instant))
+            .map(|it| (it.0.hash, it.1.header().instant))
     };
     let bytes = Brief::of(&certified, &before, |it| find(&held, it.publisher, it.end).unwrap().1).encode();
     let expand = |held: &Held| {

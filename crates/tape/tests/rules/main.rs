@@ -4,6 +4,7 @@ mod certificates;
 mod chains;
 mod desks;
 mod quorums;
+mod writers;
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -75,17 +76,17 @@ fn rows(batches: &[&Batch]) -> Vec<Row> {
 }
 
 #[derive(Default)]
-struct Held(HashMap<Row, Header>);
+struct Held(HashMap<Row, Batch>);
 
 impl Held {
     fn of<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> Self {
-        Self(batches.into_iter().map(|it| (row(it), *it.header())).collect())
+        Self(batches.into_iter().map(|it| (row(it), it.clone())).collect())
     }
 }
 
 impl Links for Held {
-    fn header(&self, row: &Row) -> Option<Header> {
-        self.0.get(row).copied()
+    fn batch(&self, row: &Row) -> Option<&Batch> {
+        self.0.get(row)
     }
 }
 
@@ -120,12 +121,22 @@ impl Tape {
     }
 
     fn propose(&self, bundle: Bundle, held: &Held) -> Result<Proposal, Vec<Row>> {
-        let parent = Parent { bench: &self.bench, ballot: &self.ballot(), cut: self.ledger.cut() };
+        let parent = Parent {
+            bench: &self.bench,
+            roster: &self.roster,
+            ballot: &self.ballot(),
+            cut: self.ledger.cut(),
+        };
         Proposal::build(parent, &[bundle], &[], held)
     }
 
     fn would_vote_for(&self, proposal: &Proposal, held: &Held) -> bool {
-        let parent = Parent { bench: &self.bench, ballot: &self.ballot(), cut: self.ledger.cut() };
+        let parent = Parent {
+            bench: &self.bench,
+            roster: &self.roster,
+            ballot: &self.ballot(),
+            cut: self.ledger.cut(),
+        };
         let bundles = proposal.bundles::<Production>(&self.bench, parent.ballot);
         bundles.is_some_and(|it| proposal.follows(parent, &it, held) == Ok(true))
     }

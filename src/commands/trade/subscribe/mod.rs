@@ -185,6 +185,7 @@ impl Args {
             match &event {
                 Event::Heartbeat { .. } => continue,
                 _ if is_json => text::print_json(&event, &mut line)?,
+                Event::Order(order) if order.is_blank() => {}
                 // A repeat goes where its abandonment went, so that the orders alone come once each.
                 Event::Order(order) if !order.repeat => text::print_order(order, &mut line)?,
                 other
@@ -194,7 +195,9 @@ impl Args {
                 _ => break,
             }
             printed_bytes += line.len() as u64;
-            orders += u64::from(matches!(&event, Event::Order(order) if is_json || !order.repeat));
+            orders += u64::from(
+                matches!(&event, Event::Order(order) if !order.is_blank() && (is_json || !order.repeat)),
+            );
             let is_last = self.until_live && event == Event::Live;
             // It is noted first, since the write may end in the middle of it.
             let printed = || Printed { event, end_bytes: printed_bytes };

@@ -1,0 +1,240 @@
+"""A writer's orders whose outcome is still open. It has no socket and no clock.
+
+An order gets the next turn when it is first sent, and the tape counts each turn once. So each new connection
+begins with every turn that the tape has yet to show. The Rust library's `turns.rs` has the same rules, and
+`journal/writers.md` gives the reasons.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from . import _conditions, _wire
+from ._blocks import Lacking, Part, TapeOrder, Taping
+from ._conditions import Opening, Turn, Void
+from ._deadlines import Deadlines
+from ._errors import EvencastError, Expired, Fenced, Refused
+from ._events import Health, Heartbeat, Refusal
+from ._pending import Pending, State
+
+OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
+_FENCED = "the writer has been fenced, since its name was opened again"
+_LAPSED = "the writer's lease has lapsed"
+
+_BEATS_PER_LEASE = 5
+_SILENT_BEATS = 3
+_LONGEST_BEAT_S = 1.0
+_FIRST_PATIENCE_S = 2.0
+_MOST_DOUBLINGS = 3
+_REST_S = 0.1
+_OPENING_EXPIRY_S = 10.0
+_MOST_UNANSWERED = 1024
+
+
+@dataclass(slots=True)
+class _OpenTurn:
+    id: int
+    expires_ns: int | None = None
+    # None for a renewal, and for an order whose timeout is over. Both are sent empty.
+    order: Pending | None = None
+
+
+@dataclass(slots=True)
+class _Link:
+    """What holds for one connection."""
+
+    began: float = math.inf
+    leave_at: float = math.inf
+    is_of_firm: bool = False
+    is_unfit: bool = False
+    deadlines: Deadlines | None = None
+    skew_ns: int = 0
+    # The last turn that it has been sent.
+    sent: int = 0
+    unanswered: int = 0
+    # Nothing has been refused since the last order that followed none.
+    follows: bool = False
+    rest_until: float = -math.inf
+
+
+class Turns:
+    def __init__(
+        self, firm: int, opening: Opening, *, has_other_nodes: bool, new_id: Callable[[], int]
+    ) -> None:
+        # By id, as in a publisher's ledger.
+        self.open: dict[int, Pending] = {}
+        self.turned_away: str | None = None
+        self.number: int | None = None
+        # Why it takes no more orders.
+        self.ended: str | None = None
+        self.beat_s = min(opening.lease_ms / 1000 / _BEATS_PER_LEASE, _LONGEST_BEAT_S)
+        self._firm, self._opening, self._opening_id = firm, opening, new_id()
+        self._has_other_nodes, self._new_id = has_other_nodes, new_id
+        self._next_block: int | None = None
+        self._unsent: deque[Pending] = deque()
+        # By number, the turns after the last that the tape has shown.
+        self._turns: dict[int, _OpenTurn] = {}
+        self._settled = self._node = self._fruitless_moves = 0
+        self._beat_at = -math.inf
+        self._link = _Link()
+
+    def follow(self, node: int) -> bool:
+        self._node = node
+        return True
+
+    def wants_another_node(self, now: float, is_worth_leaving: bool) -> bool:
+        leave_at = self._link.began + _REST_S if self._link.is_unfit else self._link.leave_at
+        return self._has_other_nodes and not self.ended and now >= leave_at
+
+    def add(self, order: Pending) -> None:
+        if len(order._data) > _wire.MAX_ORDER_BYTES:
+            order._finish(Refused(Refusal.TOO_LARGE))
+        elif order._is_retry:
+            order._finish(order._failure())
+        elif order.id in self.open:
+            order._finish(Refused(Refusal.ID_REUSED))
+        elif self.ended:
+            order._finish(Fenced(self.ended))
+        else:
+            self.open[order.id] = order
+            self._unsent.append(order)
+
+    def take_frames(self, now: float, wall: float = 0.0) -> bytes:
+        link, name = self._link, self._opening.name
+        if link.began == math.inf:
+            link.began = now
+            link.leave_at = now + _FIRST_PATIENCE_S * 2 ** min(self._fruitless_moves, _MOST_DOUBLINGS)
+            self._fruitless_moves += 1
+            return _wire.writer(name, self._firm, self._next_block)
+        if self.ended or self._next_block is None or not (link.is_of_firm and link.deadlines):
+            return b""
+        frames, at_node_ns = [_wire.ask_time(0)] if link.deadlines.ask(now) else [], link.deadlines.at_node_ns
+
+        def send(id: int, data: bytes, expires_ns: int | None, tag: Turn | Opening) -> None:
+            conditions = _conditions.encode(expires_ns, tag)
+            frames.append(_wire.publish(id, data, 2**64 - 1, link.follows, False, conditions))
+            link.follows, link.unanswered = True, link.unanswered + 1
+
+        while link.unanswered < _MOST_UNANSWERED and now >= link.rest_until:
+            next_turn = max(link.sent, self._settled) + 1
+            if self.number is None:
+                if link.follows and now < self._beat_at:
+                    break
+                self._opening.since, self._beat_at = self._next_block, now + self.beat_s
+                send(self._opening_id, b"", at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening)
+            elif turn := self._turns.get(next_turn):
+                data = turn.order._data if turn.order and now < turn.order._stale_at() else b""
+                send(turn.id, data, turn.expires_ns, Turn(name, self.number, next_turn))
+                link.sent = next_turn
+            elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
+                turn = self._turns[next_turn] = _OpenTurn(order.id if order else self._new_id(), None, order)
+                if order and order._expires_in_s < math.inf:
+                    turn.expires_ns = at_node_ns(order._submitted + order._expires_in_s) + link.skew_ns
+                self._beat_at = now + self.beat_s
+            else:
+                break
+        return b"".join(frames)
+
+    def _take_unsent(self, now: float, wall: float) -> Pending | None:
+        """The next order that is still worth a turn. The sweep sees to the others."""
+        while self._unsent:
+            order = self._unsent.popleft()
+            order._count_sleep(now, wall)
+            if order._state is State.WAITING and now < order._stale_at():
+                order._state = State.IN_FLIGHT
+                return order
+        return None
+
+    def handle(self, now: float, message: _wire.Message) -> None:
+        link = self._link
+        match message:
+            case _wire.Acknowledgement() | _wire.Refusing(reason=Refusal.OUT_OF_TURN):
+                link.unanswered -= 1
+            case _wire.Refusing(id, reason):
+                # The node refuses all that follows it as out of turn.
+                refused = next((number for number, turn in self._turns.items() if turn.id == id), 1)
+                link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
+                link.follows, link.rest_until = False, now + _REST_S
+                link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
+            case Part():
+                self._handle_part(now, message)
+            case Taping(next_block):
+                self._next_block = next_block
+            case Lacking(first) if first is not None:
+                self._give_up(_LAPSED)
+            case _wire.Firm(firm):
+                link.is_of_firm = firm == self._firm
+                link.is_unfit |= not link.is_of_firm
+                if self.number is None and not link.is_of_firm:
+                    self._end(OTHER_FIRM)
+            case Health():
+                link.is_unfit |= message._is_unfit()
+            case Heartbeat(time_ns):
+                link.deadlines = link.deadlines or Deadlines(now, time_ns)
+                link.deadlines.handle_heartbeat(now, time_ns)
+            case _wire.Time(_, time_ns) if link.deadlines:
+                link.deadlines.handle_time(now, time_ns)
+            case _wire.Skew(skew_ns):
+                link.skew_ns = skew_ns
+
+    def _handle_part(self, now: float, part: Part) -> None:
+        block = part.block
+        if any(lapse.number == self.number for lapse in block.lapsed):
+            self._end(_LAPSED)
+        for order in block.orders:
+            if self.ended:
+                break
+            tag, is_own = order.writer, order.id == self._opening_id
+            if self.number is None:
+                if is_own and not order.void:
+                    self.number = block.number
+                elif is_own and order.void is Void.TOO_MANY:
+                    self._end("the firm has as many writers open as it may")
+            elif isinstance(tag, Turn):
+                is_own = tag.number == self.number
+                if is_own and tag.turn == self._settled + 1 and order.void in (None, Void.EXPIRED):
+                    self._settle(tag.turn, order)
+            elif not order.void and block.number > self.number:
+                self._end(_FENCED)
+            if is_own and order.publisher == self._node and self._link.follows:
+                self._link.leave_at, self._fruitless_moves = now + _SILENT_BEATS * self.beat_s, 0
+        self._next_block = block.number + (not part.has_more)
+
+    def _settle(self, number: int, taped: TapeOrder) -> None:
+        if number not in self._turns or self._turns[number].id != taped.id:
+            # Another program of the firm's has used this writer's number, so the later turns are unknown.
+            self._give_up(_FENCED)
+        elif order := self._turns.pop(number).order:
+            order.publisher = taped.publisher
+            if stands := not taped.void and taped.data == order._data:
+                order._accept(taped.publisher, taped.sequence)
+            self._finish(order, None if stands else Expired(taped.sequence))
+        self._settled = number
+
+    def handle_disconnect(self) -> None:
+        self._link = _Link()
+
+    def sweep(self, now: float) -> None:
+        for order in [order for order in self.open.values() if now >= order._give_up_at()]:
+            self._finish(order, order._failure(self.turned_away))
+        for turn in self._turns.values():
+            if turn.order and turn.order._state is State.DONE:
+                turn.order = None
+        while self._unsent and self._unsent[0]._state is State.DONE:
+            self._unsent.popleft()
+
+    def _give_up(self, cause: str) -> None:
+        """Ends it without the tape's word, so the orders that were sent are unknown."""
+        self.sweep(math.inf)
+        self._end(cause)
+
+    def _end(self, cause: str) -> None:
+        self.ended = self.ended or cause
+        self._turns.clear()
+        for order in list(self.open.values()):
+            self._finish(order, Fenced(cause))
+
+    def _finish(self, order: Pending, error: EvencastError | None) -> None:
+        del self.open[order.id]
+        order._finish(error)

@@ -1,0 +1,146 @@
+"""Writers and several endpoints, in Python, on the WebSocket and by the commands, against real nodes."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+from test_other_interfaces import hear, run, stream
+from venue import PATIENCE_S, Venue
+
+import evencast
+from evencast import Block, Fenced, Lapse, Publisher, Rejected, Subscriber, Tape, Turn, Writer
+
+# No stall of a busy machine outlasts it.
+LONG = {"lease_s": 60, "timeout_s": PATIENCE_S}
+
+
+@pytest.fixture
+def venue():
+    """Nodes 0 and 1 are one firm."""
+    venue = Venue(4, rules={"max_orders_per_s": 2000})
+    venue.name_firm(0, 1)
+    with venue:
+        yield venue
+
+
+def blocks_until(venue, node, data):
+    blocks, deadline = [], time.monotonic() + PATIENCE_S
+    with Tape(venue.unix(node), start=0) as tape:
+        while not (blocks and any(order.data == data and not order.void for order in blocks[-1].orders)):
+            assert time.monotonic() < deadline
+            blocks += [event] if isinstance(event := tape.receive(1), Block) else []
+    return blocks
+
+
+def standing(blocks):
+    return [order for block in blocks for order in block.orders if order.data and not order.void]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_every_client_moves_to_its_next_node_and_no_order_is_doubled_or_out_of_turn(venue, fault):
+    nodes, texts = [venue.unix(0), venue.tcp(1)], [b"%d" % number for number in range(2000)]
+    with (
+        Writer("maker", nodes, **LONG) as writer,
+        Tape(nodes, start=0) as tape,
+        Subscriber(",".join(nodes)) as live,
+    ):
+        receipts = [writer.submit(text, timeout_s=60) for text in texts[:1000]]
+        receipts[-1 if fault == signal.SIGKILL else 0].accepted()
+        receipts += [writer.submit(text, timeout_s=60) for text in texts[1000:1500]]
+        venue.processes[0].send_signal(fault)
+        receipts += [writer.submit(text, timeout_s=60) for text in texts[1500:]]
+        places = [(it.confirmed(), it.publisher) for it in receipts]
+        assert (places[0][1], places[-1][1]) == (venue.ids[0], venue.ids[1])
+        with Publisher([venue.unix(0), venue.unix(2)]) as publisher:
+            publisher.wait_ready(PATIENCE_S)
+            publisher.publish(b"plain")
+        assert any(order.data == b"plain" for order in live.orders())
+        assert any(order.data == b"plain" for block in tape for order in block.orders)
+        venue.processes[0].send_signal(signal.SIGCONT)
+        if fault == signal.SIGKILL:
+            venue.kill(0)
+            venue.start(0)
+        venue.await_ready(0)
+        assert run(venue, 0, "publish", "--timeout", "60", "last")[0] == 0
+    blocks = blocks_until(venue, 3, b"last")
+    assert blocks == blocks_until(venue, 0, b"last")
+    assert [it.data for it in standing(blocks)] == [*texts, b"plain", b"last"]
+    assert [(it.sequence, it.publisher) for it in standing(blocks)][:-2] == places
+
+
+def test_quotes_that_were_held_up_do_not_follow_the_next_writers_cancel(venue):
+    with Writer("maker", venue.unix(0), **LONG) as old, Writer("maker", venue.unix(2), **LONG) as stranger:
+        sequence = old.publish(b"quote")
+        venue.processes[0].send_signal(signal.SIGSTOP)
+        stale = old.submit(b"stale", timeout_s=60)
+        with Writer("maker", [venue.unix(0), venue.unix(1)], **LONG) as new:
+            new.publish(b"cancel all")
+            venue.processes[0].send_signal(signal.SIGCONT)
+            for outcome in stale.confirmed, lambda: old.publish(b"later"):
+                with pytest.raises(Fenced, match="opened again"):
+                    outcome()
+            assert (new.firm, new.ended) == (old.firm, None) and new.number > old.number
+        stranger.publish(b"last")
+    assert [it.data for it in standing(blocks_until(venue, 3, b"last"))] == [b"quote", b"cancel all", b"last"]
+    batch = evencast.fetch_batch(venue.ids[0], sequence, venue.unix(2))
+    signed = evencast.verify_batch(batch, venue.directory / "venue.toml").orders
+    assert [(it.writer.name, it.writer.number) for it in signed if it.data] == [("maker", old.number)]
+    with pytest.raises(TimeoutError):
+        Writer("maker", venue.unix(1), standby=True, timeout_s=1)
+
+
+def test_nodes_of_two_firms_are_refused_at_once(venue, monkeypatch):
+    monkeypatch.setattr(evencast._writer, "HASTE_S", PATIENCE_S)
+    with pytest.raises(Rejected, match="not one firm's"):
+        Writer("maker", [venue.unix(0), venue.unix(2)])
+
+
+def test_a_standby_takes_over_once_the_tape_states_the_lapse(venue):
+    command = [venue.binary, "publish", "--writer", "maker", "--lease", "5", "--json", "--api", venue.unix(0)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as primary:
+        primary.stdin.write(b"quote\n")
+        assert json.loads(primary.stdout.readline())["type"] == "confirmed"
+        primary.kill()
+    assert run(venue, 1, "publish", "--writer", "maker", "--standby", "--lease", "60", "next")[0] == 0
+    blocks = blocks_until(venue, 2, b"next")
+    first, second = standing(blocks)
+    [lapse] = [block for block in blocks if block.lapsed]
+    assert lapse.lapsed == [Lapse(venue.ids[0], "maker", first.writer.number)]
+    assert lapse.end_ns > first.time_ns + 5 * 10**9 and second.writer.number >= lapse.number
+    _, lines = run(venue, 3, "tape", "--from", "0", "--count", "2")
+    assert [line.split()[-1] for line in lines] == ["quote", "maker", "next"]
+    _, lines = run(venue, 2, "subscribe", "--from", "beginning", "--count", "2")
+    assert sorted(line.split()[-1] for line in lines) == ["next", "quote"]
+
+
+def test_a_stock_websocket_client_is_a_writer(venue):
+    def send(text, **tag):
+        socket.send(json.dumps({"type": "terms", "writer": {"name": "maker", **tag}}))
+        socket.send(json.dumps({"type": "publish", "id": "1", "text": text}))
+
+    def outcome():
+        while not (block := hear(socket, "block", "refused", "confirmed"))["orders"]:
+            pass
+        return block["number"], block["orders"][0].get("void")
+
+    with stream(venue, 1) as socket:
+        socket.send(json.dumps({"type": "writer", "name": "maker"}))
+        assert hear(socket, "firm", "invalid")["firm"] == venue.ids[0]
+        send("", since=hear(socket, "taping")["next"], lease_ms=60_000)
+        number, void = outcome()
+        assert void is None
+        for turn, expected in [(1, None), (1, "repeat"), (3, "out_of_turn"), (2, None)]:
+            send(f"turn {turn}", number=number, turn=turn)
+            assert outcome()[1] == expected
+        send("no turn", number=number)
+        assert "`turn`" in hear(socket, "invalid")["detail"]
+        hear(socket, "refused")
+        with Writer("maker", venue.unix(0), **LONG) as writer:
+            send("stale", number=number, turn=3)
+            while not any(it["text"] == "stale" for it in hear(socket, "block", "refused")["orders"]):
+                pass
+            writer.publish(b"last")
+    [stale] = [it for block in blocks_until(venue, 2, b"last") for it in block.orders if it.data == b"stale"]
+    assert (stale.void, stale.writer) == ("fenced", Turn("maker", number, 3))

@@ -1,0 +1,356 @@
+//! A writer's orders whose outcome is still open. See `journal/writers.md`.
+//!
+//! An order gets the next turn when it is first sent, and the tape counts each turn once. So sending it again is safe,
+//! at any node and any time, and each new connection begins with every turn that the tape has yet to show. Only the tape
+//! settles an order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_types::{
+    Act, Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName, WriterTag,
+};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::deadlines::NodeTime;
+use super::entry::{Entry, State};
+use super::ids::new_id;
+use super::ledger::PATIENT_WINDOW;
+use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
+use crate::node_clock::wall_clock;
+use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
+
+/// A beat is this part of the lease. An idle writer renews at each, and one that the tape has not shown for three
+/// moves on. That leaves a beat in which to reach the next node.
+const BEATS_PER_LEASE: u32 = 5;
+const SILENT_BEATS: u32 = 3;
+const LONGEST_BEAT: Duration = Duration::from_secs(1);
+/// How long a node has to get a first order onto the tape. It doubles with each move, since the tape may have stopped.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u32 = 3;
+/// After a refusal, and before leaving a node that was no use from the start.
+const REST: Duration = Duration::from_millis(100);
+/// An opening that was held up for longer takes no name, since its program may have given up.
+const OPENING_EXPIRY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Opening,
+    Open(u64),
+    Ended(WriterEnd),
+}
+
+struct Turn {
+    id: OrderId,
+    expires: Option<WallTime>,
+    /// None for a renewal, and for an order whose timeout is over. Both are sent empty.
+    entry: Option<Entry>,
+}
+
+/// What holds for one connection.
+#[derive(Default)]
+struct Link {
+    began: Option<Instant>,
+    leave_at: Option<Instant>,
+    is_of_firm: bool,
+    is_unfit: bool,
+    time: NodeTime,
+    /// How many of the open turns it has been sent.
+    sent: usize,
+    unanswered: usize,
+    /// Nothing has been refused since the last order that followed none.
+    follows: bool,
+    rest_until: Option<Instant>,
+}
+
+pub struct Turns {
+    firm: NodeId,
+    name: WriterName,
+    options: WriterOptions,
+    has_other_nodes: bool,
+    /// The id of all its openings.
+    opening: OrderId,
+    standing: watch::Sender<Standing>,
+    next_block: Option<u64>,
+    unsent: VecDeque<Entry>,
+    /// The turns after the last that the tape has shown.
+    open: VecDeque<Turn>,
+    settled: u64,
+    beat_at: Option<Instant>,
+    node: NodeId,
+    link: Link,
+    fruitless_moves: u32,
+    held_by: Option<Refusal>,
+}
+
+impl Turns {
+    pub fn new(
+        (firm, name): (NodeId, WriterName),
+        options: WriterOptions,
+        has_other_nodes: bool,
+    ) -> (Self, watch::Receiver<Standing>) {
+        let (standing, watched) = watch::channel(Standing::Opening);
+        let (next_block, unsent, open, settled, beat_at, node, link, fruitless_moves, held_by) =
+            Default::default();
+        let opening = new_id(wall_clock());
+        let turns = Self {
+            firm,
+            name,
+            options,
+            has_other_nodes,
+            opening,
+            standing,
+            next_block,
+            unsent,
+            open,
+            settled,
+            beat_at,
+            node,
+            link,
+            fruitless_moves,
+            held_by,
+        };
+        (turns, watched)
+    }
+
+    fn standing(&self) -> Standing {
+        *self.standing.borrow()
+    }
+
+    fn beat(&self) -> Duration {
+        LONGEST_BEAT.min(self.options.lease / BEATS_PER_LEASE)
+    }
+
+    fn leave_at(&self) -> Option<Instant> {
+        let at =
+            if self.link.is_unfit { self.link.began.map(|began| began + REST) } else { self.link.leave_at };
+        at.filter(|_| self.has_other_nodes && !matches!(self.standing(), Standing::Ended(_)))
+    }
+
+    fn send(
+        &mut self,
+        id: OrderId,
+        order: Bytes,
+        expires: Option<WallTime>,
+        act: Act,
+        send: &mut impl FnMut(Request),
+    ) {
+        let conditions = Conditions { expires, writer: Some(WriterTag { name: self.name, act }) };
+        let follows = std::mem::replace(&mut self.link.follows, true);
+        send(Request::Terms(Terms { follows, conditions, ..Terms::default() }));
+        send(Request::Publish { id, order });
+        self.link.unanswered += 1;
+    }
+
+    /// The next order that is still worth a turn.
+    fn take_unsent(&mut self, wall: WallTime, now: Instant) -> Option<Entry> {
+        loop {
+            let mut entry = self.unsent.pop_front()?;
+            entry.count_sleep(wall, now);
+            if now < entry.give_up_at() {
+                entry.state = State::InFlight;
+                return Some(entry);
+            }
+            entry.finish(Err(PublishError::NotSent));
+        }
+    }
+
+    fn handle_block(&mut self, now: Instant, block: &Block) {
+        if block.lapsed.iter().any(|it| self.standing() == Standing::Open(it.number)) {
+            self.end(WriterEnd::Lapsed);
+        }
+        for order in &block.orders {
+            let Some(WriterTag { act, .. }) = order.conditions.writer else { continue };
+            let mut is_own = order.id == self.opening;
+            match (self.standing(), act, order.void) {
+                (Standing::Opening, _, None) if is_own => {
+                    drop(self.standing.send_replace(Standing::Open(block.number)))
+                }
+                (Standing::Opening, _, Some(Void::TooMany)) if is_own => self.end(WriterEnd::TooMany),
+                (Standing::Open(own), Act::Open { .. }, None) if block.number > own => {
+                    self.end(WriterEnd::Fenced)
+                }
+                (Standing::Open(own), Act::Write { number, turn }, void) if number == own => {
+                    is_own = true;
+                    if turn == self.settled + 1 && matches!(void, None | Some(Void::Expired)) {
+                        self.settle(order);
+                    }
+                }
+                _ => {}
+            }
+            if is_own && order.publisher == self.node && self.link.follows {
+                (self.link.leave_at, self.fruitless_moves) = (Some(now + SILENT_BEATS * self.beat()), 0);
+            }
+        }
+        self.next_block = Some(block.number + u64::from(!block.more));
+    }
+
+    fn settle(&mut self, &TapeOrder { id, publisher, sequence, void, ref bytes, .. }: &TapeOrder) {
+        // Another program of the firm's has used this writer's number, so nothing is known of the later turns.
+        let Some(turn) = self.open.pop_front_if(|it| it.id == id) else {
+            return self.give_up(WriterEnd::Fenced);
+        };
+        (self.settled, self.link.sent) = (self.settled + 1, self.link.sent.saturating_sub(1));
+        if let Some(entry) = turn.entry {
+            let stands = void.is_none() && *bytes == entry.submission.bytes;
+            entry.finish(
+                stands
+                    .then_some(Published { id, publisher, sequence })
+                    .ok_or(PublishError::Expired { sequence }),
+            );
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Instant, id: OrderId, reason: Refusal) {
+        // The node refuses all that follows it as out of turn.
+        let refused = self.open.iter().position(|it| it.id == id).unwrap_or(0);
+        (self.link.sent, self.link.follows) = (self.link.sent.min(refused), false);
+        (self.link.rest_until, self.held_by) = (Some(now + REST), Some(reason));
+        if !matches!(reason, Refusal::Overloaded | Refusal::OverRate) {
+            self.link.is_unfit = true;
+        }
+    }
+
+    /// Ends it without the tape's word, so the orders that were sent are unknown.
+    fn give_up(&mut self, end: WriterEnd) {
+        self.open.drain(..).filter_map(|it| it.entry).for_each(Entry::fail);
+        self.end(end);
+    }
+
+    fn end(&mut self, end: WriterEnd) {
+        self.standing.send_replace(Standing::Ended(end));
+        let entries = self.open.drain(..).filter_map(|it| it.entry).chain(self.unsent.drain(..));
+        entries.for_each(|it| it.finish(Err(PublishError::Fenced)));
+    }
+}
+
+impl Account for Turns {
+    fn is_empty(&self) -> bool {
+        self.unsent.is_empty() && self.open.iter().rev().all(|it| it.entry.is_none())
+    }
+
+    fn follow(&mut self, node: NodeId) -> bool {
+        self.node = node;
+        true
+    }
+
+    fn add(&mut self, entry: Entry) {
+        match self.standing() {
+            _ if entry.submission.is_retry => entry.fail(),
+            _ if entry.submission.bytes.len() > MAX_ORDER_BYTES => {
+                entry.finish(Err(PublishError::Refused(Refusal::TooLarge)))
+            }
+            Standing::Ended(_) => entry.finish(Err(PublishError::Fenced)),
+            _ => self.unsent.push_back(entry),
+        }
+    }
+
+    fn send_waiting(
+        &mut self,
+        wall: WallTime,
+        now: Instant,
+        mut send: impl FnMut(Request),
+    ) -> Option<Instant> {
+        if self.link.began.is_none() {
+            send(Request::Writer { name: self.name, from: self.next_block.map(|next| (self.firm, next)) });
+            let patience = FIRST_PATIENCE * (1 << self.fruitless_moves.min(MOST_DOUBLINGS));
+            (self.link.began, self.link.leave_at) = (Some(now), Some(now + patience));
+            self.fruitless_moves += 1;
+        }
+        let Some(since) = self.next_block.filter(|_| self.link.is_of_firm) else { return self.leave_at() };
+        let clock = self.link.time.read(wall, now, &mut send)?;
+        if Some(now) < self.link.rest_until {
+            return self.link.rest_until;
+        }
+        while self.link.unanswered < PATIENT_WINDOW {
+            let is_beat = self.beat_at <= Some(now);
+            match (self.standing(), self.open.get(self.link.sent)) {
+                (Standing::Ended(_), _) => return None,
+                (Standing::Opening, _) if is_beat || !self.link.follows => {
+                    let (lease_ms, standby) = (self.options.lease.as_millis() as u16, self.options.standby);
+                    let expires = Some(clock.at_venue(now + OPENING_EXPIRY));
+                    self.send(
+                        self.opening,
+                        Bytes::new(),
+                        expires,
+                        Act::Open { since, lease_ms, standby },
+                        &mut send,
+                    );
+                    self.beat_at = Some(now + self.beat());
+                }
+                (Standing::Opening, _) => break,
+                (Standing::Open(number), Some(Turn { id, expires, entry })) => {
+                    let fresh = entry.as_ref().filter(|it| now < it.before_expiry(it.deadline()));
+                    let order = fresh.map(|it| it.submission.bytes.clone()).unwrap_or_default();
+                    self.link.sent += 1;
+                    let act = Act::Write { number, turn: self.settled + self.link.sent as u64 };
+                    self.send(*id, order, *expires, act, &mut send);
+                }
+                (Standing::Open(_), None) => {
+                    let turn = match self.take_unsent(wall, now) {
+                        Some(entry) => Turn {
+                            id: entry.submission.id,
+                            expires: entry.expires().map(|at| clock.at_venue(at)),
+                            entry: Some(entry),
+                        },
+                        None if is_beat => Turn { id: new_id(wall), expires: None, entry: None },
+                        None => break,
+                    };
+                    self.open.push_back(turn);
+                    self.beat_at = Some(now + self.beat());
+                }
+            }
+        }
+        [self.beat_at, self.leave_at()].into_iter().flatten().filter(|&at| at > now).min()
+    }
+
+    fn is_backed_up(&self, _: Instant) -> bool {
+        false
+    }
+
+    fn held_by(&self) -> Option<Refusal> {
+        self.held_by
+    }
+
+    fn handle_message(&mut self, now: Instant, message: &Message) {
+        self.link.time.handle_message(now, message);
+        if matches!(message, Message::Accepted { .. } | Message::Refused { .. }) {
+            self.link.unanswered = self.link.unanswered.saturating_sub(1);
+        }
+        match *message {
+            Message::Firm { firm } if firm == self.firm => self.link.is_of_firm = true,
+            Message::Firm { .. } if self.standing() == Standing::Opening => self.end(WriterEnd::OtherFirm),
+            Message::Firm { .. } => {
+                self.link.is_of_firm = false;
+                self.link.is_unfit = true;
+            }
+            Message::Accepted { .. } => drop(self.held_by.take_if(|_| self.link.follows)),
+            Message::Refused { id, reason } if reason != Refusal::OutOfTurn => {
+                self.handle_refusal(now, id, reason)
+            }
+            Message::Event(Event::Health(health)) if health.is_unfit() => self.link.is_unfit = true,
+            Message::Tape(TapeMessage::Taping { next }) => self.next_block = Some(next),
+            Message::Tape(TapeMessage::Block(ref block)) => self.handle_block(now, block),
+            Message::Tape(TapeMessage::TooOld { .. }) => self.give_up(WriterEnd::Lapsed),
+            _ => {}
+        }
+    }
+
+    fn must_reconnect(&self, now: Instant, _: bool) -> bool {
+        self.leave_at().is_some_and(|at| at <= now)
+    }
+
+    fn handle_disconnect(&mut self) {
+        self.link = Link::default();
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        let is_over = |entry: &mut Entry| entry.give_up_at() <= now;
+        self.open.iter_mut().filter_map(|it| it.entry.take_if(is_over)).for_each(Entry::fail);
+        for mut entry in std::mem::take(&mut self.unsent) {
+            if is_over(&mut entry) { entry.fail() } else { self.unsent.push_back(entry) }
+        }
+    }
+}

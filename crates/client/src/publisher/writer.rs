@@ -1,0 +1,140 @@
+//! A publisher with a name, which may use any of its firm's nodes, and which a standby can take over.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use evencast_types::{LEASES_MS, NodeId, WriterName};
+use tokio::sync::watch;
+
+use super::Publisher;
+use super::turns::{Standing, Turns};
+use crate::{Connection, Error, Message, Request, Target};
+
+#[derive(Clone, Copy, Debug)]
+pub struct WriterOptions {
+    /// The writer lapses if the tape has none of its orders for this long. It is from 0.1 to 60 s, and must be longer
+    /// than an auction.
+    pub lease: Duration,
+    /// It fences nobody, and opens only once the name is free.
+    pub standby: bool,
+}
+
+impl Default for WriterOptions {
+    fn default() -> Self {
+        Self { lease: Duration::from_secs(1), standby: false }
+    }
+}
+
+/// Why a writer takes no more orders, or never opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriterEnd {
+    #[error("the writer has been fenced, since its name was opened again")]
+    Fenced,
+    #[error("the writer's lease has lapsed")]
+    Lapsed,
+    #[error("the firm has as many writers open as it may")]
+    TooMany,
+    #[error("the writer's nodes are not one firm's; `evencast venue firm` makes them so")]
+    OtherFirm,
+    #[error("a lease is from 0.1 to 60 s")]
+    BadLease,
+}
+
+/// It publishes as a [`Publisher`] does. The tape counts each of its orders once, in the order of the calls, through
+/// whichever of the target's nodes they went. It waits out refusals, and ignores an order's spacing. A retry is of no
+/// use to it, and ends as unknown.
+///
+/// It renews its lease until the last clone is dropped and every order has its outcome.
+///
+/// ```no_run
+/// use std::time::Duration;
+/// use evencast_client::{Submission, Target, Writer, WriterOptions};
+///
+/// # async fn quote() -> Result<(), Box<dyn std::error::Error>> {
+/// let nodes = Target::default().or(Target::new("unix:/run/second.sock".parse()?));
+/// let standby = WriterOptions { standby: true, ..WriterOptions::default() };
+/// let writer = Writer::open(nodes, "maker".parse()?, standby).await?;
+/// let quote = Submission::new("sell 5 at 101").expires_in(Duration::from_millis(300));
+/// writer.submit(quote).await.confirmed().await?;
+/// # Ok(())
+/// # }
+/// ```
+#[derive(Clone, Debug)]
+pub struct Writer {
+    publisher: Publisher,
+    firm: NodeId,
+    number: u64,
+    standing: watch::Receiver<Standing>,
+}
+
+impl Writer {
+    /// Waits, however long that takes, until the tape has given it the name. Dropping the future ends the attempt.
+    pub async fn open(target: Target, name: WriterName, options: WriterOptions) -> Result<Self, Error> {
+        let lease_ms = u16::try_from(options.lease.as_millis()).ok().filter(|it| LEASES_MS.contains(it));
+        lease_ms.ok_or(WriterEnd::BadLease)?;
+        let (target, firm) = firm_of(target, name).await?;
+        let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
+        let publisher = Publisher::start(target, turns).await?;
+        let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;
+        match first {
+            Standing::Open(number) => Ok(Self { publisher, firm, number, standing }),
+            Standing::Ended(end) => Err(end.into()),
+            Standing::Opening => unreachable!("that was waited out"),
+        }
+    }
+
+    pub fn firm(&self) -> NodeId {
+        self.firm
+    }
+
+    /// The number of the block in which it opened. No order of an older writer of its name stands after its opening.
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Waits until it has been fenced or has lapsed.
+    pub async fn ended(&self) -> WriterEnd {
+        match self.standing.clone().wait_for(|it| matches!(it, Standing::Ended(_))).await.as_deref() {
+            Ok(&Standing::Ended(end)) => end,
+            _ => WriterEnd::Lapsed,
+        }
+    }
+}
+
+impl Deref for Writer {
+    type Target = Publisher;
+
+    fn deref(&self) -> &Publisher {
+        &self.publisher
+    }
+}
+
+/// Asks every node, so that a stranger among them shows now, and not when it is needed. The target that it returns
+/// begins with a node that answers.
+async fn firm_of(target: Target, name: WriterName) -> Result<(Target, NodeId), Error> {
+    let ask = async |target: &Target| {
+        let (mut connection, _) = Connection::open(target).await?;
+        connection.send(&Request::Writer { name, from: None });
+        loop {
+            match connection.receive().await? {
+                Message::Firm { firm } => return Ok((connection.target().clone(), firm)),
+                Message::Invalid { .. } => return Err(Error::NoTape),
+                _ => {}
+            }
+        }
+    };
+    let mut found = None;
+    for rotated in if target.has_others() { target.rotations() } else { Vec::new() } {
+        match ask(&rotated.first_in_haste()).await {
+            Ok((_, firm)) if found.get_or_insert((rotated, firm)).1 != firm => {
+                return Err(WriterEnd::OtherFirm.into());
+            }
+            Err(error) if error.is_final() => return Err(error),
+            _ => {}
+        }
+    }
+    match found {
+        Some(found) => Ok(found),
+        None => ask(&target).await,
+    }
+}
