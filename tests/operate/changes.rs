@@ -149,7 +149,8 @@ async fn follow(target: Target, seen: Streams) {
     loop {
         match subscriber.next().await.unwrap() {
             Event::Order(order) => {
-                let published = Published { id: order.id, sequence: order.sequence };
+                let published =
+                    Published { publisher: order.publisher, id: order.id, sequence: order.sequence };
                 seen.lock().unwrap().entry(order.publisher).or_default().push(published);
             }
             event @ (Event::Gap { .. } | Event::Abandoned { .. } | Event::Fork { .. }) => panic!("{event:?}"),

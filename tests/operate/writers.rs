@@ -19,7 +19,7 @@ async fn trade(venue: &mut Venue) {
     assert!(venue.ok("venue list").contains(r#"firm 1: "a", "b""#));
     while tape.next().await.unwrap().roster < 2 {}
     for node in ["a", "b"] {
-        crate::venue::wait_until(|| venue.status(node)["roster"]["number"] == 2);
+        crate::venue::wait_until(|| venue.status(node)["roster_number"] == 2);
     }
     let mut live = Subscriber::connect(firm.clone(), Start::Now).await.unwrap();
     let writer = Writer::open(firm.clone(), name, LONG).await.unwrap();

@@ -89,7 +89,7 @@ pub struct Connection {
     /// Whether the next order has expired, and its conditions.
     conditions: Option<(bool, Conditions)>,
     /// It begins with this connection's node.
-    target: Box<Target>,
+    target: Target,
     opened: Instant,
     is_unfit: bool,
     heard: Instant,
@@ -137,7 +137,7 @@ impl Connection {
             is_flushed: true,
             frame: Vec::new(),
             conditions: None,
-            target: Box::new(target.clone()),
+            target: target.clone(),
             opened: Instant::now(),
             is_unfit: false,
             heard: Instant::now(),

@@ -30,7 +30,7 @@ pub struct Subscriber {
 pub(crate) type Reopening = Pin<Box<dyn Future<Output = Result<(Connection, Welcome), Error>> + Send>>;
 
 enum State {
-    Open(Connection),
+    Open(Box<Connection>),
     Reopening(Reopening),
 }
 
@@ -77,7 +77,7 @@ impl Subscriber {
             clock,
             own_clock,
             early: early.into_iter(),
-            state: State::Open(connection),
+            state: State::Open(connection.into()),
         })
     }
 
@@ -122,7 +122,7 @@ impl Subscriber {
                         connection.send(&Request::Steady);
                         connection.send(&Request::AskTime { asked: self.own_clock.now() });
                         subscribe(&mut connection, &welcome, Some(&self.cursor));
-                        self.state = State::Open(connection);
+                        self.state = State::Open(connection.into());
                     }
                     Ok(_) => break Error::Replaced,
                     Err(error) => break error,

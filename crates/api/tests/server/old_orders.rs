@@ -35,7 +35,10 @@ async fn a_retry_gets_its_first_number_for_as_long_as_the_log_holds_it_and_is_pu
         pending.push(publisher.submit(retry(id, order)).await);
     }
     for (order, (id, _, sequence)) in pending.into_iter().zip(cases) {
-        assert_eq!(order.confirmed().await, Ok(Published { id: OrderId(id), sequence }));
+        assert_eq!(
+            order.confirmed().await,
+            Ok(Published { publisher: crate::rig::ME, id: OrderId(id), sequence })
+        );
     }
 }
 
@@ -47,7 +50,7 @@ async fn an_id_of_a_librarys_is_sought_too_since_its_clock_may_have_been_wrong()
     let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
     assert_eq!(
         publisher.submit(retry(id.0, ORDER)).await.confirmed().await,
-        Ok(Published { id, sequence: 0 })
+        Ok(Published { publisher: crate::rig::ME, id, sequence: 0 })
     );
 }
 
@@ -60,7 +63,10 @@ async fn a_retry_waits_while_part_of_the_log_cannot_be_read() {
     let pending = publisher.submit(retry(350, ORDER)).await;
     until(|| rig.core().submissions >= 4).await;
     mend(&rig, &batches);
-    assert_eq!(pending.confirmed().await, Ok(Published { id: OrderId(350), sequence: 350 }));
+    assert_eq!(
+        pending.confirmed().await,
+        Ok(Published { publisher: crate::rig::ME, id: OrderId(350), sequence: 350 })
+    );
 }
 
 #[tokio::test]

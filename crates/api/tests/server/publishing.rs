@@ -20,7 +20,10 @@ async fn a_pipeline_longer_than_every_queue_is_confirmed_in_order() {
         pending.push(publisher.submit(order(id)).await);
     }
     for (sequence, order) in (0..).zip(pending) {
-        assert_eq!(order.confirmed().await, Ok(Published { id: OrderId(sequence.into()), sequence }));
+        assert_eq!(
+            order.confirmed().await,
+            Ok(Published { publisher: crate::rig::ME, id: OrderId(sequence.into()), sequence })
+        );
     }
 }
 
@@ -49,7 +52,10 @@ async fn a_patient_publisher_waits_out_refusals_and_keeps_its_orders_in_turn() {
         pending.push(publisher.submit(order(id)).await);
     }
     for (sequence, order) in (0..).zip(pending) {
-        assert_eq!(order.confirmed().await, Ok(Published { id: OrderId(sequence.into()), sequence }));
+        assert_eq!(
+            order.confirmed().await,
+            Ok(Published { publisher: crate::rig::ME, id: OrderId(sequence.into()), sequence })
+        );
     }
     assert_eq!(*publisher.held_by().borrow(), None);
 }
@@ -67,8 +73,14 @@ async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_lets_no_order_be_
     let (first, second) = (publisher.submit(order(1)).await, publisher.submit(order(2)).await);
     until(|| rig.core().submissions >= 3).await;
     rig.core().refusal = None;
-    assert_eq!(first.confirmed().await, Ok(Published { id: OrderId(1), sequence: 0 }));
-    assert_eq!(second.confirmed().await, Ok(Published { id: OrderId(2), sequence: 1 }));
+    assert_eq!(
+        first.confirmed().await,
+        Ok(Published { publisher: crate::rig::ME, id: OrderId(1), sequence: 0 })
+    );
+    assert_eq!(
+        second.confirmed().await,
+        Ok(Published { publisher: crate::rig::ME, id: OrderId(2), sequence: 1 })
+    );
 }
 
 #[tokio::test]

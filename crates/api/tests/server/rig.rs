@@ -74,6 +74,7 @@ impl Rig {
         };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
+            others: Vec::new(),
             endpoint: link.endpoints()[0].clone(),
             credential: credential.map(String::from),
             trust: Default::default(),

@@ -166,7 +166,7 @@ impl Turns {
             let mut is_own = order.id == self.opening;
             match (self.standing(), act, order.void) {
                 (Standing::Opening, _, None) if is_own => {
-                    drop(self.standing.send_replace(Standing::Open(block.number)))
+                    self.standing.send_replace(Standing::Open(block.number));
                 }
                 (Standing::Opening, _, Some(Void::TooMany)) if is_own => self.end(WriterEnd::TooMany),
                 (Standing::Open(own), Act::Open { .. }, None) if block.number > own => {

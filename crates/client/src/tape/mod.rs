@@ -35,7 +35,7 @@ pub struct Tape {
 }
 
 enum State {
-    Open(Connection),
+    Open(Box<Connection>),
     Reopening(Reopening),
 }
 
@@ -58,7 +58,7 @@ impl Tape {
             next,
             last_hash: None,
             begun: None,
-            state: State::Open(connection),
+            state: State::Open(connection.into()),
         })
     }
 
@@ -101,7 +101,7 @@ impl Tape {
         }
         connection.send(&Request::Tape { from: Some(self.next) });
         self.target = connection.target().rotated();
-        self.state = State::Open(connection);
+        self.state = State::Open(connection.into());
         Ok(())
     }
 
