@@ -118,7 +118,7 @@ def trial(
                 if (
                     0 < struck_ns < int(submitted_ns)
                     and not outcome
-                    and (label == b"standby" or not dies and order.publisher)
+                    and (label == b"standby" or not dies)
                 ):
                     placed_s, final_s = (
                         (order.time_ns - struck_ns) / 1e9,

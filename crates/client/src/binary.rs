@@ -223,7 +223,10 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u128(id.0);
             put_code(out, &REFUSALS, Some(*reason));
         }),
-        Message::Firm { firm } => frame(out, kind::FIRM, |out| out.put_u16_le(firm.0)),
+        Message::Firm { firm, auction_ms } => frame(out, kind::FIRM, |out| {
+            out.put_u16_le(firm.0);
+            out.put_u16_le(*auction_ms);
+        }),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
         Message::Time { asked, time } => frame(out, kind::TIME, |out| {
             out.put_u64_le(asked.as_nanos());
@@ -325,7 +328,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
             id: get_id(body)?,
             reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
         },
-        kind::FIRM => Message::Firm { firm: get_node(body)? },
+        kind::FIRM => Message::Firm { firm: get_node(body)?, auction_ms: body.try_get_u16_le()? },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
         kind::TIME => Message::Time {
             asked: WallTime::from_nanos(body.try_get_u64_le()?),

@@ -110,9 +110,10 @@ pub enum Message {
         expired: bool,
         conditions: Conditions,
     },
-    /// Answers [`Request::Writer`] with the node's own firm.
+    /// Answers [`Request::Writer`] with the node's own firm, and the step of the venue's auctions.
     Firm {
         firm: NodeId,
+        auction_ms: u16,
     },
     /// Where the subscription starts.
     Subscribed {

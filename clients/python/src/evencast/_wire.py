@@ -88,6 +88,7 @@ class Subscribed:
 @dataclass(frozen=True)
 class Firm:
     firm: int
+    auction_ms: int
 
 
 @dataclass(frozen=True)
@@ -249,7 +250,7 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
     if kind == _TIME:
         return Time(*struct.unpack_from("<QQ", body))
     if kind == _FIRM:
-        return Firm(*struct.unpack_from("<H", body))
+        return Firm(*struct.unpack_from("<HH", body))
     if kind == _SKEW:
         return Skew(*struct.unpack_from("<q", body))
     if kind == _CLOSED:

@@ -14,6 +14,7 @@ from ._tls import CaFile
 from ._turns import OTHER_FIRM, Turns
 
 _TICKS_PER_BEAT = 10
+_LEAST_AUCTIONS = 3
 _OPENING_TIMEOUT_S = 30.0
 
 
@@ -24,7 +25,7 @@ class Writer(Publisher):
     `standby` fences nobody, and waits until the name is free. After `timeout_s` it raises `TimeoutError`. By
     default that is 30 s, or never for a standby.
 
-    It renews its lease until it is closed, and waits out refusals. The lease must be longer than an auction.
+    It renews its lease until it is closed, and waits out refusals. A lease lasts three auctions at least.
     """
 
     def __init__(
@@ -46,8 +47,9 @@ class Writer(Publisher):
         if timeout_s is None:
             timeout_s = math.inf if standby else _OPENING_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
-        target, self.firm = _firm_of(Target(endpoint, credential, silence_limit_s, ca_file), name)
-        opening = Opening(name, 0, round(lease_s * 1000), standby)
+        target, told = _firm_of(Target(endpoint, credential, silence_limit_s, ca_file), name)
+        self.firm = told.firm
+        opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
         self._turns = Turns(self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=new_id)
         connection = connect(target)
         self._turns.follow(connection.welcome.node)
@@ -71,7 +73,7 @@ class Writer(Publisher):
         return self._turns.ended or ("the writer is closed" if self._is_closing else None)
 
 
-def _firm_of(target: Target, name: str) -> tuple[Target, int]:
+def _firm_of(target: Target, name: str) -> tuple[Target, _wire.Firm]:
     """Asks every node, so that a stranger among them shows now, and not when it is needed.
 
     The target that it returns begins with a node that answers.
@@ -80,16 +82,16 @@ def _firm_of(target: Target, name: str) -> tuple[Target, int]:
     for rotated in rotations if len(rotations) > 1 else ():
         with suppress(OSError):
             found.append(_ask_firm(Connection(rotated, HASTE_S), name))
-    if len({firm for _, firm in found}) > 1:
+    if len({told.firm for _, told in found}) > 1:
         raise Rejected(OTHER_FIRM)
     return found[0] if found else _ask_firm(connect(target), name)
 
 
-def _ask_firm(connection: Connection, name: str) -> tuple[Target, int]:
+def _ask_firm(connection: Connection, name: str) -> tuple[Target, _wire.Firm]:
     with closing(connection):
         # The time is asked second, so it comes first only from a node that knows no writers.
         connection.send(_wire.writer(name) + _wire.ask_time(0))
         while not isinstance(message := connection.receive(), _wire.Firm):
             if isinstance(message, _wire.Time):
                 raise Rejected("the node is of a release that has no writers")
-        return connection.target, message.firm
+        return connection.target, message

@@ -321,7 +321,7 @@ impl Connection {
         let roster = context.roster.load();
         let firm = roster.firms().of(context.welcome.node, roster.number());
         if self.firm.replace(firm) != Some(firm) {
-            self.wire.send(&Message::Firm { firm });
+            self.wire.send(&Message::Firm { firm, auction_ms: roster.tape().auction.as_millis() as u16 });
         }
         firm
     }

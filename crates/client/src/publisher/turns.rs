@@ -320,7 +320,7 @@ impl Account for Turns {
             self.link.unanswered = self.link.unanswered.saturating_sub(1);
         }
         match *message {
-            Message::Firm { firm } if firm == self.firm => self.link.is_of_firm = true,
+            Message::Firm { firm, .. } if firm == self.firm => self.link.is_of_firm = true,
             Message::Firm { .. } if self.standing() == Standing::Opening => self.end(WriterEnd::OtherFirm),
             Message::Firm { .. } => {
                 self.link.is_of_firm = false;

@@ -10,10 +10,13 @@ use super::Publisher;
 use super::turns::{Standing, Turns};
 use crate::{Connection, Error, Message, Request, Target};
 
+/// A lease is renewed only once in each auction.
+const LEAST_AUCTIONS: u32 = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
-    /// The writer lapses if the tape has none of its orders for this long. It is from 0.1 to 60 s, and must be longer
-    /// than an auction.
+    /// The writer lapses if the tape has none of its orders for this long. It is from 0.1 to 60 s. In a venue with
+    /// auctions it lasts for three of them at least.
     pub lease: Duration,
     /// It fences nobody, and opens only once the name is free.
     pub standby: bool,
@@ -72,7 +75,8 @@ impl Writer {
     pub async fn open(target: Target, name: WriterName, options: WriterOptions) -> Result<Self, Error> {
         let lease_ms = u16::try_from(options.lease.as_millis()).ok().filter(|it| LEASES_MS.contains(it));
         lease_ms.ok_or(WriterEnd::BadLease)?;
-        let (target, firm) = firm_of(target, name).await?;
+        let (target, (firm, auction)) = firm_of(target, name).await?;
+        let options = WriterOptions { lease: options.lease.max(LEAST_AUCTIONS * auction), ..options };
         let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         let publisher = Publisher::start(target, turns).await?;
         let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;
@@ -110,14 +114,19 @@ impl Deref for Writer {
 }
 
 /// Asks every node, so that a stranger among them shows now, and not when it is needed. The target that it returns
-/// begins with a node that answers.
-async fn firm_of(target: Target, name: WriterName) -> Result<(Target, NodeId), Error> {
+/// begins with a node that answers. With the firm comes the step of the venue's auctions.
+async fn firm_of(target: Target, name: WriterName) -> Result<(Target, (NodeId, Duration)), Error> {
     let ask = async |target: &Target| {
         let (mut connection, _) = Connection::open(target).await?;
         connection.send(&Request::Writer { name, from: None });
         loop {
             match connection.receive().await? {
-                Message::Firm { firm } => return Ok((connection.target().clone(), firm)),
+                Message::Firm { firm, auction_ms } => {
+                    return Ok((
+                        connection.target().clone(),
+                        (firm, Duration::from_millis(auction_ms.into())),
+                    ));
+                }
                 Message::Invalid { .. } => return Err(Error::NoTape),
                 _ => {}
             }
@@ -126,7 +135,7 @@ async fn firm_of(target: Target, name: WriterName) -> Result<(Target, NodeId), E
     let mut found = None;
     for rotated in if target.has_others() { target.rotations() } else { Vec::new() } {
         match ask(&rotated.first_in_haste()).await {
-            Ok((_, firm)) if found.get_or_insert((rotated, firm)).1 != firm => {
+            Ok((_, told)) if found.get_or_insert((rotated, told)).1.0 != told.0 => {
                 return Err(WriterEnd::OtherFirm.into());
             }
             Err(error) if error.is_final() => return Err(error),
