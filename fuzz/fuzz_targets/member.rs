@@ -107,7 +107,18 @@ impl Liar {
                 let step = [Step::Offer, Step::Answer, Step::Retry][usize::from(step % 3)];
                 let (from, key, time) =
                     (id(LIAR), KeyHint::of(&key(LIAR).public()), WallTime::from_nanos(time));
-                let hello = Hello { from, key, step, name, time, token: 0, stamp: 0, stamp_echo: 0, noise };
+                let hello = Hello {
+                    release: evencast_proto::wire::Release::THIS,
+                    from,
+                    key,
+                    step,
+                    name,
+                    time,
+                    token: 0,
+                    stamp: 0,
+                    stamp_echo: 0,
+                    noise,
+                };
                 net.inject(to, tagger.datagram(&hello));
             }
             Move::Wait => {}
