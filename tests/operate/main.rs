@@ -22,3 +22,4 @@ mod trials;
 mod upgrade;
 mod venue;
 mod wires;
+mod writers;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOrder, Wanted};
 use evencast_replica::{Entry, Proof, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
-use evencast_tape::Placed;
-use evencast_types::{Now, Void};
+use evencast_tape::{Judge, Placed};
+use evencast_types::{Lapse, NodeId, Now, WriterName};
 
 use crate::context::Context;
 use crate::http;
@@ -19,6 +19,7 @@ use crate::wire::Wire;
 const PART_BYTES: usize = 96 * 1024;
 /// What an order takes beyond its own bytes, in the same measure.
 const ORDER_OVERHEAD_BYTES: usize = 48;
+const PART_LAPSES: usize = 1024;
 
 /// The node's tape, and the venue's time. That dates the orders, so it is the only time that clients are told.
 #[derive(Clone)]
@@ -47,6 +48,8 @@ pub struct Reading {
     /// None until the reader has been told where it starts.
     next: Option<u64>,
     from: Option<u64>,
+    /// The firm and the name of the only writer that is shown.
+    writer: Option<(NodeId, WriterName)>,
     parts: VecDeque<TapeMessage>,
     /// The reader is an archive, and gets entries as they are stored.
     is_copying: bool,
@@ -56,7 +59,15 @@ pub struct Reading {
 
 impl Reading {
     pub fn new(tape: Reader, from: Option<u64>) -> Self {
-        Self { tape, next: None, from, parts: VecDeque::new(), is_copying: false, has_ended: false }
+        Self {
+            tape,
+            next: None,
+            from,
+            writer: None,
+            parts: VecDeque::new(),
+            is_copying: false,
+            has_ended: false,
+        }
     }
 
     pub fn copying(wanted: Wanted, context: &Context) -> Self {
@@ -73,6 +84,10 @@ impl Reading {
             None => reading.parts.push_back(TapeMessage::Unreadable { number }),
         }
         Self { has_ended: true, ..reading }
+    }
+
+    pub fn of_writer(self, firm: NodeId, name: WriterName) -> Self {
+        Self { writer: Some((firm, name)), ..self }
     }
 
     pub fn can_be_fed(&self) -> bool {
@@ -120,10 +135,23 @@ impl Reading {
     fn queue(&mut self, mut entry: Entry, next: u64) {
         entry.start_at(next);
         self.next = Some(entry.certified.tip().blocks);
-        for (block, batches) in entry.blocks() {
+        for (block, mut batches) in entry.blocks() {
+            batches.retain(|it| self.writer.is_none() || it.batch.has_writers());
             let mut whole = client_block(block, &batches);
-            let (orders, mut bytes) = (std::mem::take(&mut whole.orders), 0);
-            let mut part = whole.clone();
+            let (mut lapsed, mut orders) =
+                (std::mem::take(&mut whole.lapsed), std::mem::take(&mut whole.orders));
+            if let Some((firm, name)) = self.writer {
+                lapsed.retain(|it| (it.firm, it.name) == (firm, name));
+                orders.retain(|it| {
+                    it.firm == Some(firm) && it.conditions.writer.is_some_and(|it| it.name == name)
+                });
+            }
+            let with_lapses =
+                |lapsed: &[Lapse]| Block { more: true, lapsed: lapsed.to_vec(), ..whole.clone() };
+            let mut lapses = lapsed.chunks(PART_LAPSES);
+            let (mut part, mut bytes) =
+                (Block { more: false, ..with_lapses(lapses.next_back().unwrap_or_default()) }, 0);
+            self.parts.extend(lapses.map(with_lapses).map(TapeMessage::Block));
             for order in orders {
                 if bytes >= PART_BYTES {
                     let full = std::mem::replace(&mut part, whole.clone());
@@ -148,19 +176,22 @@ impl Reading {
 
 /// A block as a client is shown it.
 pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
-    let orders = batches.iter().flat_map(|Placed { batch, time, late }| {
-        batch.orders().map(|order| TapeOrder {
-            publisher: batch.header().publisher,
+    let (mut judge, mut orders) = (Judge::of(block), Vec::new());
+    for Placed { batch, time, late } in batches {
+        let publisher = batch.header().publisher;
+        orders.extend(batch.orders().map(|order| TapeOrder {
+            publisher,
             sequence: order.sequence.0,
             id: order.id,
             instant: batch.header().instant,
             time: *time,
             late: *late,
-            void: order.conditions.has_expired(*time).then_some(Void::Expired),
+            void: judge.next(publisher, *time, &order),
+            firm: order.conditions.writer.map(|_| block.writers.firm_of(publisher)),
             conditions: order.conditions,
             bytes: batch.bytes().slice_ref(order.bytes),
-        })
-    });
+        }));
+    }
     Block {
         number: block.number,
         end: block.end,
@@ -168,7 +199,8 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
         parent: BlockHash(block.parent),
         roster: block.roster.number,
         more: false,
-        orders: orders.collect(),
+        lapsed: judge.lapses().collect(),
+        orders,
     }
 }
 
