@@ -48,7 +48,7 @@ fn an_archive_has_the_nodes_tape_through_a_crash_a_dead_source_and_a_change_of_e
     venue.publish("a", "first");
     venue.wait_for_tape(&["kept", "a"], &["first"]);
     assert!(venue.fails("archive --config kept.toml").contains("another archive is using it"));
-    for command in ["publish order", "subscribe", "peers"] {
+    for command in ["publish order", "publish --writer desk order", "subscribe", "peers"] {
         assert!(venue.fails(&format!("{command} --api unix:kept.sock")).contains("this is an archive"));
     }
 
@@ -98,6 +98,8 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
         venue.wait_until_level("whole", "a");
     }
     let blocks = venue.blocks("whole", orders);
+    let read = format!("tape --api unix:a.sock,unix:whole.sock --from 0 --count {orders}");
+    assert_eq!(venue.ok(&read).lines().count(), orders);
 
     venue.start_archive("late", &["a"]);
     venue.wait_until_healthy("late");

@@ -1,13 +1,15 @@
 """An archive, read by the library and by a stock WebSocket client."""
 
 import json
+import time
 from itertools import islice
 
 import pytest
 from secure import Secure, wait_until
+from stand_in import frame, stand_in
 from test_other_interfaces import hear
 
-from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape
+from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, TooOld, Writer
 from evencast._connection import get_page
 
 
@@ -27,6 +29,13 @@ def test_an_engine_resumes_from_an_archive_as_from_a_node() -> None:
                 blocks.append(next(iter(tape)))
         with Tape(archive, start=snapshot.number + 1, parent=snapshot.hash, **reader) as tape:
             assert list(islice(tape, len(blocks))) == blocks
+        with stand_in() as short:
+            first = (10**6).to_bytes(8, "little")
+            short.greeting = frame(0x10, b"\1\0\1\0loopback") + frame(0x40, bytes(8)) + frame(0x42, first)
+            with Tape([short.endpoint, archive], start=0, **reader) as tape:
+                assert next(iter(tape)).number == 0
+            with Tape([short.endpoint] * 2, start=0) as tape, pytest.raises(TooOld):
+                next(iter(tape))
         with venue.stream("read", address) as socket:
             socket.send(json.dumps({"type": "tape", "from": snapshot.number}))
             assert hear(socket, "block")["hash"] == snapshot.hash
@@ -41,3 +50,24 @@ def test_an_engine_resumes_from_an_archive_as_from_a_node() -> None:
         assert refused.value.reason is Refusal.READ_ONLY
         venue.run("token remove publish --config archive.toml")
         assert venue.run("validate --config archive.toml").startswith("valid: an archive")
+
+
+def test_an_archive_shows_the_marks_that_its_node_does() -> None:
+    def send(text: str, **terms: object) -> None:
+        socket.send(json.dumps({"type": "terms", **terms}))
+        socket.send(json.dumps({"type": "publish", "id": f"{len(text)}", "text": text}))
+
+    venue, blocks, marks = Secure(), [], {}
+    file = venue.directory / "venue.toml"
+    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 4000\n\n[rules]"))
+    with venue, venue.stream("publish") as socket, Tape(venue.endpoint, start=0, **venue.as_("read")) as tape:
+        send("too late", expires_ns=time.time_ns() + 3 * 10**9)
+        with Writer("maker", venue.endpoint, lease_s=60, timeout_s=60, **venue.as_("publish")) as writer:
+            send("", writer={"name": "maker", "since": writer.number + 1, "lease_ms": 1000})
+            send("stale", writer={"name": "maker", "number": writer.number, "turn": 1})
+            while not (b"stale" in marks and any(block.lapsed for block in blocks)):
+                blocks.append(next(iter(tape)))
+                marks |= {order.data: order.void for order in blocks[-1].orders}
+        assert (marks[b"too late"], marks[b"stale"]) == ("expired", "fenced")
+        with Tape(f"tls:{venue.start_archive()}", start=0, **venue.as_("read")) as archived:
+            assert list(islice(archived, len(blocks))) == blocks

@@ -37,6 +37,8 @@ class Tape:
             raise ValueError(f"start is a block's number, not {start!r}")
         self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._parent, self._is_closed = parent, False
+        # How many nodes have lacked the next block.
+        self._lacks = 0
         connection = connect(self._target)
         self._target = connection.target.rotated()
         try:
@@ -76,9 +78,11 @@ class Tape:
                 event, left = self._peek(link)
                 if isinstance(event, Block):
                     # No call comes between these and the return, so no signal's handler can.
-                    self._next, self._parent = event.number + 1, event.hash
+                    self._next, self._parent, self._lacks = event.number + 1, event.hash, 0
                     link.messages = left
                     return event
+                if isinstance(event, Lacking):
+                    return self._leave(link, event)
                 link.messages = left
                 if event:
                     return event
@@ -94,14 +98,14 @@ class Tape:
         self._is_closed = True
         self._link.close()
 
-    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | None, deque[_wire.Message]]:
+    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | Lacking | None, deque[_wire.Message]]:
         """The first event that has come whole, and the messages that are then left. Nothing changes."""
         left = link.messages.copy()
         parts: list[Part] = []
         while left:
             match left.popleft():
-                case Lacking(first):
-                    raise Rejected("the node cannot read that block") if first is None else TooOld(first)
+                case Lacking() as lacking:
+                    return lacking, left
                 case Health() as health:
                     link.handle_health(health)
                 case TapeStopped() as stopped if not parts:
@@ -116,6 +120,17 @@ class Tape:
                         return replace(block, orders=orders, lapsed=lapsed), left
         left.extend(parts)
         return None, left
+
+    def _leave(self, link: Connection, lacking: Lacking) -> Disconnected:
+        """Raises unless there is another node to ask, which may be an archive."""
+        error = (
+            Rejected("the node cannot read that block") if lacking.first is None else TooOld(lacking.first)
+        )
+        if self._lacks + 1 >= len(self._target.endpoints()):
+            raise error
+        link.close()
+        self._link, self._lacks = Attempt(self._target, 0), self._lacks + 1
+        return Disconnected(str(error))
 
     def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
         if isinstance(link, Connection):

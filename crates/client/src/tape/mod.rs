@@ -31,6 +31,8 @@ pub struct Tape {
     last_hash: Option<BlockHash>,
     /// The first parts of the next block.
     begun: Option<Block>,
+    /// How many nodes have lacked that block.
+    lacks: usize,
     state: State,
 }
 
@@ -58,6 +60,7 @@ impl Tape {
             next,
             last_hash: None,
             begun: None,
+            lacks: 0,
             state: State::Open(connection.into()),
         })
     }
@@ -92,7 +95,11 @@ impl Tape {
         };
         self.begun = None;
         self.state = State::Reopening(Box::pin(Connection::reopen(self.target.clone())));
-        if error.is_final() { Err(error) } else { Ok(TapeEvent::Disconnected { detail: error.to_string() }) }
+        // Another may be an archive.
+        let is_lack = matches!(error, Error::TooOld { .. } | Error::UnreadableBlock { .. });
+        self.lacks += usize::from(is_lack);
+        let is_final = if is_lack { self.lacks > self.target.others.len() } else { error.is_final() };
+        if is_final { Err(error) } else { Ok(TapeEvent::Disconnected { detail: error.to_string() }) }
     }
 
     fn resume(&mut self, (mut connection, welcome): (Connection, Welcome)) -> Result<(), Error> {
@@ -130,7 +137,7 @@ impl Tape {
             self.begun = Some(block);
             return Ok(None);
         }
-        (self.next, self.last_hash) = (block.number + 1, Some(block.hash));
+        (self.next, self.last_hash, self.lacks) = (block.number + 1, Some(block.hash), 0);
         Ok(Some(TapeEvent::Block(block)))
     }
 }
