@@ -119,6 +119,7 @@ impl Peer {
             Request::Terms(_)
             | Request::History(_)
             | Request::Steady
+            | Request::Writer { .. }
             | Request::AskTime { .. }
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
