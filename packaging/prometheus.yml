@@ -10,4 +10,4 @@ scrape_configs:
     tls_config: { ca_file: api.crt }
     authorization: { credentials_file: prometheus.token }
     static_configs:
-      - targets: ["127.0.0.1:7412"]
+      - targets: ["127.0.0.1:7443"]

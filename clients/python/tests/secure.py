@@ -54,7 +54,7 @@ class Secure(Venue):
 
     def as_(self, token: str) -> dict[str, Any]:
         file = self.directory / ("0.credential" if token == "operator" else f"{token}.token")
-        return {"credential": file.read_text().strip(), "ca_file": self.directory / "api.crt"}
+        return {"credential": file.read_text(), "ca_file": self.directory / "api.crt"}
 
     def await_ready(self, node: int) -> None:
         if node > 0:
@@ -69,7 +69,7 @@ class Secure(Venue):
         return connect(
             f"wss://{address or self.tcp(0)}/v1/stream",
             ssl=ssl.create_default_context(cafile=self.directory / "api.crt"),
-            additional_headers={"Authorization": f"Bearer {self.as_(token)['credential']}"},
+            additional_headers={"Authorization": f"Bearer {self.as_(token)['credential'].strip()}"},
             proxy=None,
         )
 

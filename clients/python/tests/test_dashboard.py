@@ -25,7 +25,7 @@ def prometheus(venue: Secure) -> Iterator[Callable[[str], list[float]]]:
     """Gives a function that returns a query's values, as Grafana would ask for them."""
     config = (PACKAGING / "prometheus.yml").read_text()
     targets = json.dumps([venue.tcp(0), venue.start_archive()])
-    config = config.replace('["127.0.0.1:7412"]', targets).replace("10s", "1s")
+    config = config.replace('["127.0.0.1:7443"]', targets).replace("10s", "1s")
     (venue.directory / "prometheus.yml").write_text(config.replace("prometheus.token", "metrics.token"))
     shutil.copy(PACKAGING / "alerts.yml", venue.directory)
     address = spare_address()

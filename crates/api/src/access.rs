@@ -59,8 +59,9 @@ impl Gate {
         self.0.is_empty()
     }
 
+    /// A program may have read its token from a file, with the line's end.
     pub fn pass(&self, shown: &str) -> Pass {
-        self.pass_for(TokenHash::of(shown))
+        self.pass_for(TokenHash::of(shown.trim()))
     }
 
     /// What the holder of an earlier pass may do now.

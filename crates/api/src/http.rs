@@ -92,7 +92,7 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     let credential = authorization
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, credential)| credential);
-    let pass = gate.pass(credential.unwrap_or_default().trim());
+    let pass = gate.pass(credential.unwrap_or_default());
     if !pass.is_known() {
         return Route::Denied(
             "401 Unauthorized",

@@ -20,8 +20,10 @@ pub struct Response {
 }
 
 pub fn get(target: &Target, path: &str) -> io::Result<Response> {
-    let header =
-        target.credential.as_ref().map(|credential| format!("Authorization: Bearer {credential}\r\n"));
+    let header = target
+        .credential
+        .as_ref()
+        .map(|credential| format!("Authorization: Bearer {}\r\n", credential.trim()));
     let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n{}\r\n", header.unwrap_or_default());
     match &target.endpoint {
         Endpoint::Tcp(address) => exchange(connect(address)?, &request),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Trust;
 
-/// Written `127.0.0.1:7411`, `tls:node.example:7412` or `unix:/run/evencast/api.sock`.
+/// Written `127.0.0.1:7411`, `tls:node.example:7443` or `unix:/run/evencast/api.sock`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Endpoint {

@@ -136,7 +136,7 @@ impl WrittenApi {
         for listener in listeners {
             let endpoint = listener.get_ref();
             let cause = if is_tls(listener) && endpoint.address().is_none() {
-                "names a host, but a listener needs an IP address, as in tls:0.0.0.0:7412"
+                "names a host, but a listener needs an IP address, as in tls:0.0.0.0:7443"
             } else if !endpoint.is_local() && self.credential_file.is_none() {
                 "is not on loopback, so [api] needs a credential_file"
             } else if is_tls(listener) && tls_files.contains(&&None) {

@@ -53,7 +53,7 @@ const CONFIG_HELP: &str = "\
 Examples:
   evencast config
   evencast config /etc/evencast/node.toml --data-dir /var/lib/evencast
-  evencast config --listen 127.0.0.1:7411 --listen tls:10.0.0.5:7412 --credential-file api.credential \\
+  evencast config --listen 127.0.0.1:7411 --listen tls:10.0.0.5:7443 --credential-file api.credential \\
       --tls-certificate-file api.crt --tls-key-file api.key";
 
 #[derive(clap::Args)]

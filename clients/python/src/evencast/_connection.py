@@ -89,7 +89,7 @@ def get_page(
     connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S, ca_file).dial()
     try:
         connection.request(
-            "GET", path, headers={"Authorization": f"Bearer {credential}"} if credential else {}
+            "GET", path, headers={"Authorization": f"Bearer {credential.strip()}"} if credential else {}
         )
         response = connection.getresponse()
         return response.status, response.read().decode().strip()
