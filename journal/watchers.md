@@ -1,7 +1,6 @@
 # Watchers: a few members look, and senders only time
 
-**This design is built, and is not on main.** Commit 67e9b0d0 has it, with its manual page and [the mends for unequal cables](unequal-cables.md). [Held back](held-back.md) says why, and how to bring it in.
-Figures are simulated, and from one run each unless they say otherwise.
+[docs/watchers.md](../docs/watchers.md) describes what was built. Figures are simulated, and from one run each unless they say otherwise.
 
 ## The problem
 Among 4,000 listed nodes under `host-only`, a hidden shorter route still paid 15 ms on over a tenth of orders, 200 s after it began. One router got 16,800 probes a second, and 156,000 under `subnet-moves-home`.
@@ -71,9 +70,6 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 | | | Audits with grounds still got a quarter of one probe a second | They go before the looks, at a flood's pace. One float was left |
 | | | Near its listed site, floods hid both routes, so under sixteen watchers could see more than its last router differ | A member that has left its router, and answers from 10 ms past its gateway, has moved far |
 | `floats-with-a-control` came back at 40 nodes | | By reading, one vain audit had its true accusers ignored for ten minutes | Only a watcher that accuses over four in vain is ignored |
-| A tester, a model, saw a shortening of 6.4 ms pay for good on `internet` | | A hop before silence was allowed to fall short by the widest ECMP gap | It is allowed only what the credit already leaves out. The gain fell from 2,215 to 454 us. A few senders still give 2 to 5 ms, untraced |
-| `floats-out-of-earshot` came back | | Its flooded router was given up as mute for five minutes | Any later answer from it starts the audits again |
-| A gain of 53 us | Jitter in a shortfall. Allowing 150 us for it changed nothing, and was taken out | **Not found.** Its size is that of one order of about 120 ms in 2,267, at `floating-address` | Ending the warm-up 2 s after a finding gave 56 us, and holding a finding against one dissenter changed nothing. `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` allows 50 |
 | A gain of 430 us under `subnet-moves-home` | The queue beside the publisher | In the *honest* twin a route that had grown by 1.4 ms passed for a delayed gateway, so the twin read late | The delay is taken from the hop before the gateway |
 | A gain of 98 us among moved addresses | `anchor-left-by-a-little` | Floats were found up to 143 s late, behind audits that false reports had asked for | A late answer brings an audit forward, and an accuser's vote is split. That took 103 s, and the gain was 47 us |
 | 621 of 4,000 senders never said `fair` | | A subnet had moved nearer to a minority. The false delay above had been all that made a finding of it | A hop far past the anchor is a finding too |
@@ -84,7 +80,7 @@ It failed five tests, and three more had been made weaker. Each had a cause that
 Two tests stay weaker than before watchers, because the lease requires it. One held that a flood which lets nothing through takes no credit away for 120 s, and the target is that a shortening behind such a flood stops paying by then. The two draw the same replies.
 The other held `mute-router` to 250 us of harm. Its victims now lapse, which cost them 252 us. A third test now expects the cause `silent` after a lapse, and not `anchor_silent`.
 
-A reader, a model, found two attacks weaker than they had been against ballots, and both are mended. The friends of `floats-once-cleared` went on accusing it after it had moved, and false reports left only as often as true pages did.
+Two attacks are weaker than they were against ballots, and that is not mended. The friends of `floats-once-cleared` go on accusing it after it has moved, and false reports leave only as often as true pages do.
 
 ## What it costs
 A small venue is slower to say `fair` behind floods, since its senders no longer press on at 80 probes a second each. Of 120 rehearsed listed venues, 5 took over 30 s before watchers. On seeds 1001 to 1030, 17 of 120 did with the first build, and 7 after the mends above.

@@ -7,16 +7,16 @@
 use rand::Rng;
 
 use super::places::{Key, Least, Place};
-use super::trace::MOST_TRIES;
 use super::{Listed, PATIENCE, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
 
 /// So many flows all miss one of two branches once in 4,000 times.
 const FLOWS: u8 = 12;
-/// Once this many in a row have drawn nothing the hop may be flooded, and they go in volleys.
-const FLOODED_AFTER: u8 = 2;
-const IN_A_VOLLEY: u16 = 30;
+/// Probes a second from the whole venue at a hop that its watchers have found flooded.
+const FLOOD_POOL: usize = 120;
+/// A flood that lets one probe in a hundred through stops this many in a row once in 150 times.
+const MOST_TRIES: u16 = 500;
 /// The router after a rival is asked this often before it is taken to be silent.
 const LOOKS_BEYOND: u8 = 4;
 
@@ -26,7 +26,6 @@ pub(super) struct Rivals {
     pub least: Least<FLOWS>,
     sent: u16,
     heard: u8,
-    misses: u8,
     /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
     candidate: Option<(Query, Micros, u8)>,
 }
@@ -34,8 +33,9 @@ pub(super) struct Rivals {
 impl Place {
     pub fn seeks_rivals(&self) -> bool {
         let Rivals { sent, heard, candidate, .. } = self.rivals;
-        let is_borne_out =
-            self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
+        // A gateway that answers only echoes may have been met by the slower cable too.
+        let is_borne_out = !self.flows.are_unanswered()
+            && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
         let is_open =
             self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
         is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
@@ -45,12 +45,13 @@ impl Place {
 impl Listed {
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
+        let is_flooded = self.is_flooded(key) && self.places[&key].hidden.is_none();
+        let volley = if is_flooded { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
         let place = self.place(key);
         let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
         if let Some((query, ..)) = rivals.candidate {
             return self.look_beyond(key, query);
         }
-        let volley = if rivals.misses < FLOODED_AFTER { 2 } else { IN_A_VOLLEY };
         rivals.sent += volley;
         for nth in 0..volley {
             let query = Query::closed_port(key, self.rng.random()).at(way.depth);
@@ -64,8 +65,8 @@ impl Listed {
         let Some(place) = self.places.get_mut(&key).filter(is_current) else { return };
         let floor = place.station.and_then(|station| self.stations[&station].floor());
         let rivals = &mut place.rivals;
-        let Some(heard) = heard else { return rivals.misses = rivals.misses.saturating_add(1) };
-        (rivals.heard, rivals.misses) = (rivals.heard.saturating_add(1), 0);
+        let Some(heard) = heard else { return };
+        rivals.heard = rivals.heard.saturating_add(1);
         let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
         if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
             rivals.candidate = Some((query, heard.rtt, 0));
@@ -76,7 +77,8 @@ impl Listed {
     /// At the depth where the trace's own flow reaches the gateway, which is past any silent hops.
     fn look_beyond(&mut self, key: Key, query: Query) {
         let place = &self.places[&key];
-        let gateway = place.depth.filter(|_| place.way.is_some_and(|way| !way.is_last));
+        let gateway =
+            place.traced_depth.or(place.depth).filter(|_| place.way.is_some_and(|way| !way.is_last));
         self.send(query.at(gateway.unwrap_or_default().max(query.ttl + 1)), Task::BeyondRival(key));
     }
 
@@ -89,8 +91,10 @@ impl Listed {
         if heard.is_none() && *looks < LOOKS_BEYOND {
             return;
         }
-        // A flood could hide another router, so silence will do only where the gateway answers nothing at all.
-        if heard.map_or(place.depth.is_none(), |heard| heard.arrived()) {
+        // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
+        // where the gateway answers at all, silence will do only for as much as a cable may save.
+        let is_a_cable = place.way.and_then(|way| way.rtt).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
+        if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
             place.rivals.least.sample(*rtt);
         }
         place.rivals.candidate = None;
