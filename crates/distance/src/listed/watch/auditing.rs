@@ -135,6 +135,14 @@ impl Desk {
 }
 
 impl Site {
+    /// Its router has turned out to be flooded, so audits that took it for mute are worth repeating.
+    fn press_again(&mut self) {
+        self.desk.presses_at = Instant::ZERO;
+        for ward in self.wards.iter_mut().filter(|it| it.presses_at > Instant::ZERO) {
+            (ward.presses_at, ward.due[Level::Last as usize]) = (Instant::ZERO, Instant::ZERO);
+        }
+    }
+
     /// The first hop is the watcher's own router.
     fn has_hop(&self, level: Level) -> bool {
         self.look.last().is_some_and(|last| last > Ttl::FIRST + level as u8)
@@ -237,8 +245,17 @@ impl Listed {
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
+            // A higher hop that another watcher has seen differ is a surer find than any other.
+            let is_keen = match level {
+                Level::Upper => {
+                    let accusers = watch.lots[&duty.lot].tally.accusers(ward.id, Parting::Above);
+                    accusers & !duty.doubted.0 != 0
+                        && ward.astray.is_none_or(|it| it.parting < Parting::Above)
+                }
+                _ => self.is_keen_on(ward),
+            };
             (
-                !(due.is_some() && self.is_keen_on(ward)),
+                !(due.is_some() && is_keen),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
@@ -311,10 +328,14 @@ impl Listed {
         let parting = if level == Level::Last { Parting::AtLastRouter } else { Parting::Above };
         let member = self.roster.member(id).filter(|_| !controls.is_empty())?.address;
         let mut audit = Audit::new(member, (depth, parting), controls, known);
+        let tally = &self.watch.lots[&self.watch.duties[nth].lot].tally;
+        let is_accused_by_many =
+            4 * tally.accusers(id, Parting::AtLastRouter).count_ones() as usize > tally.watchers.len();
         // Short of a gateway that answers nothing, the silent router may be one that many sites share.
         audit.may_press = site.look.has_reached_gateway()
             && level != Level::Upper
             && (ward.is_suspect
+                || (level == Level::Last && is_accused_by_many)
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
         if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
             audit.assume_silence();

@@ -20,6 +20,8 @@ use crate::{Cause, Micros};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
+/// Other members may hear of a finding this much later.
+const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 /// Watchers see a queue end in about this long.
 const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
 /// At most about this share of the senders need that sample at once.
@@ -143,7 +145,7 @@ impl Listed {
 
     /// A first sample that would lower the credit is soon followed by the second that it needs.
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (now, place) = (self.now, self.place(key));
+        let (rtt, now, place) = (rtt - self.uplink.queue(self.now), self.now, self.place(key));
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
         let before = faults.gateway.replace(rtt);
         // Two samples must agree, since the queue may have ended before its watchers knew.
@@ -220,7 +222,9 @@ impl Listed {
         let lot = peer.place.and_then(|key| self.places[&key].finding.lot);
         let told = lot.and_then(|lot| self.watch.lots[&lot].tally.parting(id)).unwrap_or(peer.told_astray);
         let astray = told.max(self.proven_parting(id));
-        self.revision += u64::from(astray != peer.astray);
+        if astray != peer.astray {
+            (self.revision, self.watch.is_news_until) = (self.revision + 1, self.now + NEWS_TRAVELS);
+        }
         (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (told, astray);
     }
 

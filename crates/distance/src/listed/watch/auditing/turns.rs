@@ -123,10 +123,19 @@ impl Listed {
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
         let desk = self.desk(level, at);
         let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
-        let has_leaked = open.audit.handle(query, heard);
+        // A router that was given up as mute has answered after all. In a tiny venue it was more likely short of errors.
+        let is_revived = !crew.is_tiny
+            && now < desk.presses_at
+            && heard.is_some_and(|it| it.expired())
+            && !open.audit.is_for_member(query);
+        let (has_leaked, was_flooded) =
+            (open.audit.handle(query, heard) || is_revived, desk.lane.is_flooded(now));
         match heard {
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
-            None if open.audit.is_pressing() && level == Level::Last => desk.lane.silences.count(crew),
+            // The member's own side may have nothing to leak.
+            None if open.audit.is_pressing() && level == Level::Last && !open.audit.is_for_member(query) => {
+                desk.lane.silences.count(crew)
+            }
             None => {}
         }
         // Both sides are tried, and the member's may take longer than a look would.
@@ -140,6 +149,9 @@ impl Listed {
         if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
             self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
         }
+        if has_leaked && level == Level::Last && !was_flooded {
+            self.watch.duties[at.0].sites[at.1].press_again();
+        }
         let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
         hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
         if let Some((ruling, is_over)) = ruling {
@@ -152,9 +164,12 @@ impl Listed {
         let desks = sites.chain(self.watch.duties.iter().map(|duty| &duty.desk)).chain([&self.watch.upper]);
         let mut open = desks.flat_map(|desk| &desk.open);
         let mut wards = self.watch.duties.iter().flat_map(|duty| &duty.sites).flat_map(|site| &site.wards);
-        self.watch.has_a_lead =
-            open.clone().any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
-                || wards.any(|it| it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray);
+        self.watch.has_a_lead = open
+            .clone()
+            .any(|it| it.audit.has_a_lead() && self.peers[it.member.index()].astray.is_none())
+            || wards.any(|it| {
+                self.is_half_found(it) || it.astray.map(|it| it.parting) > self.peers[it.id.index()].astray
+            });
         self.watch.has_grave_audit = self.pace.is_small()
             && open.any(|it| it.audit.is_grave() && self.peers[it.member.index()].astray.is_none());
     }
@@ -163,7 +178,10 @@ impl Listed {
     pub(in crate::listed) fn handle_leak(&mut self, from: NodeId, id: NodeId, is_last: bool) {
         let Some((at, _)) = self.find_ward(id) else { return };
         if self.watch.lots[&self.watch.duties[at.0].lot].tally.seat_of(from).is_some() {
-            let now = self.now;
+            let (now, site) = (self.now, &mut self.watch.duties[at.0].sites[at.1]);
+            if is_last && !site.desk.lane.is_flooded(now) {
+                site.press_again();
+            }
             self.desk(if is_last { Level::Last } else { Level::Before }, at).lane.hear_of_leak(now, from);
             self.share_leak(from, self.watch.duties[at.0].presses_past().filter(|_| !is_last));
         }
