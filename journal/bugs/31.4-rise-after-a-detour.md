@@ -29,5 +29,13 @@ From the twelfth, any sender says that routes have changed, and a listed one giv
 | Remember the floor from before a detour, and take a return to it for a change of route | A way that has truly gained a branch would be believed slow again and again |
 
 The tester's script then had the peers within 0.6 ms at its first look. The test is `a_rise_is_soon_believed_though_detours_have_passed_for_a_branch`.
-In a large or an open venue the member is late for all forty samples, and its sender says `fair` for the first twelve.
-A listed site with no anchor can still be late under `fair` ([35.6](35.6-rise-after-flaps-with-no-anchor.md)).
+
+## The second fix
+
+The two draw the same samples only because each sample was of a new flow. A branch is chosen by the flow, and a route is not. So after two high samples the sender repeats the echo that gave the floor,
+and those repeats are judged as on a route with one branch. That works at any size, and replaced the hurry of small venues. [35.6](35.6-rise-after-flaps-with-no-anchor.md) has the figures.
+
+## What is left
+
+A router that is timed by errors has no flow to repeat, since an error may come back by another branch each time. Nor has one whose floor came from a datagram. Its members are late for all forty samples, and the sender says `fair` for the first twelve.
+`a_flapped_route_to_a_hop_that_ignores_echoes_is_soon_credited_rightly` is expected to fail.

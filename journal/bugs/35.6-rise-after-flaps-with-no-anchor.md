@@ -11,14 +11,20 @@ docs/distance.md says that a sender is `degraded` from the twelfth sample that i
 The venue of four is listed with no anchors, and nobody lies. A way of 20 ms takes 70, 20, 70 and 20 ms for 2.5 s each, and then stays at 50.
 In 2 runs of 3 its member read 30 ms late for about 30 s, and the sender said `fair` for about the first 20. In the third it was on time within 10 s. At 8dbe794 it was late for 30 s or more in 3 runs of 3.
 
-## The cause
+## The causes
 
-It was not traced. A cap from a datagram before the rise may hold the credit while the gauge sees no run.
+Flaps of random lengths on the tracker's bench showed two. A flap passed for a branch, as in [31.4](31.4-rise-after-a-detour.md). And caps were dropped only when the gauge saw a rise.
+If its samples missed the last short spell and a cap's did not, the final route was a fall to the gauge, so the cap stayed and nothing ended `fair`. I did not trace which of them the tester's script met.
 
-It is open, and no fix was tried. tests/open_bugs/fairness_finds/rise-after-flaps-with-no-anchor.py showed it in 3 runs of 4.
+## The fix
 
-## A fix that was taken back
+The flow that gave the floor is repeated, and any change of route renews the caps that lie far below the new one.
 
-Commits 1c58b8c2 and 223f2977 repeat the flow that gave the floor, and renew the caps at any change of route. Of 320 simulated series of flaps, 14 were wrong for over 4 s before, and none after.
-With them `neither_slow_routers_nor_a_queue_at_a_border_pay_on_a_routed_network` failed, with 6.3 ms for one pair where 5.5 are allowed. They probably only move its dice, since two other builds without them gave 6.5 and 7.4 ms.
-So that test passes by luck, and the open venue's tracker has to be mended before this fix can return.
+| Of 320 simulated series of flaps | Wrong for over 4 s |
+|---|---|
+| Before | 14 |
+| With the repeats | 3 |
+| With the caps renewed too, and the echo of a fall kept for repeating | 0 |
+
+On real daemons the tester's script showed the bug before the fix, and in none of its four rounds after it. That was one run each.
+`a_route_that_has_flapped_is_soon_credited_rightly_wherever_it_settles` replaces the script.

@@ -13,9 +13,9 @@ const TO_SEE_ALL_BRANCHES: u8 = 20;
 /// A router that holds one reply in five holds this many in a row once in 3,000 times, and twice as many never.
 const TO_RULE_OUT_CHANCE: u8 = 5;
 const TO_TAKE_A_CENSUS: u32 = 20;
-/// From a [`Gauge::late_run`] of this length, a small venue takes the next samples sooner.
-pub const RUN_TO_HURRY: u8 = 3;
-/// And from this one, a sender says that the route may have changed.
+/// After so many high samples in a row, the flow that gave the floor is tried again.
+const RUN_TO_REPEAT: u8 = 2;
+/// From a [`Gauge::late_run`] of this length, a sender says that the route may have changed.
 pub const RUN_TO_DOUBT: u8 = 12;
 
 /// What a sample has shown.
@@ -170,13 +170,23 @@ impl Gauge {
     }
 
     /// How many samples in a row have been so slow that its peers are plainly late, unless those met a slow branch.
-    /// Where a detour has passed for a branch, a rise is believed only after forty.
+    /// Where a detour has passed for a branch and no flow can be repeated, a rise is believed only after forty.
     pub fn late_run(&self) -> u8 {
         if (self.run_low - self.floor).one_way() > LATE_AFTER { self.run } else { 0 }
     }
 
-    /// A fall counts at once. A rise counts once it recurs, if no branch explains it, or once it has lasted.
+    /// A branch is chosen by the flow, and a route is not. So only the flow that gave the floor can tell them apart.
+    pub fn wants_a_repeat(&self) -> bool {
+        self.run >= RUN_TO_REPEAT
+    }
+
     pub fn sample(&mut self, rtt: Micros, census: &Census) -> Shift {
+        self.sample_repeated(rtt, 0, census)
+    }
+
+    /// A fall counts at once. A rise counts once it recurs, if no branch explains it, or once it has lasted. The latest
+    /// `repeats` samples, this one among them, are of the flow that gave the floor.
+    pub fn sample_repeated(&mut self, rtt: Micros, repeats: u8, census: &Census) -> Shift {
         let (old, slack, is_sounded) = (self.floor, self.slack(census), self.is_sounded(census, 2));
         self.recent.rotate_right(1);
         (self.recent[0], self.latest, self.samples) = (rtt, rtt, self.samples.saturating_add(1));
@@ -184,9 +194,11 @@ impl Gauge {
             self.run_low = if self.run == 0 { rtt } else { self.run_low.min(rtt) };
             self.run += 1;
             let beyond = self.recent().iter().take_while(|&&it| it > old + slack).count();
-            let beyond = &self.recent[..if is_sounded || census.is_even() { beyond } else { 0 }];
+            let beyond = if is_sounded || census.is_even() { beyond } else { 0 };
+            let beyond = &self.recent[..beyond.max(repeats.min(self.run).into()).min(KEPT)];
             // A route that creeps has no level, but little is lost if so slight a rise is false.
-            let is_slight = beyond.iter().all(|&it| it <= old + slack + NOTICEABLE);
+            let most = old + NOTICEABLE + if repeats > 0 { Micros::NOISE } else { slack };
+            let is_slight = beyond.iter().all(|&it| it <= most);
             let has_lasted =
                 beyond.len() >= if is_slight { TO_RECUR } else { usize::from(2 * TO_RULE_OUT_CHANCE) };
             let plain = beyond.iter().copied().min().filter(|&it| has_lasted || level::recurs(it, beyond));
@@ -194,7 +206,7 @@ impl Gauge {
                 Some(floor) => {
                     self.restart(floor, if plain.is_some() { beyond.len() as u8 } else { self.run })
                 }
-                None if rtt > old + slack => Shift::Suspected,
+                None if rtt > old + slack || repeats > 0 => Shift::Suspected,
                 None => Shift::None,
             };
         }

@@ -194,6 +194,8 @@ pub(super) struct Station {
     pub nearest: Option<Micros>,
     /// The same since the route last changed, by an echo that can be repeated.
     pub quickest_echo: Option<(Micros, Query)>,
+    /// How many of its latest replies have been to the echo that gave the floor.
+    pub repeats: u8,
     /// The fewest routers that a reply has passed since the route last changed.
     pub hops_back: Option<u8>,
     /// The most that a probe has passed on its way there, by its errors.
@@ -213,6 +215,12 @@ impl Station {
     /// The same, less what a quicker branch may save.
     pub fn round_trip(&self, census: &Census) -> Option<Micros> {
         self.floor().min(self.gauge.map(|gauge| gauge.floor - gauge.doubt(census)))
+    }
+
+    /// The echo that gave the floor, while the gauge wants that repeated.
+    pub fn repeat(&self) -> Option<Query> {
+        let (gauge, (rtt, query)) = self.gauge.zip(self.quickest_echo)?;
+        (gauge.wants_a_repeat() && rtt <= gauge.floor + Micros::NOISE).then_some(query)
     }
 
     pub fn has_died(&self) -> bool {

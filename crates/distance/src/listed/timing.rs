@@ -13,7 +13,7 @@ use super::scouts::NEWS;
 use super::uplink::{Sight, Uplink};
 use super::walk::{Way, is_local, probe_of};
 use super::{Listed, PATIENCE, Task};
-use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, RUN_TO_HURRY, Shift};
+use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, Shift};
 use crate::probe::{Heard, Query, Sweep};
 use crate::{Micros, Ttl};
 
@@ -90,12 +90,12 @@ impl Listed {
         if station.by_expiry && is_sounded && !is_hastened && station.turns % 3 != 0 {
             return;
         }
-        let query = match self.way_to(key) {
+        let query = station.repeat().unwrap_or_else(|| match self.way_to(key) {
             _ if tries_a_port => self.new_flow(key),
             Some(way) => way.query.at(way.depth),
             // Some routers pick a branch by an echo's checksum.
             None => Query::echo(key).repeated(self.rng.random()),
-        };
+        });
         if let Some(place) = place.filter(|_| self.rng.random_ratio(1, TURNS_TO_A_CHECK)) {
             self.begin_trace(place);
         }
@@ -149,6 +149,7 @@ impl Listed {
         }
         let Some(heard) = own else { return self.handle_miss(key) };
         let misses = station.misses;
+        station.repeats = if station.repeat() == Some(query) { station.repeats.saturating_add(1) } else { 0 };
         station.by_expiry &= way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
         if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
@@ -407,17 +408,12 @@ impl Listed {
             return self.review_station(key);
         };
         let before = *gauge;
-        let shift = gauge.sample(rtt, &census);
+        let shift = gauge.sample_repeated(rtt, station.repeats, &census);
         self.census.count(&before, rtt, shift, gauge);
-        let late_run = gauge.late_run();
-        if late_run >= RUN_TO_DOUBT {
+        if gauge.late_run() >= RUN_TO_DOUBT {
             self.count_moved(self.stations[&key].places.iter().map(|it| self.places[it].members.len()).sum());
         }
         match shift {
-            Shift::None if late_run >= RUN_TO_HURRY && self.pace.is_small() => {
-                self.uplink.suspect();
-                self.hasten_station(key, self.sweeps.stations.period / 4);
-            }
             Shift::None if rtt + NEWS < before.floor => self.uplink.suspect(),
             Shift::None => {}
             Shift::Suspected => {
@@ -436,18 +432,23 @@ impl Listed {
     fn handle_shift(&mut self, key: Key, old: Micros, new: Micros) {
         let station = self.stations.get_mut(&key).expect("it has just been sampled");
         (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
-        (station.flows, station.quickest_echo) = Default::default();
+        (station.flows, station.quickest_echo) =
+            (Flows::default(), station.quickest_echo.filter(|_| new < old));
         let (places, mut moved) = (station.places.clone(), 0);
-        for place in places {
-            let place = self.places.get_mut(&place).expect("a station lists only places that exist");
+        for key in places {
+            let place = self.places.get_mut(&key).expect("a station lists only places that exist");
             place.members.iter().for_each(|id| self.peers[id.index()].race.reopen());
             moved += place.members.len();
-            if new > old {
+            // Caps from a shorter route would hold its members late. The station's own samples may have missed that route.
+            if new > old || place.standing.credit.is_some_and(|credit| credit + NEWS < new) {
                 place.members.iter().for_each(|id| self.peers[id.index()].own = None);
-                // Caps from before the route grew would hold its members late.
-                (place.gateway, place.depth) = (Least::default(), None);
-                (place.flows, place.rivals) = Default::default();
+                place.rivals = Default::default();
                 place.way.iter_mut().for_each(|way| way.rtt = None);
+                if new > old {
+                    (place.gateway, place.depth, place.flows) = Default::default();
+                } else {
+                    self.renew_caps(key);
+                }
             }
         }
         if (new - old).abs() > NEWS {
