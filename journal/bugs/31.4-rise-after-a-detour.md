@@ -32,8 +32,9 @@ The tester's script then had the peers within 0.6 ms at its first look. The test
 
 ## The second fix
 
-The two draw the same samples only because each sample was of a new flow. A branch is chosen by the flow, and a route is not. So after two high samples the sender repeats the echo that gave the floor,
+The two draw the same samples only because each sample was of a new flow. A branch is chosen by the flow, and a route is not. So after two samples that are over 5 ms late, or twenty lesser ones, the sender repeats the echo that gave the floor,
 and those repeats are judged as on a route with one branch. That works at any size, and replaced the hurry of small venues. [35.6](35.6-rise-after-flaps-with-no-anchor.md) has the figures.
+At first any two high samples drew a repeat. On routes with true branches those took the place of new flows, and counted towards the twenty that end the search.
 
 ## What is left
 

@@ -13,7 +13,8 @@ const TO_SEE_ALL_BRANCHES: u8 = 20;
 /// A router that holds one reply in five holds this many in a row once in 3,000 times, and twice as many never.
 const TO_RULE_OUT_CHANCE: u8 = 5;
 const TO_TAKE_A_CENSUS: u32 = 20;
-/// After so many high samples in a row, the flow that gave the floor is tried again.
+/// After a [`Gauge::late_run`] of this length, the flow that gave the floor is tried again. A lesser rise waits longer,
+/// since true branches give such runs all the time, and a repeat finds no quicker one.
 const RUN_TO_REPEAT: u8 = 2;
 /// From a [`Gauge::late_run`] of this length, a sender says that the route may have changed.
 pub const RUN_TO_DOUBT: u8 = 12;
@@ -177,7 +178,7 @@ impl Gauge {
 
     /// A branch is chosen by the flow, and a route is not. So only the flow that gave the floor can tell them apart.
     pub fn wants_a_repeat(&self) -> bool {
-        self.run >= RUN_TO_REPEAT
+        self.late_run() >= RUN_TO_REPEAT || self.run >= TO_SEE_ALL_BRANCHES
     }
 
     pub fn sample(&mut self, rtt: Micros, census: &Census) -> Shift {
