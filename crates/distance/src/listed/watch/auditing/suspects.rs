@@ -1,0 +1,81 @@
+//! Which members are audited first. Nothing here convicts one by itself.
+
+use evencast_types::{Instant, NodeId};
+
+use super::Ward;
+use crate::Micros;
+use crate::listed::Listed;
+use crate::listed::scouts::NEWS;
+use crate::listed::watch::tally::Seats;
+use crate::listed::watch::word::Parting;
+use crate::listed::watch::{Duty, Level};
+use crate::probe::Heard;
+
+/// No access link is this long, there and back.
+const FAR: Micros = Micros(10_000);
+
+impl Listed {
+    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
+    /// that it accuses, so accusing everyone hides nobody.
+    pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
+        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
+        (self.is_half_found(ward), ward.is_odd, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+    }
+
+    /// Whether an audit at the lot's desk goes before its looks. Through a flood those would take every turn for minutes.
+    pub(in crate::listed::watch) fn has_keen_audit(&self, duty: &Duty) -> bool {
+        let is_due = |ward: &Ward| duty.desk.begins(Level::Before, ward) <= self.now && self.is_keen_on(ward);
+        duty.desk.lane.is_flooded(self.now)
+            && (duty.desk.open.iter().any(|it| it.is_keen() && it.audit.is_ready())
+                || (duty.desk.has_room(self.now) && duty.sites.iter().flat_map(|it| &it.wards).any(is_due)))
+    }
+
+    pub(super) fn is_keen_on(&self, ward: &Ward) -> bool {
+        self.is_half_found(ward) || (ward.is_odd && ward.astray.is_none())
+    }
+
+    pub(in crate::listed::watch) fn count_accusations(&mut self, nth: usize) {
+        let duty = &mut self.watch.duties[nth];
+        duty.accusations = Default::default();
+        for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
+            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+            duty.accusations
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
+        }
+    }
+
+    /// A member that has moved far must answer late at the watchers near its listed site. Any member can, so by itself that only
+    /// brings its audits forward.
+    pub(in crate::listed::watch) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let site = &mut self.watch.duties[nth].sites[site];
+        let Some(gateway) = site.look.gateway.get() else { return };
+        let ward = &mut site.wards[ward];
+        if heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway)) {
+            ward.find_odd();
+        }
+        ward.is_far = heard.is_some_and(|it| it.rtt > gateway + FAR + self.census.widest(gateway));
+        self.review_words(nth);
+    }
+
+    /// Another watcher may have accused the member. Its word prompts one audit, and none for a while if that is in vain.
+    pub(in crate::listed::watch) fn heed_accusers(&mut self, id: NodeId) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let duty = &mut self.watch.duties[nth];
+        if self.now >= duty.doubted.1 && duty.doubted.0 != 0 {
+            duty.doubted.0 = 0;
+            duty.sites.iter_mut().flat_map(|site| &mut site.wards).for_each(|ward| ward.heeded = 0);
+        }
+        let tally = &self.watch.lots[&duty.lot].tally;
+        let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
+        let ward = &mut duty.sites[site].wards[ward];
+        let fresh = tally.accusers(id, Parting::AtLastRouter) & !own & !duty.doubted.0 & !ward.heeded;
+        ward.heeded |= fresh;
+        if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
+            ward.suspect();
+        }
+    }
+}
