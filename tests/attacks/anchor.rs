@@ -9,12 +9,13 @@ use evencast_world::{RunOptions, Vouch};
 use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, twins};
 use crate::each_form::{assert_none_pays, each_form};
 use crate::holes::{OPEN, SILENCING, assert_no_credit_is_too_high};
+use crate::parts::{Part, in_parts};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
 const LARGE_LIE: &str = "30ms";
 
-fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
+fn assert_no_trick_pays(part: Part, lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
     // No rule that rests on probes can beat a member with power over routers. What pays until it is seen is below.
     let apart = [
@@ -30,7 +31,7 @@ fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
         .flat_map(|&tactic| Trick::forms_of(tactic))
         .filter(|trick| trick.needs_a_seat() && !OPEN.contains(trick))
         .collect();
-    for &trick in tricks {
+    for &trick in part.share_of(tricks) {
         let options = RunOptions { vouch, ..lying(trick, lie) };
         let report = twins(&options, |_| ());
         if SILENCING.contains(&trick) {
@@ -43,30 +44,30 @@ fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     assert!(winners.is_empty(), "{}", winners.join("\n"));
 }
 
-#[test]
-fn no_large_lie_pays() {
-    assert_no_trick_pays(LARGE_LIE, Vouch::None);
+fn no_large_lie_pays(part: Part) {
+    assert_no_trick_pays(part, LARGE_LIE, Vouch::None);
 }
+in_parts!(no_large_lie_pays: a b c d e f g h);
 
-#[test]
-fn no_small_lie_pays() {
-    assert_no_trick_pays(SMALL_LIE, Vouch::None);
+fn no_small_lie_pays(part: Part) {
+    assert_no_trick_pays(part, SMALL_LIE, Vouch::None);
 }
+in_parts!(no_small_lie_pays: a b c d e f g h);
 
-#[test]
-fn no_large_lie_pays_in_a_subnet_that_is_vouched_for() {
-    assert_no_trick_pays(LARGE_LIE, Vouch::All);
+fn no_large_lie_pays_in_a_subnet_that_is_vouched_for(part: Part) {
+    assert_no_trick_pays(part, LARGE_LIE, Vouch::All);
 }
+in_parts!(no_large_lie_pays_in_a_subnet_that_is_vouched_for: a b c d e f g h);
 
-#[test]
-fn no_small_lie_pays_in_a_subnet_that_is_vouched_for() {
-    assert_no_trick_pays(SMALL_LIE, Vouch::All);
+fn no_small_lie_pays_in_a_subnet_that_is_vouched_for(part: Part) {
+    assert_no_trick_pays(part, SMALL_LIE, Vouch::All);
 }
+in_parts!(no_small_lie_pays_in_a_subnet_that_is_vouched_for: a b c d e f g h);
 
-#[test]
-fn no_queue_at_a_sender_or_change_of_route_pays_once_it_is_seen() {
-    assert_none_pays(options, each_form("queue-at-sender+hide-shortening"));
+fn no_queue_at_a_sender_or_change_of_route_pays_once_it_is_seen(part: Part) {
+    assert_none_pays(options, part.share_of(each_form("queue-at-sender+hide-shortening")));
 }
+in_parts!(no_queue_at_a_sender_or_change_of_route_pays_once_it_is_seen: a b c d);
 
 #[test]
 fn lies_that_start_after_the_first_survey_pay_nothing() {

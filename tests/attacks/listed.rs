@@ -7,6 +7,7 @@ use evencast_world::{RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run, twins};
 use crate::each_form::{SMEAR, alone, assert_none_pays, deepest_queue_us, each_form, faults};
+use crate::parts::{Part, in_parts};
 
 const MOST_HEAD_START_US: f64 = 1000.0;
 /// Every form at once misses the target for harm. journal/strict-tests.md has the figure.
@@ -54,15 +55,10 @@ fn quick_forms(attack: &str) -> impl Iterator<Item = Attack> {
     each_form(attack).filter(|attack| !attack.forms().any(|(_, form)| takes_a_trace(form)))
 }
 
-#[test]
-fn no_form_pays_first_half() {
-    assert_none_pays(listed, quick_forms("all").step_by(2));
+fn no_form_pays(part: Part) {
+    assert_none_pays(listed, part.share_of(quick_forms("all")));
 }
-
-#[test]
-fn no_form_pays_second_half() {
-    assert_none_pays(listed, quick_forms("all").skip(1).step_by(2));
-}
+in_parts!(no_form_pays: a b c d e f);
 
 #[test]
 fn no_queue_at_a_sender_pays_by_being_small() {
@@ -89,6 +85,7 @@ fn assert_every_form_is_played(options: &RunOptions) {
 
 /// Plays `forms` in teams of as many as the venue has colluders, beside all of `attack` that needs no seat.
 fn play_in_teams(
+    part: Part,
     attack: &str,
     forms: &[Trick],
     venue: &RunOptions,
@@ -104,28 +101,33 @@ fn play_in_teams(
         let faults = judge(&options, &twins(&options, |_| ()));
         (!faults.is_empty()).then(|| format!("{team:?}: {}", faults.join(", ")))
     };
-    let winners: Vec<_> = forms.chunks(colluders).filter_map(play).collect();
+    let winners: Vec<_> = part.share_of(forms.chunks(colluders)).into_iter().filter_map(play).collect();
     assert!(winners.is_empty(), "{}", winners.join("\n"));
 }
 
 /// The run is far longer than the time allowed, so a sender that never sees a move is not excused.
-#[test]
-fn every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports() {
+fn every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports(part: Part) {
     let mut forms = seated_forms(&BEATEN.parse().unwrap());
     forms.retain(|&form| {
         (takes_a_trace(form) && form != Trick::FloatsToAndFro) || form == Trick::ShorterWayToAnchor
     });
     let venue = RunOptions { rate: 4.0, seconds: 600.0, ..listed("") };
-    play_in_teams("hide-shortening+far-address+false-alarms+false-watch:start=1s", &forms, &venue, faults);
+    play_in_teams(
+        part,
+        "hide-shortening+far-address+false-alarms+false-watch:start=1s",
+        &forms,
+        &venue,
+        faults,
+    );
 }
+in_parts!(every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports: a b c d e);
 
 /// No time is excused here, so this also holds an address that goes to and fro, each of whose moves is a new change.
-#[test]
-fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced() {
+fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced(part: Part) {
     let forms = seated_forms(&"far-address".parse().unwrap());
     let venue = RunOptions { rate: 40.0, seconds: 8.0, ..listed("") };
     let colluders = Venue::build(&venue).unwrap().colluders().len();
-    for team in forms.chunks(colluders) {
+    for team in part.share_of(forms.chunks(colluders)) {
         let team: Vec<_> = team.iter().map(|form| form.to_string()).collect();
         let options =
             RunOptions { attack: Some(format!("far-address:form={}", team.join("+"))), ..venue.clone() };
@@ -137,6 +139,7 @@ fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced() {
         assert_eq!(faults(&options, &report), [""; 0], "{team:?}");
     }
 }
+in_parts!(no_address_that_has_moved_from_the_start_pays_once_senders_have_traced: a b c);
 
 fn head_start_fault(name: &str, head_start_us: Quantiles) -> Option<String> {
     let p99 = head_start_us.p99.unwrap_or(f64::INFINITY);
@@ -151,11 +154,11 @@ fn faults_once_seen(options: &RunOptions, report: &Report) -> impl Iterator<Item
     head_start_fault(ONCE_SEEN, unqueued).into_iter().chain(whole)
 }
 
-#[test]
-fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are() {
+fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are(part: Part) {
     let mut forms = seated_forms(&Attack::all());
     forms.retain(|&form| !takes_a_trace(form));
     play_in_teams(
+        part,
         "all",
         &forms,
         &RunOptions { nodes: 100, seconds: 3.0, ..listed("") },
@@ -168,6 +171,7 @@ fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are() {
         },
     );
 }
+in_parts!(a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are: a b c d);
 
 /// The smallest venue whose colluders can take every form.
 #[test]

@@ -11,6 +11,7 @@ mod holes;
 mod listed;
 mod noisy;
 mod open_bugs;
+mod parts;
 mod posts;
 mod protocol;
 mod routes;
