@@ -14,6 +14,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use self::suspects::ONE_VOTE;
 use super::audit::{Audit, Ruling, control_addresses};
 use super::lane::{Lane, Silences};
 use super::lot::SEATS;
@@ -41,6 +42,8 @@ const FIRST_COMPARED: Ttl = Ttl(5);
 const HUSH_LASTS: Duration = Duration::from_secs(30);
 /// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
 const ABREAST: usize = 6;
+/// A conviction at a higher hop takes half a minute, at one error a second. So many go on beside the desk's other audits.
+const MOST_ASIDE: usize = 3;
 /// An audit can miss a true move, so a watcher is doubted only if it accuses more than this many that seem in place.
 const MOST_UNPROVEN: u16 = 4;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
@@ -58,6 +61,8 @@ pub(super) struct Desk {
     screenings: u32,
     /// No audit begins until the last one is paid for, and none that is unprompted until later still.
     begin_at: [Instant; 2],
+    /// Its last audit was prompted, and found nothing.
+    was_misled: bool,
 }
 
 struct Open {
@@ -70,9 +75,15 @@ struct Open {
     probes: u32,
     /// This node has grounds of its own for it.
     is_keen: bool,
+    /// It has a lead at a higher hop, and waits only for that hop's errors. This is when it next may ask for one.
+    aside: Option<Instant>,
 }
 
 impl Open {
+    fn ready_at(&self) -> Instant {
+        if self.audit.is_ready() { self.aside.unwrap_or_default() } else { Instant::NEVER }
+    }
+
     fn is_keen(&self) -> bool {
         (self.is_keen && !self.audit.is_pressing()) || self.audit.has_a_lead()
     }
@@ -113,15 +124,13 @@ impl Desk {
     /// When it can next send a probe for an audit of one of these sites.
     pub fn due<'a>(&self, now: Instant, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
         let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
-        let next = match self.open.iter().any(|it| it.audit.is_ready()) {
-            true => Some(Instant::ZERO),
-            false => self.has_room(now).then(|| wards.map(|ward| self.begins(level, ward)).min()).flatten(),
-        };
-        next.map_or(Instant::NEVER, |next| next.max(self.lane.free_at()))
+        let ready_at = self.open.iter().map(Open::ready_at).min().unwrap_or(Instant::NEVER);
+        let wards = (ready_at > now && self.has_room(now)).then_some(wards).into_iter().flatten();
+        wards.map(|ward| self.begins(level, ward)).fold(ready_at, Instant::min).max(self.lane.free_at())
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        let quick = self.open.iter().filter(|it| !it.audit.is_pressing()).count();
+        let quick = self.open.iter().filter(|it| !it.audit.is_pressing() && it.aside.is_none()).count();
         quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
     }
 
@@ -130,7 +139,8 @@ impl Desk {
             return Instant::NEVER;
         }
         let due = ward.due[level as usize];
-        if level == Level::Upper { due.max(self.begin_at[1]).min(self.begin_at[0]) } else { due }
+        let unprompted = self.begin_at[usize::from(self.was_misled)];
+        if level == Level::Upper { due.max(self.begin_at[1]).min(unprompted) } else { due }
     }
 }
 
@@ -245,6 +255,8 @@ impl Listed {
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
+            // False reports never end, so they get only every other turn.
+            let may_wait = || desk.was_misled && matches!(self.suspicion(duty, ward), (false, _, ..ONE_VOTE));
             // A higher hop that another watcher has seen differ is a surer find than any other.
             let is_keen = match level {
                 Level::Upper => {
@@ -255,10 +267,12 @@ impl Listed {
                 _ => self.is_keen_on(ward),
             };
             (
+                due.is_some() && may_wait(),
                 !(due.is_some() && is_keen),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
+                ward.astray.is_some_and(|it| it.parting == Parting::Above),
                 ward.screenings / if ward.is_odd { 4 } else { 1 },
                 !ward.is_odd,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
@@ -421,6 +435,9 @@ impl Listed {
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
         ward.is_suspect &= level != Level::Before;
+        if level == Level::Upper {
+            self.watch.upper.was_misled = was_due && ward.astray.is_none();
+        }
         if matches!(end, Some((_, _, true))) {
             ward.presses_at = now + AFTER_SILENCE;
         }

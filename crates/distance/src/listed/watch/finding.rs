@@ -8,7 +8,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
-use super::tally::Shortfall;
+use super::tally::{Seats, Shortfall};
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
 use crate::listed::Listed;
@@ -32,12 +32,16 @@ const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 pub(in crate::listed) struct Finding {
     /// None at a post, and for a place that has no gateway.
     pub(super) lot: Option<Ipv4Addr>,
+    /// None in a small venue.
+    pub(super) wardens: Seats,
     /// This node has had a look of its own since the place's facts last changed.
     pub(super) is_watched: bool,
-    /// Whether most watchers have the route in sight, and whether this node has.
+    /// Whether most watchers or wardens have the route in sight, and whether this node has.
     pub(super) is_seen: bool,
     sight: Sight,
     has_been_confirmed: bool,
+    /// The same, and not by its wardens alone.
+    is_counted: bool,
     pub(super) has_lapsed: bool,
     /// Few places have any.
     faults: Option<Box<Faults>>,
@@ -90,11 +94,13 @@ impl Finding {
         self.faults.as_ref().map_or(Micros::ZERO, |it| it.delay)
     }
 
-    /// This node's own sight of the route is the better one for its own credit, so it comes first.
+    /// A slow ECMP branch can only shrink a figure, so the larger of this node's own and its watchers' counts.
     fn shortfall(&self) -> Option<(Micros, Shown)> {
         let faults = self.faults.as_ref()?;
         let told = faults.told.as_ref().map(|it| (it.nearer, it.evidence));
-        faults.own.map(|it| (it.nearer, it.evidence)).or(told)
+        let both = || faults.own.map(|it| (it.nearer, it.evidence)).into_iter().chain(told);
+        let evidence = both().map(|it| it.1).min_by_key(|it| !matches!(it, Shown::Hop(_)));
+        both().map(|it| it.0).max().zip(evidence)
     }
 
     fn nearer(&self) -> Option<Micros> {
@@ -207,11 +213,13 @@ impl Listed {
         let place = &self.places[&key];
         let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
         let members = place.members.clone();
-        let is_seen = tally.is_seen(&members).unwrap_or(place.finding.is_seen);
+        let is_seen = tally.is_seen(&members, place.finding.wardens).unwrap_or(place.finding.is_seen);
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
-        let first = || tally.shortfall_by_a_third(&members).filter(|_| !place.finding.has_been_confirmed);
+        let is_counted = place.finding.is_counted || told.is_some();
+        let first = || tally.shortfall_by_a_third(&members).filter(|_| !is_counted);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
+        self.place(key).finding.is_counted = is_counted;
         members.into_iter().for_each(|id| self.count_accusers(id));
         self.take_count(key, told, delay);
         self.set_sight(key, |finding| finding.is_seen = is_seen);
@@ -234,6 +242,7 @@ impl Listed {
         set(&mut place.finding);
         let is_confirmed = place.finding.is_confirmed();
         place.finding.has_been_confirmed |= is_confirmed;
+        place.finding.is_counted |= place.finding.sight == Sight::Seen;
         if is_confirmed == was_confirmed {
             return;
         }

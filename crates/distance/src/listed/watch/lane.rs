@@ -16,7 +16,7 @@ const FLOOD_LEASES: [f64; 2] = [1500.0, 300.0];
 pub(super) const LEAK_AFTER: u32 = 10;
 const FLOOD_LASTS: Duration = Duration::from_secs(120);
 /// Linux lets one prober have six errors at once, and then one a second. The rest are left to this node's other probes.
-const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
+pub(super) const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
 
 /// Those who share a lane.
 #[derive(Clone, Copy)]

@@ -33,6 +33,8 @@ const WITNESSES: u8 = 3;
 const LAPSED_GAPS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
 /// A router that is only short of errors has one to spare within this time, however often it is asked.
 const STARVES_FOR: Duration = Duration::from_secs(2);
+/// With two branches each way, this many flows miss the quickest once in 18 times.
+const OTHER_FLOWS: u8 = 10;
 /// With this part of its patience used, a watcher has lost sight of the route.
 const OUT_OF_SIGHT: f64 = 0.35;
 
@@ -44,6 +46,8 @@ pub(super) enum Role {
     /// One of many through silence.
     Press,
     Witness,
+    /// The deepest hop that answers, by another flow.
+    Branch,
 }
 
 enum Step {
@@ -75,6 +79,9 @@ pub(super) struct Look {
     /// The deepest hop that has answered, its round trips, and how many those are.
     hop: Option<Way>,
     rtts: (Least<3>, u8),
+    /// The station is timed by its quickest branch, so a hop that falls short must be too. These are its round trips by
+    /// other flows, and how many of those have been tried.
+    branches: (Least<OTHER_FLOWS>, u8),
     has_lost_hop: bool,
     arrives: Option<Ttl>,
     /// Where the station has said that it is.
@@ -109,6 +116,7 @@ impl Look {
             gateway_depth: None,
             hop: None,
             rtts: Default::default(),
+            branches: Default::default(),
             has_lost_hop: false,
             arrives: None,
             station_depth: None,
@@ -242,6 +250,12 @@ impl Look {
             return [Some((echo, Role::Station)), None];
         }
         let (first, last) = self.gap(ground);
+        let has_branches = ground.slack.max(ground.unsounded) > Micros::ZERO;
+        let seeks_branches = has_branches
+            && self.left.is_some()
+            && self.hop.is_some()
+            && !self.has_lost_hop
+            && self.branches.1 < OTHER_FLOWS;
         self.is_away = !self.is_pressing();
         let probe = match &mut self.step {
             Step::Begin if ground.wants_echo => (echo, Role::Station),
@@ -264,6 +278,10 @@ impl Look {
             Step::Pair(_) => {
                 let witness = (Query::closed_port(ground.station, 0), Role::Witness);
                 return [Some((flow.at(first), Role::Press)), Some(witness)];
+            }
+            Step::Press if seeks_branches => {
+                self.branches.1 += 1;
+                (probe_of(ground.gateway, false, dice).at(hop), Role::Branch)
             }
             Step::Press => {
                 let is_slow = self.has_lapsed && !ground.is_flooded;
@@ -313,6 +331,10 @@ impl Look {
     ) -> bool {
         if role == Role::Press {
             return self.handle_press(now, ground, query, heard);
+        }
+        if role == Role::Branch {
+            self.handle_branch(ground, heard);
+            return false;
         }
         let is_awaited = match self.step {
             Step::Walk(_) => role == Role::Hop,
@@ -383,6 +405,15 @@ impl Look {
         };
     }
 
+    fn handle_branch(&mut self, ground: &Ground, heard: Option<Heard>) {
+        let heard = heard.filter(|it| it.expired() && self.hop.is_some_and(|way| way.hop == it.from));
+        let Some((heard, left)) = heard.zip(self.left) else { return };
+        self.branches.0.sample(heard.rtt);
+        if !matches!(left.evidence, Shown::Hop(_)) {
+            self.report(ground, left.evidence, true);
+        }
+    }
+
     fn handle_press(&mut self, now: Instant, ground: &Ground, query: Query, heard: Option<Heard>) -> bool {
         if !matches!(self.step, Step::Press | Step::Compare(_) | Step::Pair(_)) {
             return false;
@@ -424,6 +455,7 @@ impl Look {
         // A route that has grown must not be judged by samples from before.
         if !is_same || self.rtts.0.get().is_some_and(|least| least + Micros::NOISE < rtt) {
             self.rtts = (Least::default(), if self.silences >= LEAK_AFTER { SAMPLES } else { 0 });
+            self.branches = Default::default();
         }
         self.rtts.0.sample(rtt);
         self.rtts.1 = self.rtts.1.saturating_add(1);
@@ -438,7 +470,10 @@ impl Look {
             {
                 Micros::ZERO
             }
-            Some(_) => ground.distance.unwrap_or_default() - self.rtts.0.get().unwrap_or_default(),
+            Some(_) => {
+                let quickest = self.rtts.0.get().into_iter().chain(self.branches.0.get()).min();
+                ground.distance.unwrap_or_default() - quickest.unwrap_or_default()
+            }
             None => ground.distance.unwrap_or_default(),
         }
     }

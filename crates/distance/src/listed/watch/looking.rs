@@ -132,6 +132,17 @@ impl Listed {
         self.watch.lots[&duty.lot].tally.doubters(&self.places[&key].members) & !refuted
     }
 
+    /// Whether this node is one of the site's wardens, and does not have its route in sight.
+    fn is_owed(&self, duty: &Duty, site: &Site) -> bool {
+        let seat = || self.watch.lots[&duty.lot].tally.seat_of(self.me?);
+        !site.look.is_seen()
+            && seat().is_some_and(|seat| self.places[&site.key].finding.wardens & 1 << seat != 0)
+    }
+
+    pub(super) fn owes_a_look(&self, duty: &Duty) -> bool {
+        duty.sites.iter().any(|site| self.is_owed(duty, site))
+    }
+
     /// The site whose look is next. Those that need only a probe or two come first. Through a flood, watchers spread over
     /// the sites, and all turn to one as soon as any of them has seen it move. So decoys delay only that first answer.
     fn next_look(&self, nth: usize) -> Option<usize> {
@@ -139,6 +150,11 @@ impl Listed {
         let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns.is_multiple_of(2));
         let has_leaked = duty.desk.lane.has_leaked(self.now);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
+        // A warden gives its own sites three turns in four, one site after another.
+        let owed = due.clone().filter(|it| duty.turns % 4 != 0 && self.is_owed(duty, it.1));
+        if let Some(owed) = owed.min_by_key(|it| it.1.look.is_pressing()) {
+            return Some(owed.0);
+        }
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
             if !look.is_pressing() {
                 let is_free = look.is_at_gateway();
@@ -227,7 +243,9 @@ impl Listed {
                 duty.echoes.entry(*query.to.ip()).or_default().sample(heard);
                 duty.sites[at.1].look.station_depth.get_or_insert(heard.place());
             }
-            (Role::Hop | Role::Press, Some(heard)) if heard.expired() => duty.desk.lane.count_error(now),
+            (Role::Hop | Role::Press | Role::Branch, Some(heard)) if heard.expired() => {
+                duty.desk.lane.count_error(now)
+            }
             (Role::Station, None) => duty.echoes.entry(*query.to.ip()).or_default().is_missed = true,
             (Role::Hop, Some(_)) => duty.desk.lane.refund(now),
             (Role::Press, None) => {

@@ -5,12 +5,17 @@ use std::net::Ipv4Addr;
 use evencast_types::{NodeId, PrefixNote, Roster};
 use rustc_hash::FxHashSet;
 
+use super::tally::Seats;
 use crate::listed::places::timed_anchors;
 
 /// With 15% colluding, most of this many collude for two lots in a million.
 pub const SEATS: usize = 31;
 /// Ids are drawn from at least so many. Half of all seats move when the highest id passes a greater power of two.
 const LEAST_IDS: usize = 1 << 14;
+
+/// Through a flood, sixteen answers for each site of a large lot take minutes. So each site has this many *wardens* among
+/// its watchers, who look at it first. Most of them collude for one site in sixteen.
+const WARDENS: usize = 3;
 
 /// The sites behind one anchor are a lot, since the probes that check them all end at that router. A site with no
 /// anchor goes by its own router. One with no gateway cannot be traced, and is in none.
@@ -39,6 +44,11 @@ pub fn watchers(roster: &Roster, lot: Ipv4Addr) -> Vec<NodeId> {
         }
     }
     drawn
+}
+
+/// The seats of the wardens of a lot's `nth` site, a bit for each.
+pub(super) fn wardens(nth: usize) -> Seats {
+    (nth * WARDENS..).take(WARDENS).fold(0, |seats, seat| seats | 1 << (seat % SEATS))
 }
 
 /// Every member that is in a lot, with that lot.

@@ -113,6 +113,8 @@ pub(super) struct Watch {
     lots: FxHashMap<Ipv4Addr, Lot>,
     duties: Vec<Duty>,
     upper: Desk,
+    /// Each watcher's [`Duty::accusations`], over all of this node's lots.
+    accusations: FxHashMap<NodeId, u32>,
     telling: Telling,
     /// The members whose sites' routes have yet to be seen.
     pub unconfirmed: usize,
@@ -148,7 +150,13 @@ impl Listed {
         }
         let mut old = std::mem::take(&mut self.watch.lots);
         self.places.values_mut().for_each(|place| place.finding.lot = None);
+        let mut routers = FxHashMap::<_, FxHashMap<_, usize>>::default();
         for (id, lot) in lot::lots(&self.roster) {
+            // This node's own site is no place, but has its number.
+            let numbers = routers.entry(lot).or_default();
+            let (router, next) =
+                (self.roster.site(id).and_then(|it| it.last_router.or(it.gateway)), numbers.len());
+            let nth = *numbers.entry(router).or_insert(next);
             let Lot { places, .. } = self.watch.lots.entry(lot).or_insert_with(|| {
                 let mut tally = old.remove(&lot).map_or_else(|| Tally::new(Vec::new()), |it| it.tally);
                 tally.reseat(lot::watchers(&self.roster, lot), |id| self.roster.member(id).is_some());
@@ -156,7 +164,10 @@ impl Listed {
             });
             let Some(key) = self.peers[id.index()].place else { continue };
             let finding = &mut self.places.get_mut(&key).expect("a peer's place exists").finding;
-            places.extend(finding.lot.replace(lot).is_none().then_some(key));
+            if finding.lot.replace(lot).is_none() {
+                finding.wardens = if self.pace.is_small() { 0 } else { lot::wardens(nth) };
+                places.push(key);
+            }
         }
         let mut old = std::mem::take(&mut self.watch.duties);
         let own = self.watch.lots.iter().filter(|it| it.1.tally.seat_of(me).is_some());
@@ -270,8 +281,11 @@ impl Listed {
         for nth in 0..self.watch.duties.len() {
             let duty = &self.watch.duties[nth];
             if self.now >= duty.desk.lane.free_at() {
-                // Audits get a quarter of the turns that both want.
-                let audits_first = duty.turns % 4 == 3 || self.has_keen_audit(duty);
+                // Audits get a quarter of the turns that both want, unless only one side is in a hurry.
+                let audits_first = match self.owes_a_look(duty) {
+                    true => duty.turns % 4 == 3 && self.has_keen_audit(duty),
+                    false => duty.turns % 4 == 3 || self.has_keen_audit(duty),
+                };
                 let free_at = duty.desk.lane.free_at();
                 _ = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
                     || self.take_look_turn(nth)

@@ -128,14 +128,23 @@ impl Tally {
         seats.count_ones() as usize >= self.quorum()
     }
 
-    /// Whether the route to the site of `members` has been seen, as listed or not.
-    pub fn is_seen(&self, members: &[NodeId]) -> Count<bool> {
+    /// The watchers who have seen the route as it is listed.
+    fn clear(&self, members: &[NodeId]) -> Seats {
+        self.heard & !self.lefts(members).1 & !self.unseen(members)
+    }
+
+    /// Whether the route to the site of `members` has been seen, as listed or not. That moves no credit, so the word of
+    /// most of its `wardens` will do.
+    pub fn is_seen(&self, members: &[NodeId], wardens: Seats) -> Count<bool> {
+        if 2 * (self.clear(members) & wardens).count_ones() > wardens.count_ones() {
+            return Some(true);
+        }
         let is_lost = self.are_most(self.unseen(members));
         (is_lost || self.shortfall(members).is_some()).then_some(!is_lost)
     }
 
     pub fn shortfall(&self, members: &[NodeId]) -> Count<Option<Shortfall>> {
-        let clear = self.heard & !self.lefts(members).1 & !self.unseen(members);
+        let clear = self.clear(members);
         self.shortfall_by(self.quorum(), members).map(Some).or(self.are_most(clear).then_some(None))
     }
 
@@ -213,7 +222,7 @@ mod tests {
             [left(50_000, 9), Word::Delayed(Micros(50_000)), Word::Astray(Parting::Above), Word::Unseen];
         let tally = tally(|seat| if seat < 15 { lies.repeat(3) } else { Vec::new() });
         assert_eq!((tally.shortfall(&SITE), tally.parting(SITE[0])), (Some(None), Some(None)));
-        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE)), (Micros::ZERO, Some(true)));
+        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE, 0)), (Micros::ZERO, Some(true)));
     }
 
     #[test]
@@ -245,6 +254,6 @@ mod tests {
         for seat in 11..31 {
             tally.file(seat, &Page::all(LOT, vec![(SITE[0], Word::Unseen)])[0]);
         }
-        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE)), (None, Some(false)));
+        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE, 0)), (None, Some(false)));
     }
 }

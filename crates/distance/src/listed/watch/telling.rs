@@ -12,6 +12,7 @@ use super::word::{Page, WORDS_ON_A_PAGE, Word};
 use crate::Micros;
 use crate::listed::Listed;
 use crate::listed::note::Note;
+use crate::listed::places::Place;
 
 /// Between two notes to the other watchers.
 const FELLOWS_GAP: Duration = Duration::from_millis(500);
@@ -91,11 +92,18 @@ impl Listed {
     pub(super) fn review_news(&mut self, nth: usize) {
         let is_borne_out = |&(id, word): &(NodeId, Word)| {
             let peer = &self.peers[id.index()];
-            let Some(finding) = peer.place.map(|key| &self.places[&key].finding) else { return false };
+            let Some(Place { finding, members, .. }) = peer.place.map(|key| &self.places[&key]) else {
+                return false;
+            };
+            let tally = &self.watch.lots[&self.watch.duties[nth].lot].tally;
             match word {
                 Word::Unseen => true,
                 // Left unsaid, it would count for the site.
-                Word::Left(_) => finding.told().is_some() || !finding.is_seen,
+                Word::Left(_) => {
+                    finding.told().is_some()
+                        || !finding.is_seen
+                        || (finding.wardens != 0 && tally.shortfall(members).is_none())
+                }
                 Word::Delayed(_) => finding.delay() > Micros::ZERO,
                 Word::Astray(_) => peer.told_astray.is_some(),
             }

@@ -13,14 +13,17 @@ use crate::probe::Heard;
 
 /// No access link is this long, there and back.
 const FAR: Micros = Micros(10_000);
+pub(super) const ONE_VOTE: u32 = 1 << 16;
 
 impl Listed {
     /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
-    /// that it accuses, so accusing everyone hides nobody.
+    /// that it accuses in any lot, so accusing everyone hides nobody.
     pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
-        let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
-        let votes = duty.accusations.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
-        (self.is_half_found(ward), ward.is_odd, votes.map(|it| u32::from(u16::MAX / it.0.max(&1))).sum())
+        let tally = &self.watch.lots[&duty.lot].tally;
+        let accusers = tally.accusers(ward.id, Parting::AtLastRouter);
+        let accusers = tally.watchers.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
+        let votes = accusers.map(|it| ONE_VOTE / self.watch.accusations.get(it.0).map_or(1, |&it| it.max(1)));
+        (self.is_half_found(ward), ward.is_odd, votes.sum())
     }
 
     /// Whether an audit at the lot's desk goes before its looks. Through a flood those would take every turn for minutes.
@@ -44,6 +47,13 @@ impl Listed {
                 .iter_mut()
                 .zip(0..)
                 .for_each(|(count, seat)| *count += (accusers >> seat & 1) as u16);
+        }
+        self.watch.accusations.clear();
+        for duty in &self.watch.duties {
+            let counts = self.watch.lots[&duty.lot].tally.watchers.iter().zip(duty.accusations);
+            for (&id, count) in counts.filter(|it| it.1 > 0) {
+                *self.watch.accusations.entry(id).or_default() += u32::from(count);
+            }
         }
     }
 

@@ -5,10 +5,10 @@ use std::cmp::Reverse;
 use evencast_types::NodeId;
 use rand::Rng;
 
-use super::{HUSH_LASTS, Open, SPARE_WAIT};
+use super::{HUSH_LASTS, MOST_ASIDE, Open, SPARE_WAIT};
 use crate::listed::note::Note;
 use crate::listed::watch::audit::Ruling;
-use crate::listed::watch::lane::Crew;
+use crate::listed::watch::lane::{Crew, ERRORS};
 use crate::listed::watch::{Errand, Job, Level};
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
@@ -17,7 +17,9 @@ impl Listed {
     /// The open audit whose turn it is. One that needs a few probes never waits for one that needs hundreds.
     fn next_audit(&mut self, level: Level, at: (usize, usize)) -> Option<usize> {
         let (now, desk) = (self.now, self.desk(level, at));
-        if let Some(nth) = desk.open.iter().position(|it| it.audit.is_ready() && !it.audit.is_pressing()) {
+        let ready =
+            desk.open.iter().enumerate().filter(|it| it.1.ready_at() <= now && !it.1.audit.is_pressing());
+        if let Some((nth, _)) = ready.min_by_key(|it| !it.1.is_keen()) {
             return Some(nth);
         }
         if let Some(member) = desk.has_room(now).then(|| self.next_ward(level, at)).flatten() {
@@ -42,6 +44,7 @@ impl Listed {
                 before: desk.lane.silences,
                 probes: 0,
                 is_keen,
+                aside: None,
             });
             return Some(desk.open.len() - 1);
         }
@@ -89,9 +92,20 @@ impl Listed {
         let (crew, jitter, dice) =
             (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
         let desk = self.desk(level, at);
+        let aside = || desk.open.iter().filter(|it| it.aside.is_some());
+        let hop = |it: &Open| (it.site, it.audit.depth);
+        let has_room = level == Level::Upper && aside().count() < MOST_ASIDE;
+        let sharers = aside().filter(|it| hop(it) == hop(&desk.open[next])).count().max(1);
         let open = &mut desk.open[next];
+        if open.aside.is_some() || (has_room && open.audit.has_a_lead()) {
+            open.aside = Some(now);
+        }
         let (query, member, serial) = (open.audit.take_turn(dice), open.member, open.serial);
         open.probes += 1;
+        // The member's own probes end at another router.
+        if open.aside.is_some() && !open.audit.is_for_member(query) {
+            open.aside = Some(now + ERRORS.1 * sharers as u32);
+        }
         match level == Level::Before && open.is_keen() && desk.lane.is_flooded(now) {
             true => desk.lane.take_in_haste(now, crew, jitter),
             false => desk.lane.take(now, crew, jitter),
@@ -131,6 +145,7 @@ impl Listed {
         let (has_leaked, was_flooded) =
             (open.audit.handle(query, heard) || is_revived, desk.lane.is_flooded(now));
         match heard {
+            Some(_) if open.aside.is_some() => {}
             Some(_) => (open.before, ()) = (desk.lane.silences, desk.lane.count_error(now)),
             // The member's own side may have nothing to leak.
             None if open.audit.is_pressing() && level == Level::Last && !open.audit.is_for_member(query) => {
@@ -156,7 +171,10 @@ impl Listed {
         hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
         if let Some((ruling, is_over)) = ruling {
             self.take_ruling(member, level, (depth, parting), ruling);
-            if is_over {
+            // A proof adds nothing to what most watchers have found.
+            let is_upheld = matches!(ruling, Ruling::Astray { .. })
+                && self.peers[member.index()].told_astray >= Some(parting);
+            if is_over || is_upheld {
                 self.end_audit(level, at, member, Some((depth, ruling, has_pressed)));
             }
         }
