@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use smallvec::SmallVec;
 
 use super::lane::LEAK_AFTER;
-use super::word::Parting;
+use super::word::{Parting, Split};
 use crate::Ttl;
 use crate::probe::{Heard, Query};
 
@@ -22,6 +22,8 @@ const WIDE: usize = 12;
 const NARROW: usize = 5;
 /// Above the last router, one flow in so many goes to the gateway, in case routers hash ports.
 const FLOWS_TO_A_GATEWAY: usize = 5;
+/// With the gateway's two, so many flows reach each control that a [`Split`] has a bit for.
+const FLOWS_TO_A_SPLIT: usize = 10;
 /// For each outcome that the subnet's flows have shown, so many must miss the member's. Chance does that once in 400
 /// times, or in 32 through a flood. Each router takes three addresses, since many hash nothing else.
 const FLOWS: usize = 6;
@@ -61,6 +63,8 @@ pub(in crate::listed) fn control_addresses(
 pub(super) enum Ruling {
     /// With the router that both sides have met.
     InPlace(Option<Ipv4Addr>),
+    /// Only the controls excuse it.
+    Split(Option<Ipv4Addr>, Split),
     Astray {
         is_proven: bool,
     },
@@ -201,15 +205,30 @@ impl Audit {
             all
         };
         let (alike, gateway) = (addresses(true), self.controls[0]);
-        let is_plain =
-            self.parting == Parting::AtLastRouter || self.is_pressing || self.controls.len() < NARROW;
         let each_side = 1 + usize::from(self.controls.len() >= WIDE && self.outcomes_besides(end) == 1);
         let is_split = || {
             alike.len() >= each_side
                 && addresses(false).iter().filter(|&&it| it != gateway).count() >= each_side
         };
         end.is_some_and(|router| self.known.contains(&router))
-            || (!alike.is_empty() && (is_plain || alike.contains(&gateway) || is_split()))
+            || (!alike.is_empty() && (self.is_plain() || alike.contains(&gateway) || is_split()))
+    }
+
+    /// Whether the gateway's flows have all missed the member's router, in a subnet that is wide enough for a split.
+    fn rests_on_controls(&self, own: End) -> bool {
+        !self.is_plain()
+            && !own.is_some_and(|router| self.known.contains(&router))
+            && !self.others.contains(&(self.controls[0], own))
+    }
+
+    fn split(&self, own: End) -> Split {
+        let controls = self.controls[1..].iter().zip(0..u8::BITS);
+        Split(controls.filter(|it| self.others.contains(&(*it.0, own))).fold(0, |bits, it| bits | 1 << it.1))
+    }
+
+    /// Whether one control that meets the member's router excuses it.
+    fn is_plain(&self) -> bool {
+        self.parting == Parting::AtLastRouter || self.is_pressing || self.controls.len() < NARROW
     }
 
     fn stray(&self) -> Option<End> {
@@ -276,6 +295,10 @@ impl Audit {
         if stray.is_none() && !self.own.is_empty() {
             let met = self.own.iter().find_map(|&end| end);
             let is_silent = met.is_none() && self.others.iter().all(|it| it.1.is_none());
+            if self.rests_on_controls(met) {
+                return (self.others.len() >= FLOWS_TO_A_SPLIT)
+                    .then(|| (Ruling::Split(met, self.split(met)), true));
+            }
             return Some((if is_silent { Ruling::Unknown } else { Ruling::InPlace(met) }, true));
         }
         let outcomes = if self.own.is_empty() { self.outcomes_besides(None) } else { self.outcomes() };

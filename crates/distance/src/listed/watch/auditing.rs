@@ -19,7 +19,7 @@ use super::audit::{Audit, Ruling, control_addresses};
 use super::lane::{Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
-use super::word::Parting;
+use super::word::{Parting, Split};
 use super::{Level, Site, Watch};
 use crate::Ttl;
 use crate::listed::Listed;
@@ -98,6 +98,8 @@ pub(super) struct Ward {
     /// The routers at which it has been found in place, at the last two hops.
     known: [Option<Ipv4Addr>; 2],
     pub astray: Option<Astray>,
+    /// The hop at which only its controls have excused it.
+    pub split: Option<(Ttl, Split)>,
     /// The watchers whose word it has been audited for, and the next higher hop of that audit.
     heeded: Seats,
     climb: Option<Ttl>,
@@ -190,6 +192,7 @@ impl Listed {
                 due,
                 known: [None; 2],
                 astray,
+                split: None,
                 heeded: 0,
                 climb,
                 is_suspect: false,
@@ -326,7 +329,10 @@ impl Listed {
         };
         let others: Vec<_> = site.wards.iter().map(|it| it.address).collect();
         let mut controls = control_addresses(ward.address, &others, note.prefix, gateway);
-        controls.shuffle(&mut self.rng);
+        // Above the last router, every watcher tries the same ones first, so that their splits can be compared.
+        if level == Level::Last {
+            controls.shuffle(&mut self.rng);
+        }
         controls.retain(|&it| it != gateway);
         if level != Level::Last {
             // Probes for a subnet's first and last addresses are routed as any other, up to its own router.
@@ -357,6 +363,20 @@ impl Listed {
         Some(audit)
     }
 
+    /// A split is no excuse if over a third of the watchers have seen the same.
+    fn weigh_split(&mut self, id: NodeId, depth: Ttl, ruling: Ruling) -> Ruling {
+        let (Ruling::Split(_, split), Some(((nth, site), ward))) = (ruling, self.find_ward(id)) else {
+            return ruling;
+        };
+        let duty = &mut self.watch.duties[nth];
+        let (tally, ward) = (&self.watch.lots[&duty.lot].tally, &mut duty.sites[site].wards[ward]);
+        let backers = |split| tally.splitters(id, split).count_ones() as usize;
+        if ward.split.is_none_or(|old| old.0 == depth || backers(old.1) <= backers(split) + 1) {
+            ward.split = Some((depth, split));
+        }
+        if tally.is_a_move(id, split) { Ruling::Astray { is_proven: false } } else { ruling }
+    }
+
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let site = &mut self.watch.duties[nth].sites[site];
@@ -365,6 +385,8 @@ impl Listed {
         if level == Level::Last && is_hidden && matches!(ruling, Ruling::InPlace(Some(_))) {
             ward.find_odd();
         }
+        ward.split
+            .take_if(|it| it.0 == depth && matches!(ruling, Ruling::InPlace(_)) && level == Level::Upper);
         match (ruling, &mut ward.astray) {
             (Ruling::Astray { .. }, Some(astray)) if astray.parting > parting => {}
             (Ruling::Astray { is_proven }, astray) => {
@@ -375,11 +397,15 @@ impl Listed {
                     ward.suspect();
                 }
             }
-            (Ruling::InPlace(_), Some(astray)) if astray.depth == depth => {
+            (Ruling::InPlace(_) | Ruling::Split(..), Some(astray)) if astray.depth == depth => {
                 astray.clears += 1;
-                ward.astray.take_if(|it| it.clears >= TO_CLEAR);
+                if ward.astray.take_if(|it| it.clears >= TO_CLEAR).is_some() {
+                    ward.split = None;
+                }
             }
-            (Ruling::InPlace(router), _) if level != Level::Upper => ward.known[level as usize] = router,
+            (Ruling::InPlace(router) | Ruling::Split(router, _), _) if level != Level::Upper => {
+                ward.known[level as usize] = router
+            }
             _ => {}
         }
         self.count_accusers(id);

@@ -198,7 +198,7 @@ impl Listed {
         if let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) {
             page.words
                 .iter()
-                .filter(|it| matches!(it.1, Word::Astray(_)))
+                .filter(|it| matches!(it.1, Word::Astray(_) | Word::Split(_)))
                 .for_each(|it| self.heed_accusers(it.0));
             if changed.is_none_or(|it| !it.is_empty()) {
                 self.count_accusations(nth);

@@ -29,6 +29,8 @@ pub(super) struct Crew {
     pub tellers: usize,
     /// The part of a whole budget that they have.
     pub share: f64,
+    /// The sites whose questions wait for it.
+    pub sites: usize,
     pub is_tiny: bool,
 }
 
@@ -78,12 +80,12 @@ impl Lane {
     }
 
     /// The pool for pressing on. It grows with the square of the watchers that tell of leaks, so that a few liars
-    /// cannot raise it far. In a tiny venue one is enough, since there everyone knows which lots share a router.
+    /// cannot raise it far for each site that they own. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
         let told = leaks.iter().filter(|it| now < it.1).count() as f64 / crew.quorum as f64;
         let (calm, flood) = (CALM_POOLS[usize::from(crew.is_tiny)], FLOOD_POOLS[usize::from(crew.is_tiny)]);
         let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
-        calm + (flood - calm) * if is_sure { 1.0 } else { told.min(1.0).powi(2) }
+        calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
     }
 
     /// Books one probe. `jitter` is near 1.
@@ -152,7 +154,7 @@ mod tests {
     use super::*;
 
     const CREW: Crew =
-        Crew { seats: 31, quorum: 16, has_quorum: true, tellers: 26, share: 1.0, is_tiny: false };
+        Crew { seats: 31, quorum: 16, has_quorum: true, tellers: 26, share: 1.0, sites: 1, is_tiny: false };
 
     /// The probes a second of all 31 while they press on, and the seconds until the lease lapses.
     fn press(told_by: u16) -> (u32, u64) {

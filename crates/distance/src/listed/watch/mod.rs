@@ -232,6 +232,7 @@ impl Listed {
             has_quorum: tally.heard() >= tally.quorum(),
             tellers,
             share: 1.0 / sharers as f64,
+            sites: if level == Level::Before { duty.sites.len() } else { 1 },
             is_tiny: self.pace.is_tiny(),
         }
     }

@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::word::{Left, Page, Parting, Shown, Word};
+use super::word::{Left, Page, Parting, Shown, Split, Word};
 use crate::Micros;
 
 /// A bit for each of a lot's watchers.
@@ -184,6 +184,22 @@ impl Tally {
     /// The watchers who say that the member's route parts from its subnet's there, or higher up.
     pub fn accusers(&self, id: NodeId, least: Parting) -> Seats {
         self.said(&[id], |word| matches!(word, Word::Astray(it) if it >= least).then_some(())).1
+    }
+
+    /// The watchers for whom the member's controls are split in this way.
+    pub fn splitters(&self, id: NodeId, split: Split) -> Seats {
+        self.said(&[id], |word| (word == Word::Split(split)).then_some(())).1
+    }
+
+    pub fn is_a_move(&self, id: NodeId, split: Split) -> bool {
+        self.splitters(id, split).count_ones() as usize > (self.watchers.len() / 3).max(2)
+    }
+
+    /// The most watchers for whom they are split alike, if chance would seldom make so many.
+    pub fn alike_splitters(&self, id: NodeId) -> Seats {
+        let (splits, _) = self.said(&[id], |word| if let Word::Split(it) = word { Some(it) } else { None });
+        let most = splits.into_iter().map(|it| self.splitters(id, it)).max_by_key(|it| it.count_ones());
+        most.filter(|it| it.count_ones() >= 3).unwrap_or(0)
     }
 
     pub fn parting(&self, id: NodeId) -> Count<Option<Parting>> {

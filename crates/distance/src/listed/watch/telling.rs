@@ -73,6 +73,7 @@ impl Listed {
                     .iter()
                     .filter_map(|ward| Some((ward.id, Word::Astray(self.parting_to_tell(ward)?)))),
             );
+            words.extend(site.wards.iter().filter_map(|ward| Some((ward.id, Word::Split(ward.split?.1)))));
         }
         for (id, word) in &mut words {
             let said = duty.words.iter().find(|it| it.0 == *id && says_the_same(it.1, *word));
@@ -105,6 +106,7 @@ impl Listed {
                         || (finding.wardens != 0 && tally.shortfall(members).is_none())
                 }
                 Word::Delayed(_) => finding.delay() > Micros::ZERO,
+                Word::Split(_) => false,
                 Word::Astray(_) => peer.told_astray.is_some(),
             }
         };

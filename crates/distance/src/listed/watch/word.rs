@@ -39,7 +39,7 @@ impl Page {
     }
 }
 
-/// All but the last are about every member behind the same last router.
+/// All but the last two are about every member behind the same last router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Word {
     /// I have not seen the route to its gateway yet, or have lost sight of it.
@@ -49,7 +49,14 @@ pub enum Word {
     Delayed(Micros),
     /// The route to this member's own address is not its subnet's.
     Astray(Parting),
+    /// It differs from the gateway's, but so do those to some controls, as if by ECMP.
+    Split(Split),
 }
+
+/// A bit for each of the first controls that met the member's router. ECMP hashes the prober's address too, so it splits
+/// them differently for each watcher. Controls that have moved along with the member are the same for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split(pub u8);
 
 /// The route to a gateway cannot be shown to reach the router that is timed for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use evencast_types::{Instant, NodeId};
 
-use super::Ward;
+use super::{AGAIN, Astray, Ward};
 use crate::Micros;
 use crate::listed::Listed;
 use crate::listed::scouts::NEWS;
@@ -82,10 +82,17 @@ impl Listed {
         let tally = &self.watch.lots[&duty.lot].tally;
         let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
         let ward = &mut duty.sites[site].wards[ward];
-        let fresh = tally.accusers(id, Parting::AtLastRouter) & !own & !duty.doubted.0 & !ward.heeded;
+        let accusers = tally.accusers(id, Parting::AtLastRouter) | tally.alike_splitters(id);
+        let fresh = accusers & !own & !duty.doubted.0 & !ward.heeded;
         ward.heeded |= fresh;
         if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
             ward.suspect();
+        }
+        let is_free = ward.astray.is_none_or(|it| it.parting < Parting::Above);
+        if let Some((depth, _)) = ward.split.filter(|it| is_free && tally.is_a_move(id, it.1)) {
+            ward.astray = Some(Astray { parting: Parting::Above, is_proven: false, depth, clears: 0 });
+            ward.due = [self.now + AGAIN; 3];
+            self.review_words(nth);
         }
     }
 }

@@ -70,9 +70,15 @@ impl Listed {
 
     fn audit_crew(&self, level: Level, nth: usize) -> Crew {
         match level {
-            Level::Upper => {
-                Crew { seats: 1, quorum: 1, has_quorum: false, tellers: 1, share: 0.1, is_tiny: false }
-            }
+            Level::Upper => Crew {
+                seats: 1,
+                quorum: 1,
+                has_quorum: false,
+                tellers: 1,
+                share: 0.1,
+                sites: 1,
+                is_tiny: false,
+            },
             _ => self.crew(&self.watch.duties[nth], level),
         }
     }
@@ -170,6 +176,7 @@ impl Listed {
         let hushed = self.watch.duties[at.0].sites[at.1].hushed.get_mut(level as usize);
         hushed.filter(|_| is_hushed).into_iter().for_each(|it| *it = (depth, now + HUSH_LASTS));
         if let Some((ruling, is_over)) = ruling {
+            let ruling = self.weigh_split(member, depth, ruling);
             self.take_ruling(member, level, (depth, parting), ruling);
             // A proof adds nothing to what most watchers have found.
             let is_upheld = matches!(ruling, Ruling::Astray { .. })
