@@ -267,6 +267,7 @@ impl Listed {
         let is_contradicted = place.anchor().is_some()
             && !place.is_inside()
             && !place.finding.has_faults()
+            && !place.finding.is_pending()
             && evidence.is_some_and(is_gross);
         let new = match evidence {
             _ if old.is_beside => Some(self.uplink.access()),

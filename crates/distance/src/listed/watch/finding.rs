@@ -116,6 +116,11 @@ impl Finding {
         self.faults.is_some()
     }
 
+    /// In a large venue, whether its watchers have yet to agree on anything.
+    pub fn is_pending(&self) -> bool {
+        self.wardens != 0 && !self.is_counted
+    }
+
     /// Why the place's credit may be wrong.
     pub fn doubt(&self) -> Option<Cause> {
         let unseen = if self.has_been_confirmed { Cause::AnchorSilent } else { Cause::Waiting };
@@ -297,7 +302,7 @@ impl Listed {
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
         let place = &self.places[&key];
-        let is_starting = !self.has_started || !place.finding.has_been_confirmed;
+        let is_starting = !self.has_started || !place.finding.is_counted;
         let first = place.gateway.get().filter(|_| has_grown && is_starting);
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.

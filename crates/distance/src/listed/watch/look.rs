@@ -48,6 +48,8 @@ pub(super) enum Role {
     Witness,
     /// The deepest hop that answers, by another flow.
     Branch,
+    /// The gateway, out of turn.
+    Glance,
 }
 
 enum Step {
@@ -91,6 +93,8 @@ pub(super) struct Look {
     pub silent_from: Option<Silences>,
     pub seen_at: Instant,
     pressed_at: Instant,
+    /// When the gateway is next asked, while it presses on.
+    pub glance_at: Instant,
     walk_at: Instant,
     /// Whether the station had died when its route was compared, once that has been done.
     compared: Option<bool>,
@@ -124,6 +128,7 @@ impl Look {
             silent_from: None,
             seen_at: due,
             pressed_at: due,
+            glance_at: due,
             walk_at: Instant::ZERO,
             compared: None,
             has_lapsed: false,
@@ -215,6 +220,11 @@ impl Look {
         matches!(self.step, Step::Begin | Step::Gateway | Step::Hop(_))
     }
 
+    pub fn glance(&mut self, until: Instant, gateway: Ipv4Addr, dice: u8) -> Query {
+        self.glance_at = until;
+        probe_of(gateway, self.by_echo, dice)
+    }
+
     fn flow(&self, ground: &Ground) -> Query {
         ground.way.map_or_else(|| probe_of(ground.gateway, self.by_echo, 0), |way| way.query)
     }
@@ -279,6 +289,7 @@ impl Look {
                 let witness = (Query::closed_port(ground.station, 0), Role::Witness);
                 return [Some((flow.at(first), Role::Press)), Some(witness)];
             }
+            Step::Press if ground.wants_echo && !ground.has_died => (echo, Role::Station),
             Step::Press if seeks_branches => {
                 self.branches.1 += 1;
                 (probe_of(ground.gateway, false, dice).at(hop), Role::Branch)
@@ -332,6 +343,10 @@ impl Look {
         if role == Role::Press {
             return self.handle_press(now, ground, query, heard);
         }
+        if role == Role::Glance {
+            heard.filter(Heard::arrived).into_iter().for_each(|it| self.gateway.sample(it.rtt));
+            return false;
+        }
         if role == Role::Branch {
             self.handle_branch(ground, heard);
             return false;
@@ -339,7 +354,8 @@ impl Look {
         let is_awaited = match self.step {
             Step::Walk(_) => role == Role::Hop,
             Step::Compare(_) => role == Role::Witness,
-            _ => self.is_away,
+            Step::Begin | Step::Recheck => self.is_away,
+            _ => self.is_away && role != Role::Station,
         };
         if !is_awaited {
             return false;

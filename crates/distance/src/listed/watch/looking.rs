@@ -174,9 +174,22 @@ impl Listed {
         next.map(|it| it.0)
     }
 
+    /// A look may press on for minutes, and a queue at its gateway must be told meanwhile.
+    fn glance_past_silence(&mut self, nth: usize) {
+        for Site { key, look, .. } in &mut self.watch.duties[nth].sites {
+            let is_due = look.is_pressing() && self.now >= look.glance_at && look.gateway.get().is_some();
+            if is_due && self.places[key].anchor().is_some() {
+                let query = look.glance(self.now + REST, *key, self.rng.random());
+                let errand = Errand { site: *key, job: Job::Look(Role::Glance) };
+                self.prober.send(self.now, query, PATIENCE, Task::Watch(errand));
+            }
+        }
+    }
+
     /// False if no look wants the turn.
     pub(super) fn take_look_turn(&mut self, nth: usize) -> bool {
         let Some(site) = self.next_look(nth) else { return false };
+        self.glance_past_silence(nth);
         let (now, key, ground) = (self.now, self.watch.duties[nth].sites[site].key, self.ground((nth, site)));
         let place = &self.places[&key];
         if place.anchor().is_none() && (!place.standing.is_traced || place.awaits_a_hop) && ground.is_some() {

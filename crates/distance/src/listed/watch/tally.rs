@@ -249,6 +249,23 @@ mod tests {
     }
 
     #[test]
+    fn two_wardens_confirm_a_site_and_clear_no_shortfall() {
+        let seen_by =
+            |seats: Seats| tally(|seat| Vec::from_iter((seats & 1 << seat == 0).then_some(Word::Unseen)));
+        assert_eq!(seen_by(0b1111_1001).is_seen(&SITE, 0b111), Some(false));
+        assert_eq!(
+            (seen_by(0b101).is_seen(&SITE, 0b111), seen_by(0b101).shortfall(&SITE)),
+            (Some(true), None)
+        );
+    }
+
+    #[test]
+    fn ten_watchers_cannot_make_a_move_of_a_split() {
+        let told_by = |seats| tally(|seat| vec![Word::Split(Split(if seat < seats { 0 } else { seat }))]);
+        assert_eq!([10, 11].map(|seats| told_by(seats).is_a_move(SITE[0], Split(0))), [false, true]);
+    }
+
+    #[test]
     fn watchers_that_are_down_stop_counting_but_a_third_of_the_seats_never_decides() {
         for (up, is_upheld) in [(14, true), (11, true), (10, false)] {
             let mut tally = tally(|_| Vec::new());

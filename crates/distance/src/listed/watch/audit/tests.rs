@@ -79,11 +79,25 @@ fn controls_that_have_moved_along_do_not_excuse_it() {
     assert!(is_astray(Parting::Above, 12, |host| Some(if [MEMBER, 3].contains(&host) { 8 } else { 7 })));
 }
 
-/// One watcher cannot tell this from ECMP that goes by address.
 #[test]
-#[should_panic(expected = "open bug 42.1")]
-fn half_of_the_controls_that_have_moved_along_do_not_excuse_it() {
-    assert!(is_astray(Parting::Above, 12, |host| Some(7 + (host % 2 == 0) as u8)), "open bug 42.1");
+fn half_of_the_controls_that_have_moved_along_are_named() {
+    let (ruling, _) = play(Parting::Above, 12, |host| Some(7 + (host % 2 == 0) as u8));
+    assert_eq!(ruling, Ruling::Split(Some([203, 0, 113, 8].into()), Split(0b0101_0101)));
+}
+
+#[test]
+fn branches_by_address_split_the_controls_alike_for_few_watchers() {
+    for (controls, most) in [(29, 10), (12, 10), (4, 50)] {
+        let mut alike = [0; 256];
+        for watcher in 0..1000u16 {
+            let branch = |host| blake3::hash(&FxBuildHasher.hash_one((watcher, host)).to_le_bytes());
+            let (ruling, _) = play(Parting::Above, controls, |host| Some(branch(host).as_bytes()[0] % 2));
+            if let Ruling::Split(_, split) = ruling {
+                alike[usize::from(split.0)] += 1;
+            }
+        }
+        assert!((1..=most).contains(alike.iter().max().unwrap()), "{controls} controls: {alike:?}");
+    }
 }
 
 #[test]
