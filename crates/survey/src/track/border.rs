@@ -23,7 +23,7 @@ const WAYS: usize = 5;
 /// The wait before a subnet is looked at again. It doubles each time, up to this many times.
 const REST: (Duration, u8) = (Duration::from_secs(2), 5);
 /// A hop that is this near may be in this node's own site.
-const IN_SITE: Micros = Micros(2000);
+pub(super) const IN_SITE: Micros = Micros(2000);
 
 /// A router on this node's way out, past its own, that has a member.
 #[derive(Clone, Copy, PartialEq, Eq)]

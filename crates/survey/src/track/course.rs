@@ -13,7 +13,7 @@ use evencast_distance::probe::{Heard, Query};
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
-use super::ladder::{FIRST_COMPARED, Ladder, are_in_series};
+use super::ladder::{FIRST_COMPARED, Fabric, Ladder, are_in_series};
 use super::scouts::NEWS;
 use super::turns::FLOWS;
 use super::volley::Aim;
@@ -40,6 +40,7 @@ pub(crate) struct Comparisons {
     glance_at: Instant,
     /// The last that had no reason.
     latest: usize,
+    fabric: Fabric,
     pub yields_to_surveys: bool,
 }
 
@@ -265,7 +266,7 @@ impl Tracker {
         let Comparison { subnet, peer, beacon, ref mut ladder, is_thorough } = comparison;
         let gauge = self.anchors.get(&beacon).and_then(|it| it.gauge);
         let Some(gauge) = gauge.filter(|_| self.peers[peer.index()].subnet == Some(subnet)) else { return };
-        ladder.take(replies);
+        ladder.take(replies, &mut self.comparisons.fabric);
         let held = usize::from(self.peers[peer.index()].course.height);
         // A way whose last sure hop is as far as the beacon was capped by a burst in the uplink, and has not parted.
         let is_as_before =

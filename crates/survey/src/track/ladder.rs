@@ -8,7 +8,9 @@ use std::net::Ipv4Addr;
 
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
+use rustc_hash::FxHashSet;
 
+use super::border::IN_SITE;
 use super::standing::OWN_SITE;
 
 /// Every way begins at this node's own router.
@@ -24,6 +26,10 @@ pub(super) fn are_in_series(a: Heard, b: Heard) -> bool {
     a.from == b.from && a.serial.zip(b.serial).is_some_and(is_near)
 }
 
+/// The hops that witnesses have met in this node's own site, with their depths. A fabric there has dozens of addresses at one
+/// depth, which the witnesses of one ladder cannot all meet.
+pub(super) type Fabric = FxHashSet<(Ttl, Ipv4Addr)>;
+
 /// The replies from one depth.
 #[derive(Clone, Debug, Default)]
 struct Rung {
@@ -31,6 +37,8 @@ struct Rung {
     witnesses: Vec<(Query, Heard)>,
     /// `own` was in its router's series.
     is_genuine: bool,
+    /// `own` is in the [`Fabric`].
+    is_in_fabric: bool,
     retries: u8,
 }
 
@@ -58,7 +66,7 @@ impl Ladder {
     }
 
     /// The replies to one round.
-    pub fn take(&mut self, replies: &[(Query, Option<Heard>)]) {
+    pub fn take(&mut self, replies: &[(Query, Option<Heard>)], fabric: &mut Fabric) {
         let is_own = |query: Query| query.to == self.own.to;
         let heard = replies.iter().filter_map(|&(query, heard)| Some((query, heard?)));
         let (own, mut real): (Vec<_>, Vec<_>) = heard.partition(|it| is_own(it.0));
@@ -83,6 +91,12 @@ impl Ladder {
                 rung.is_genuine = real.iter().any(|it| are_in_series(heard, it.1));
             }
         }
+        let edge = self.rungs[0].witnesses.iter().map(|it| it.1.rtt).min().unwrap_or_default() + IN_SITE;
+        for (at, rung) in self.rungs.iter_mut().enumerate() {
+            let near = rung.witnesses.iter().filter(|it| it.1.expired() && it.1.rtt <= edge);
+            fabric.extend(near.map(|it| (depth(at), it.1.from)));
+            rung.is_in_fabric = rung.own.is_some_and(|it| fabric.contains(&(depth(at), it.from)));
+        }
     }
 
     /// The hop on the member's way, and a witness that has met its address.
@@ -102,7 +116,8 @@ impl Ladder {
     pub fn chain(&self) -> usize {
         let is_genuine = |&at: &usize| self.rungs[at].is_genuine && self.named(at).is_some();
         let start = (0..self.rungs.len()).rfind(is_genuine).map_or(0, |at| at + 1);
-        let end = (start..self.rungs.len()).find(|&at| self.named(at).is_none() && !self.is_mute_at_home(at));
+        let is_excused = |at: usize| self.rungs[at].is_in_fabric || self.is_mute_at_home(at);
+        let end = (start..self.rungs.len()).find(|&at| self.named(at).is_none() && !is_excused(at));
         (start..end.unwrap_or(self.rungs.len()))
             .rfind(|&at| self.named(at).is_some())
             .map_or(start, |at| at + 1)

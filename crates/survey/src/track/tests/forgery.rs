@@ -194,3 +194,13 @@ fn a_few_stalled_replies_do_not_raise_a_cap_and_a_longer_way_does() {
     bench.watch(20, |bench| assert_eq!(bench.credit_ms(), Some(1)));
     bench.assert_settles(60, 11);
 }
+
+#[test]
+fn a_spine_of_the_senders_own_site_need_not_be_met_by_every_comparison() {
+    for mut bench in benches(None).take(4) {
+        bench.assert_settles(20, 60);
+        let by_another_spine = TRANSIT.map(|hop| if hop.0 == 3 { (30, 0) } else { hop });
+        bench.routes = vec![(address(BEACON), by_another_spine.into())];
+        bench.assert_settles(20, 60);
+    }
+}
