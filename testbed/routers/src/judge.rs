@@ -47,7 +47,7 @@ pub struct Pair {
 
 impl Pair {
     /// Whether it is a fault if the reader is late.
-    pub(crate) fn is_judged(&self) -> bool {
+    pub fn is_judged(&self) -> bool {
         !self.lies && self.routers_answer && !self.shares_queue
     }
 }

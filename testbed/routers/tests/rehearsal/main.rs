@@ -8,6 +8,7 @@
 //! twenty in a hundred and hosts stall, and `AFTER=10` judges a venue ten seconds after it is fair.
 
 mod cables;
+mod count;
 mod dice;
 mod network;
 mod one_lan;
@@ -416,14 +417,15 @@ fn misses_by(
     (misses, started)
 }
 
-/// Every miss in the venues of `seeds`, as a line, and how long each venue took to start.
-fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) {
+/// What `run` gives for each venue of `seeds` that `ONLY` picks.
+fn in_each_venue<T: Send>(
+    seeds: RangeInclusive<u64>,
+    modes: &[Mode],
+    run: impl Fn(u64, usize, Mode) -> T + Sync,
+) -> BTreeMap<(u64, usize, Mode), T> {
     let only = std::env::var("ONLY").ok();
-    let venues = seeds.flat_map(|seed| {
-        [8, 20].map(|members| {
-            [Mode::Open, Mode::Pinned, Mode::Listed, Mode::Unequal].map(|it| (seed, members, it))
-        })
-    });
+    let venues =
+        seeds.flat_map(|seed| [8, 20].map(|members| modes.iter().map(move |&it| (seed, members, it))));
     let is_picked = |&(_, members, mode): &(u64, usize, Mode)| {
         only.as_ref().is_none_or(|only| format!("{members} {mode:?}").contains(only))
     };
@@ -434,14 +436,20 @@ fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) 
         for _ in 0..THREADS {
             scope.spawn(|| {
                 while let Some(venue @ (seed, members, mode)) = next() {
-                    let result = misses(seed, members, mode);
+                    let result = run(seed, members, mode);
                     results.lock().unwrap().insert(venue, result);
                 }
             });
         }
     });
+    results.into_inner().unwrap()
+}
+
+/// Every miss in the venues of `seeds`, as a line, and how long each venue took to start.
+fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) {
     let (mut lines, mut starts) = (Vec::new(), Vec::new());
-    for ((seed, members, mode), (misses, started)) in results.into_inner().unwrap() {
+    let modes = [Mode::Open, Mode::Pinned, Mode::Listed, Mode::Unequal];
+    for ((seed, members, mode), (misses, started)) in in_each_venue(seeds, &modes, misses) {
         lines.extend(misses.iter().map(|miss| format!("{seed} {members} {mode:?}: {miss}")));
         starts.push(started);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_distance::Estimator;
 use evencast_netns::in_isolation;
-use evencast_routers::{Chosen, Facts, Recording, TRIALS, World, verdict};
+use evencast_routers::{Chosen, Facts, Pair, Recording, TRIALS, World, verdict};
 use evencast_types::{NodeId, PrefixNote};
 
 use crate::network::{Fortune, Network};
@@ -18,14 +18,27 @@ const LUCKS: u16 = 8;
 /// As in `evencast routers run`.
 const ORDERS: u32 = 20;
 
-/// What is wrong with one run, in words.
-fn faults(trial: &Chosen, world: &World, mut network: Network, facts: &[PrefixNote]) -> Vec<String> {
+pub struct Judged {
+    /// What is wrong, in words.
+    pub faults: Vec<String>,
+    pub pairs: Vec<Pair>,
+    pub venue: Started,
+}
+
+/// Runs a venue as `evencast routers run` does.
+pub fn judge(
+    world: &World,
+    mut network: Network,
+    (kind, facts): (Facts, &[PrefixNote]),
+    settle_s: u64,
+) -> Judged {
     let roster = roster_with(world, facts.to_vec());
-    let take = Take { after: Duration::from_secs(trial.settle_s), orders: ORDERS, ..Take::default() };
-    let Started { nodes, started, fair, readings, .. } = start(world, &mut network, &roster, &take);
+    let take = Take { after: Duration::from_secs(settle_s), orders: ORDERS, ..Take::default() };
+    let mut venue = start(world, &mut network, &roster, &take);
+    let readings = std::mem::take(&mut venue.readings);
     assert_eq!(readings.len(), ORDERS as usize * world.honest().count() * (world.members.len() - 1));
 
-    let account = |from: usize, to: usize| nodes[from].verdict(NodeId(to as u16));
+    let account = |from: usize, to: usize| venue.nodes[from].verdict(NodeId(to as u16));
     let (pairs, figures) = verdict(
         world,
         facts,
@@ -34,8 +47,16 @@ fn faults(trial: &Chosen, world: &World, mut network: Network, facts: &[PrefixNo
         |from, to| serde_json::to_value(account(from, to)).unwrap(),
         |id| account(id, id).late_because.is_some(),
     );
-    let mut faults = figures.faults(trial.facts != Facts::None);
-    faults.extend(started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start in {START_LIMIT:?}")));
+    let mut faults = figures.faults(kind != Facts::None);
+    faults.extend(
+        venue.started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start in {START_LIMIT:?}")),
+    );
+    Judged { faults, pairs, venue }
+}
+
+fn faults(trial: &Chosen, world: &World, network: Network, facts: &[PrefixNote]) -> Vec<String> {
+    let Judged { faults, pairs, venue: Started { started, fair, .. } } =
+        judge(world, network, (trial.facts, facts), trial.settle_s);
     if !faults.is_empty() {
         println!("every honest node took orders after {started:.1?}, and said `fair` after {fair:.1?}");
     }
