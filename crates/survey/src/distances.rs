@@ -138,7 +138,10 @@ impl Distances {
 
     /// By how much the margin, which only peers beyond the uplink get, leaves `peer` behind them.
     fn setback(&self, peer: NodeId) -> Duration {
-        let widest = self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.margin_beyond(Duration::MAX));
+        let widest = self
+            .surveyed
+            .as_ref()
+            .map_or(Duration::ZERO, |it| it.margin_beyond(Duration::MAX, Duration::ZERO));
         let is_me = matches!(self.host, Host::Node { me, .. } if me == peer);
         let widest = widest.max(self.listed.margin_outside());
         if is_me { Duration::ZERO } else { widest.saturating_sub(self.margin(peer)) }
@@ -229,9 +232,10 @@ impl Estimator for Distances {
 
     fn margin(&self, peer: NodeId) -> Duration {
         let own = self.in_charge_of(peer).map_or(Duration::ZERO, |it| it.margin(peer));
-        // Only the survey allows for a standing queue in an uplink that nothing vouches for.
+        // Only the survey allows for a standing queue in an uplink that nothing vouches for. Both check the same link,
+        // so every peer past it gets the wider margin.
         match self.surveyed.as_ref().filter(|_| !self.has_own_gateway()).zip(self.one_way(peer)) {
-            Some((surveyed, credit)) => own.max(surveyed.margin_beyond(credit)),
+            Some((surveyed, credit)) => own.max(surveyed.margin_beyond(credit, self.listed.margin_outside())),
             None => own,
         }
     }

@@ -121,9 +121,9 @@ impl Surveyed {
     }
 
     /// The margin of any peer that has this credit.
-    pub fn margin_beyond(&self, credit: Duration) -> Duration {
+    pub fn margin_beyond(&self, credit: Duration, least: Duration) -> Duration {
         // Against its posts' peers, an owner's own would be early.
-        if self.budget.lent == 0.0 { self.tracker.uplink.margin(credit) } else { Duration::ZERO }
+        if self.budget.lent == 0.0 { self.tracker.uplink.margin(credit, least) } else { Duration::ZERO }
     }
 
     fn resize(&mut self) {
@@ -345,7 +345,7 @@ impl Estimator for Surveyed {
     }
 
     fn margin(&self, peer: NodeId) -> Duration {
-        self.one_way(peer).map_or(Duration::ZERO, |credit| self.margin_beyond(credit))
+        self.one_way(peer).map_or(Duration::ZERO, |credit| self.margin_beyond(credit, Duration::ZERO))
     }
 
     fn uplink_queue(&self) -> Duration {

@@ -104,8 +104,8 @@ struct SecondHop {
 
 impl Uplink {
     /// For a peer with this credit.
-    pub fn margin(&self, credit: Duration) -> Duration {
-        if credit > self.inside().one_way() { self.margin.whole() } else { Duration::ZERO }
+    pub fn margin(&self, credit: Duration, least: Duration) -> Duration {
+        if credit > self.inside().one_way() { self.margin.whole().max(least) } else { Duration::ZERO }
     }
 
     /// A peer that is credited no more than this is taken to be on this side of the link.

@@ -36,7 +36,7 @@ fn city(ms: i32) -> Vec<Hop> {
 }
 
 fn margin_ms(bench: &Bench) -> u128 {
-    bench.tracker.uplink.margin(Duration::MAX).as_millis()
+    bench.tracker.uplink.margin(Duration::MAX, Duration::ZERO).as_millis()
 }
 
 #[test]
