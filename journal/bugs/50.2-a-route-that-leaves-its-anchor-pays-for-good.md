@@ -2,7 +2,7 @@
 
 A tester, a model, found it in simulated listed venues. It needs only a host, and pays more than it did in release 0.3.0.
 
-**The promise.** [Watchers](../../docs/watchers.md#limits) find a shorter route in about five seconds, or in about a minute behind a flood.
+**The promise.** [Watchers](../../crates/distance/WATCHERS.md#limits) find a shorter route in about five seconds, or in about a minute behind a flood.
 
 **How it shows.**
 
