@@ -18,7 +18,9 @@ pub(super) struct Evidence {
 
 pub(super) fn credit(Evidence { router, length, cap }: Evidence) -> Micros {
     let vouched = router + length;
-    cap.filter(|&cap| cap + TOLERANCE < vouched).unwrap_or(vouched).max(Micros::ZERO)
+    let excess = cap.map_or(Micros::ZERO, |cap| vouched - cap.min(vouched));
+    // It counts in full from twice the tolerance. A step there would let jitter toss a credit by the whole of that.
+    (vouched - ((excess - TOLERANCE) * 2).clamp(Micros::ZERO, excess)).max(Micros::ZERO)
 }
 
 #[cfg(test)]
@@ -32,6 +34,12 @@ mod tests {
         fn a_cap_only_takes_away(router in 0..300_000, length in 0..10_000, cap in 0..600_000) {
             let credit = credit(Evidence { router: Micros(router), length: Micros(length), cap: Some(Micros(cap)) });
             prop_assert!(credit <= Micros(router + length) && credit <= Micros(cap) + TOLERANCE);
+        }
+
+        #[test]
+        fn jitter_in_a_cap_moves_a_credit_by_twice_as_much_at_most(cap in 9_500..10_000) {
+            let by = |cap| credit(Evidence { router: Micros(9_600), length: Micros(400), cap: Some(Micros(cap)) });
+            prop_assert!(by(cap + 20) - by(cap) <= Micros(40) && by(cap - 400) == Micros(cap - 400));
         }
     }
 }
