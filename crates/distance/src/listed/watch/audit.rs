@@ -152,6 +152,8 @@ impl Audit {
         (self.is_away, self.turns) = (true, self.turns + 1);
         let is_members_turn = match self.is_pressing {
             true => self.own.is_empty() && (self.turns.is_multiple_of(2) || !self.others.is_empty()),
+            // Only the rest of a split is wanted.
+            false if !self.own.is_empty() && self.stray().is_none() => false,
             false => {
                 !self.is_retrying && (self.own.len() * 3 <= self.others.len() || self.has_enough_flows())
             }
