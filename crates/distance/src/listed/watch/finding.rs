@@ -154,6 +154,12 @@ impl Listed {
         Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
     }
 
+    /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
+    /// watchers can tell, since the link delays none of their probes.
+    pub(in crate::listed) fn proven_access(&self) -> Micros {
+        if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
+    }
+
     /// A first sample that would lower the credit is soon followed by the second that it needs.
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
         let (rtt, now, place) = (rtt - self.uplink.queue(self.now), self.now, self.place(key));
@@ -191,10 +197,14 @@ impl Listed {
         let place_of = |id: NodeId| self.peers.get(id.index())?.place;
         let is_its = |key: Key| self.places[&key].finding.lot == Some(page.lot);
         let is_sound = |word: Word| !matches!(word, Word::Left(Left { evidence: Shown::Hop(hop), .. }) if hop.is_multicast());
-        page.words.retain(|&(id, word)| {
-            (page.first..=page.last).contains(&id) && place_of(id).is_some_and(is_its) && is_sound(word)
-        });
+        let home = Some(&mut self.watch.home).filter(|it| it.lot == Some(page.lot));
+        let is_in_lot = |id| {
+            place_of(id).map_or_else(|| home.as_ref().is_some_and(|it| it.members.contains(&id)), is_its)
+        };
+        page.words
+            .retain(|&(id, word)| (page.first..=page.last).contains(&id) && is_in_lot(id) && is_sound(word));
         let changed = lot.tally.file(seat, &page);
+        home.into_iter().for_each(|home| home.delay = lot.tally.delay(&home.members));
         let mut places = changed
             .as_ref()
             .map_or_else(|| lot.places.clone(), |ids| ids.iter().filter_map(|&id| place_of(id)).collect());

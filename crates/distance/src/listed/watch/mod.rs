@@ -34,8 +34,8 @@ use self::telling::Telling;
 use self::word::{Left, Word};
 use super::Listed;
 use super::places::Key;
-use crate::Ttl;
 use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// In a large venue, at least this many sites with no anchor are taken to share the hop before them.
 const SITES_AT_A_HOP: usize = 4;
@@ -68,6 +68,15 @@ enum Level {
 struct Lot {
     tally: Tally,
     places: Vec<Key>,
+}
+
+/// This node's own site.
+#[derive(Default)]
+struct Home {
+    lot: Option<Ipv4Addr>,
+    members: Vec<NodeId>,
+    /// What its watchers tell of its gateway.
+    delay: Micros,
 }
 
 /// A lot that this node watches.
@@ -116,6 +125,7 @@ pub(super) struct Watch {
     /// Each watcher's [`Duty::accusations`], over all of this node's lots.
     accusations: FxHashMap<NodeId, u32>,
     telling: Telling,
+    home: Home,
     /// The members whose sites' routes have yet to be seen.
     pub unconfirmed: usize,
     /// And those whose sites' leases have lapsed.
@@ -150,6 +160,7 @@ impl Listed {
         }
         let mut old = std::mem::take(&mut self.watch.lots);
         self.places.values_mut().for_each(|place| place.finding.lot = None);
+        (self.watch.home.lot, self.watch.home.members) = Default::default();
         let mut routers = FxHashMap::<_, FxHashMap<_, usize>>::default();
         for (id, lot) in lot::lots(&self.roster) {
             // This node's own site is no place, but has its number.
@@ -162,6 +173,8 @@ impl Listed {
                 tally.reseat(lot::watchers(&self.roster, lot), |id| self.roster.member(id).is_some());
                 Lot { tally, places: Vec::new() }
             });
+            self.watch.home.lot = self.watch.home.lot.or((id == me).then_some(lot));
+            self.watch.home.members.extend((id == me || self.peers[id.index()].is_next_door).then_some(id));
             let Some(key) = self.peers[id.index()].place else { continue };
             let finding = &mut self.places.get_mut(&key).expect("a peer's place exists").finding;
             if finding.lot.replace(lot).is_none() {
