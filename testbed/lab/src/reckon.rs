@@ -233,7 +233,6 @@ impl Reckoning<'_> {
                     at: Some(Instant::from_nanos(if view.is_punctual { punctual_ns } else { at_ns })),
                     handed: handed_ns.map(Instant::from_nanos),
                     mishap,
-                    is_second_hand: false,
                 },
                 Reading::Never | Reading::AtHome => Read::default(),
             };

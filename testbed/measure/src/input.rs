@@ -95,14 +95,12 @@ pub struct Read {
     /// When its subscriber had the batch. `None` if it never had.
     pub handed: Option<Instant>,
     pub mishap: Option<Mishap>,
-    /// The driver knows that it came by repair, from a host other than the publisher's.
-    pub is_second_hand: bool,
 }
 
 impl Read {
     /// A read that is handed over at once.
     pub fn at(at: Instant) -> Self {
-        Self { at: Some(at), handed: Some(at), ..Self::default() }
+        Self { at: Some(at), handed: Some(at), mishap: None }
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use evencast_types::{Instant, NodeId};
 
 use crate::batch::node;
-use crate::input::{Peer, Plan, Reads};
+use crate::input::{Peer, Plan};
 use crate::quantiles::{Quantiles, rounded_micros};
 use crate::report::{Gain, OnceSeen, Report, Twin};
 use crate::unseen::Spells;
@@ -150,10 +150,20 @@ impl Leads {
     }
 
     /// For a batch that [`Self::add`] has had.
-    pub(crate) fn add_times(&mut self, reads: &Reads, median: Instant, leads: &[Option<i64>]) {
-        let leads = self.colluders.iter().map(|&it| (it, leads[it], reads.by_node[it].is_second_hand));
-        let (times, orders) = ([reads.submitted[0], median], reads.submitted.len() as u64);
-        self.spells.add(&self.peers, reads.publisher, times, leads, orders);
+    pub(crate) fn add_times(
+        &mut self,
+        publisher: NodeId,
+        times: [Instant; 2],
+        leads: &[Option<i64>],
+        orders: u64,
+    ) {
+        self.spells.add(
+            &self.peers,
+            publisher,
+            times,
+            self.colluders.iter().map(|&it| (it, leads[it])),
+            orders,
+        );
     }
 
     pub(crate) fn add_head_start(&mut self, batch: (NodeId, Instant), head_start_ns: i64, orders: u64) {

@@ -199,7 +199,7 @@ impl Meter {
         };
         head_start_ns.into_iter().for_each(|ns| kept.add_head_start((publisher, submitted), ns, orders));
         kept.add(publisher, (submitted - plan.span.start).as_secs() as u32, &leads, orders);
-        kept.add_times(reads, Instant::from_nanos(figures.median as u64), &leads);
+        kept.add_times(publisher, [submitted, Instant::from_nanos(figures.median as u64)], &leads, orders);
     }
 
     fn record_measured(&mut self, batch: &Assessed, figures: &Figures) {

@@ -6,7 +6,7 @@
 //! so whatever part of it outlasts the time allowed is plain gain too.
 //!
 //! A colluder that reads early passes the batch on, if only by repair. So its spell also covers other colluders' later
-//! reads of the same batches. One that no change has touched is covered only if it did get the batch by repair.
+//! reads of the same batches.
 //!
 //! Only a link's first queue is news, so what its later pulses pay is plain gain as well.
 
@@ -40,7 +40,7 @@ struct EarlyRead {
 pub(crate) struct Spells {
     /// When each publisher's batches were submitted.
     batches: BTreeMap<NodeId, Vec<Instant>>,
-    /// By publisher and colluder, if a change ever touches either, or the read is second-hand.
+    /// By publisher and colluder, if a change ever touches either.
     early: BTreeMap<(NodeId, usize), Vec<EarlyRead>>,
     /// By the same, the batches whose timed copy the network lost. One of those does not end a spell.
     lost: BTreeSet<(NodeId, usize, Instant)>,
@@ -91,21 +91,18 @@ impl Peer {
 }
 
 impl Spells {
-    /// `leads` has each colluder's lead, and whether its read was second-hand.
     pub fn add(
         &mut self,
         peers: &[Peer],
         publisher: NodeId,
         [submitted, median]: [Instant; 2],
-        leads: impl Iterator<Item = (usize, Option<i64>, bool)>,
+        leads: impl Iterator<Item = (usize, Option<i64>)>,
         orders: u64,
     ) {
         self.batches.entry(publisher).or_default().push(submitted);
-        for (colluder, lead_ns, is_second_hand) in leads {
+        for (colluder, lead_ns) in leads {
             let is_touched = [publisher.index(), colluder].iter().any(|&it| !peers[it].upsets.is_empty());
-            if let Some(lead_ns) =
-                lead_ns.filter(|&lead_ns| (is_touched || is_second_hand) && lead_ns > EARLY_NS)
-            {
+            if let Some(lead_ns) = lead_ns.filter(|&lead_ns| is_touched && lead_ns > EARLY_NS) {
                 let read = EarlyRead { submitted, median, lead_ns, orders };
                 self.early.entry((publisher, colluder)).or_default().push(read);
             }
@@ -182,13 +179,7 @@ mod tests {
         let (mut spells, mut all) = (Spells::default(), Mean::default());
         for ms in (0..400).rev().map(|nth| nth * 10) {
             let lead_ns = if is_early(ms) { 4_000_000 } else { 0 };
-            spells.add(
-                &peers,
-                NodeId(0),
-                [at_ms(ms), at_ms(ms + 5)],
-                [(1, Some(lead_ns), false)].into_iter(),
-                1,
-            );
+            spells.add(&peers, NodeId(0), [at_ms(ms), at_ms(ms + 5)], [(1, Some(lead_ns))].into_iter(), 1);
             all.add(lead_ns, 1);
         }
         let unseen = spells.unseen(&peers, Copies::All, |_, _| 0);
@@ -210,24 +201,18 @@ mod tests {
     #[test]
     fn a_spell_covers_what_is_passed_on_in_it_but_no_earlier_read_and_none_after_it() {
         let moved = Peer { upsets: vec![Upset { at: at_ms(1000), is_queue: false }], ..Peer::default() };
-        let peers = [Peer::default(), moved.clone(), moved, Peer::default()];
-        let is_covered = |(second, is_second_hand), second_ms, second_ns| {
+        let peers = [Peer::default(), moved.clone(), moved];
+        let is_covered = |second_ms, second_ns| {
             let mut spells = Spells::default();
             for ms in (0..400).map(|nth| nth * 10) {
                 let first_ns = if (1000..=1200).contains(&ms) { 4_000_000 } else { 0 };
-                let leads = [
-                    (1, Some(first_ns), false),
-                    (second, (ms == second_ms).then_some(second_ns), is_second_hand),
-                ];
+                let leads = [(1, Some(first_ns)), (2, (ms == second_ms).then_some(second_ns))];
                 spells.add(&peers, NodeId(0), [at_ms(ms), at_ms(ms + 5)], leads.into_iter(), 1);
             }
-            spells.unseen(&peers, Copies::All, |_, _| 0).of(NodeId(0), second).nanos().is_some()
+            spells.unseen(&peers, Copies::All, |_, _| 0).of(NodeId(0), 2).nanos().is_some()
         };
-        for second in [(2, false), (3, true)] {
-            assert!(is_covered(second, 1100, 3_000_000));
-            assert!(!is_covered(second, 1100, 5_000_000) && !is_covered(second, 1300, 3_000_000));
-        }
-        assert!(!is_covered((3, false), 1100, 3_000_000), "its own copy was early");
+        assert!(is_covered(1100, 3_000_000));
+        assert!(!is_covered(1100, 5_000_000) && !is_covered(1300, 3_000_000));
     }
 
     #[test]

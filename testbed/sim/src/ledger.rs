@@ -79,7 +79,6 @@ impl Row {
             Read {
                 at: times.map(|(read, _)| read),
                 handed: times.map(|(_, handed)| handed),
-                is_second_hand: cell.is_second_hand(),
                 mishap: if cell.was_lost() {
                     Some(Mishap::Lost)
                 } else {

@@ -38,7 +38,6 @@ pub(crate) struct ReadNote {
     pub node: NodeId,
     /// It became readable only along with the batch in the note before.
     pub waited: bool,
-    pub is_second_hand: bool,
 }
 
 #[derive(Default)]

@@ -29,8 +29,6 @@ pub(crate) struct Process<S: Suite> {
     heard_ns: u64,
     /// During a backlog, when the last timed datagram to be read from each publisher arrived.
     timed_ns: FxHashMap<NodeId, u64>,
-    /// The sender of the datagram that is being read, if that may hold a repair.
-    mender: Option<NodeId>,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -47,7 +45,6 @@ impl<S: Suite> Process<S> {
             syncs: VecDeque::new(),
             heard_ns: 0,
             timed_ns: FxHashMap::default(),
-            mender: None,
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
         }
@@ -133,16 +130,13 @@ impl<S: Suite> Process<S> {
         self.heard_ns = self.heard_ns.max(arrived_ns);
         machine.attend(step.world);
         machine.work(cost_ns);
-        match Datagram::decode(datagram) {
-            Some(Datagram::Sealed(Envelope { lane: Lane::Timed, from, .. })) if self.core.has_queued() => {
-                self.timed_ns.insert(from, arrived_ns);
-            }
-            Some(Datagram::Sealed(Envelope { lane: Lane::Control, from, .. })) => self.mender = Some(from),
-            _ => {}
+        if let Some(Datagram::Sealed(Envelope { lane: Lane::Timed, from, .. })) = Datagram::decode(datagram)
+            && self.core.has_queued()
+        {
+            self.timed_ns.insert(from, arrived_ns);
         }
         self.core.handle_datagram(machine.clock.read(arrived_ns), datagram);
         self.drain(machine, arrived_ns, step);
-        self.mender = None;
         if !self.core.has_queued() {
             self.timed_ns.clear();
         }
@@ -169,7 +163,6 @@ impl<S: Suite> Process<S> {
                     batch: handed.batch,
                     node: machine.id(),
                     waited,
-                    is_second_hand: !waited && self.mender.is_some_and(|it| it != handed.publisher),
                 });
             }
         }
