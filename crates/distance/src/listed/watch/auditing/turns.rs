@@ -97,10 +97,12 @@ impl Listed {
         let Some(next) = self.next_audit(level, at) else { return false };
         let (crew, jitter, dice) =
             (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
+        // A tiny venue's senders use up the errors of the higher hops, so there one audit waits for another.
+        let is_roomy = level == Level::Upper && !self.pace.is_tiny();
         let desk = self.desk(level, at);
         let aside = || desk.open.iter().filter(|it| it.aside.is_some());
         let hop = |it: &Open| (it.site, it.audit.depth);
-        let has_room = level == Level::Upper && aside().count() < MOST_ASIDE;
+        let has_room = is_roomy && aside().count() < MOST_ASIDE;
         let sharers = aside().filter(|it| hop(it) == hop(&desk.open[next])).count().max(1);
         let open = &mut desk.open[next];
         if open.aside.is_some() || (has_room && open.audit.has_a_lead()) {
