@@ -47,7 +47,6 @@ pub const OPEN: &[Trick] = &[
     FloatsFarFromSilence,
     FloatsOnceCleared,
     FloatsWithAControl,
-    FloatsWithHalfTheControls,
     FloatsToAndFro,
     FloatsFromAMuteRouter,
     FloatsOutOfEarshot,

@@ -127,7 +127,6 @@ impl Trick {
                 FloatsFromAMuteRouter,
                 FloatsOutOfEarshot,
                 FloatsPastAMuteHop,
-                FloatsWithHalfTheControls,
             ],
             Tactic::HideAddress => &[FloatsUpItsWay, FloatsNextDoorWithAControl, FloatsFarPastAMuteHop],
             Tactic::OwnRouter => &[
@@ -225,7 +224,6 @@ impl Trick {
                 | FloatsAHopNearer
                 | FloatsFarFromSilence
                 | FloatsWithAControl
-                | FloatsWithHalfTheControls
                 | FloatsToAndFro
                 | FloatsFromAMuteRouter
                 | FloatsOutOfEarshot
