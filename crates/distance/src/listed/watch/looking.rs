@@ -151,7 +151,7 @@ impl Listed {
         let has_leaked = duty.desk.lane.has_leaked(self.now);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
         // A warden gives its own sites three turns in four, one site after another.
-        let owed = due.clone().filter(|it| duty.turns % 4 != 0 && self.is_owed(duty, it.1));
+        let owed = due.clone().filter(|it| !duty.turns.is_multiple_of(4) && self.is_owed(duty, it.1));
         if let Some(owed) = owed.min_by_key(|it| it.1.look.is_pressing()) {
             return Some(owed.0);
         }
