@@ -20,7 +20,7 @@ const MOST_TACTICS: usize = 3;
 const LIES_US: std::ops::Range<f64> = 200.0..100_000.0;
 
 /// Tries up to `trials` attacks made of `tactics` on the venue of `base`, and returns them best first.
-/// Half of each generation is drawn afresh, and half varies one choice of a leader.
+/// Half of each generation is drawn afresh, and half varies one choice of a leader, once any attack pays.
 pub fn search(
     base: &RunOptions,
     tactics: &[Tactic],
@@ -32,7 +32,8 @@ pub fn search(
     let mut found = Table::new(base);
     let mut tried = HashSet::new();
     for begun in (0..trials).step_by(GENERATION) {
-        let leaders = &found.rows[..found.rows.len().min(PARENTS)];
+        let paying = found.rows.iter().take(PARENTS).filter(|it| it.worst(Score::excess) > 0.0);
+        let leaders: Vec<_> = paying.collect();
         let attacks =
             (0..GENERATION.min(trials - begun)).map(|index| match leaders.get(index % (2 * PARENTS)) {
                 Some(leader) => chooser.vary(leader.attack.clone()),
@@ -63,7 +64,7 @@ impl Chooser<'_> {
 
     fn vary(&mut self, attack: Attack) -> Attack {
         match self.rng.random_range(0..4) {
-            0 => Attack { lie: self.lie(), ..attack },
+            0 => Attack { lie: self.lie_near(attack.lie.unwrap_or_default()), ..attack },
             1 => Attack { start: self.start(), ..attack },
             2 => self.with_forms(attack, &[]),
             _ => {
@@ -80,6 +81,12 @@ impl Chooser<'_> {
     fn lie(&mut self) -> Option<Duration> {
         let lie_us = self.rng.random_range(LIES_US.start.ln()..LIES_US.end.ln()).exp();
         Some(Duration::from_micros((lie_us as u64).next_multiple_of(100)))
+    }
+
+    /// From a quarter of `lie` to four times it, so that a leader can climb.
+    fn lie_near(&mut self, lie: Duration) -> Option<Duration> {
+        let lie_us = lie.as_micros() as f64 * 4f64.powf(self.rng.random_range(-1.0..1.0));
+        Some(Duration::from_micros((lie_us.clamp(LIES_US.start, LIES_US.end) as u64).next_multiple_of(100)))
     }
 
     fn start(&mut self) -> Option<Duration> {

@@ -10,10 +10,10 @@ use super::branches::Flows;
 use super::places::{Key, Least, Place, Station};
 use super::queue::During;
 use super::scouts::NEWS;
-use super::trace::{Way, is_local, probe_of};
 use super::uplink::{Sight, Uplink};
+use super::walk::{Way, is_local, probe_of};
 use super::{Listed, PATIENCE, Task};
-use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, RUN_TO_HURRY, Shift};
+use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, Shift};
 use crate::probe::{Heard, Query, Sweep};
 use crate::{Micros, Ttl};
 
@@ -90,12 +90,12 @@ impl Listed {
         if station.by_expiry && is_sounded && !is_hastened && station.turns % 3 != 0 {
             return;
         }
-        let query = match self.way_to(key) {
+        let query = station.repeat().unwrap_or_else(|| match self.way_to(key) {
             _ if tries_a_port => self.new_flow(key),
             Some(way) => way.query.at(way.depth),
             // Some routers pick a branch by an echo's checksum.
             None => Query::echo(key).repeated(self.rng.random()),
-        };
+        });
         if let Some(place) = place.filter(|_| self.rng.random_ratio(1, TURNS_TO_A_CHECK)) {
             self.begin_trace(place);
         }
@@ -149,6 +149,7 @@ impl Listed {
         }
         let Some(heard) = own else { return self.handle_miss(key) };
         let misses = station.misses;
+        station.repeats = if station.repeat() == Some(query) { station.repeats.saturating_add(1) } else { 0 };
         station.by_expiry &= way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
         if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
@@ -230,8 +231,8 @@ impl Listed {
         if let Some(rtt) = traced.and_then(|place| place.way?.rtt).filter(|_| misses >= 2) {
             station.gauge.get_or_insert(Gauge::new(rtt - self.uplink.queue(self.now)));
         }
-        if misses == 2 && self.has_started {
-            places.iter().for_each(|&key| self.question_kept_hop(key, self.places[&key].misses == 0));
+        if (misses == 2 || (misses == 1 && !station.by_expiry)) && self.has_started {
+            places.iter().for_each(|&key| self.look_soon(key));
         }
         self.review_station(key);
         let station = self.stations.get_mut(&key).expect("a review closes no station");
@@ -407,17 +408,12 @@ impl Listed {
             return self.review_station(key);
         };
         let before = *gauge;
-        let shift = gauge.sample(rtt, &census);
+        let shift = gauge.sample_repeated(rtt, station.repeats, &census);
         self.census.count(&before, rtt, shift, gauge);
-        let late_run = gauge.late_run();
-        if late_run >= RUN_TO_DOUBT {
+        if gauge.late_run() >= RUN_TO_DOUBT {
             self.count_moved(self.stations[&key].places.iter().map(|it| self.places[it].members.len()).sum());
         }
         match shift {
-            Shift::None if late_run >= RUN_TO_HURRY && self.pace.is_small() => {
-                self.uplink.suspect();
-                self.hasten_station(key, self.sweeps.stations.period / 4);
-            }
             Shift::None if rtt + NEWS < before.floor => self.uplink.suspect(),
             Shift::None => {}
             Shift::Suspected => {
@@ -436,18 +432,23 @@ impl Listed {
     fn handle_shift(&mut self, key: Key, old: Micros, new: Micros) {
         let station = self.stations.get_mut(&key).expect("it has just been sampled");
         (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
-        (station.flows, station.quickest_echo) = Default::default();
+        (station.flows, station.quickest_echo) =
+            (Flows::default(), station.quickest_echo.filter(|_| new < old));
         let (places, mut moved) = (station.places.clone(), 0);
-        for place in places {
-            let place = self.places.get_mut(&place).expect("a station lists only places that exist");
+        for key in places {
+            let place = self.places.get_mut(&key).expect("a station lists only places that exist");
             place.members.iter().for_each(|id| self.peers[id.index()].race.reopen());
             moved += place.members.len();
-            if new > old {
+            // Caps from a shorter route would hold its members late. The station's own samples may have missed that route.
+            if new > old || place.standing.credit.is_some_and(|credit| credit + NEWS < new) {
                 place.members.iter().for_each(|id| self.peers[id.index()].own = None);
-                // Caps from before the route grew would hold its members late.
-                (place.gateway, place.depth) = (Least::default(), None);
-                (place.flows, place.rivals) = Default::default();
+                place.rivals = Default::default();
                 place.way.iter_mut().for_each(|way| way.rtt = None);
+                if new > old {
+                    (place.gateway, place.depth, place.flows) = Default::default();
+                } else {
+                    self.renew_caps(key);
+                }
             }
         }
         if (new - old).abs() > NEWS {
@@ -470,10 +471,6 @@ impl Listed {
         if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
             self.begin_trace(key);
         }
-        if is_mute {
-            self.note_landmarks(key);
-        }
-        self.screen_place(key);
     }
 
     pub(super) fn handle_gateway(&mut self, key: Key, query: Query, heard: Option<Heard>) {
@@ -492,6 +489,8 @@ impl Listed {
         let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
         place.gateway.sample_or_rise(heard.rtt);
+        self.sample_gateway(key, heard.rtt);
+        let place = self.places.get_mut(&key).expect("it has just been found");
         place.heard_at = self.now;
         (place.by_echo, place.answered_echo) = (query.echo, Some(query.echo));
         let misses = place.misses;
@@ -506,7 +505,7 @@ impl Listed {
             self.trace_afresh(key);
         }
         self.notice_healing(query, misses);
-        self.check_if_behind(key, heard.rtt, has_fallen);
+        self.check_if_behind(key, has_fallen);
         match station {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
