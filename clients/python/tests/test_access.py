@@ -97,3 +97,11 @@ def test_a_certificate_must_be_trusted_and_name_the_host_and_a_reload_renews_it(
     assert_rejected("not valid for")
     node.certify("api")
     node.reload(lambda: node.page("/metrics", "metrics")[0] == 200)
+
+
+def test_a_websocket_client_that_reads_on_another_thread_always_gets_in(node: Secure) -> None:
+    for _ in range(5):
+        with node.stream("read") as socket:
+            hear(socket, "welcome")
+            # Only one handshake in 60 failed, but every one had the ticket that caused it.
+            assert not socket.socket.session.has_ticket

@@ -17,7 +17,11 @@ pub fn config(access: &Access) -> Arc<ServerConfig> {
     let builder =
         ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
     let builder = builder.with_safe_default_protocol_versions().expect("it has ciphers for both versions");
-    Arc::new(builder.with_no_client_auth().with_cert_resolver(Arc::new(access.clone())))
+    let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(access.clone()));
+    // A ticket comes just as a client sends its request. Python's `websockets` does the two on different threads, and
+    // then loses the request at times.
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
 }
 
 /// As with a bare socket, a short read or write means that the next must wait for an event.
