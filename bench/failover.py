@@ -28,6 +28,8 @@ FAULTS = {
     "node dies": (False, "kill 0", "restart 0"),
     "node hangs": (False, "pause 0", "resume 0"),
     "node is cut off": (False, "partition 0", "heal"),
+    "spare hangs": (False, "pause 1", "resume 1"),
+    "spare is cut off": (False, "partition 1", "heal"),
 }
 PYTHON_MAKER = """
 import sys, evencast
@@ -89,12 +91,16 @@ def trial(
     ]
     if options.python:
         command = [sys.executable, "-c", PYTHON_MAKER, name, firm, lease]
-    with evencast.Publisher(apis[0]) as publisher:
-        publisher.wait_ready()
+    for api in apis[:2]:
+        with evencast.Publisher(api) as publisher:
+            publisher.wait_ready()
     time.sleep(2)
     counts = {b"primary": 0, b"standby": 0}
     struck_ns, outcome, strike_after = 0, "", options.rate * random.uniform(2, 3)
-    with ExitStack() as stack, evencast.Tape(apis[1]) as tape:
+    with (
+        ExitStack() as stack,
+        evencast.Tape(apis[0 if "spare" in fault else 1]) as tape,
+    ):
         primary, until = (
             start(stack, command, "primary", options.rate),
             time.monotonic() + PATIENCE_S,

@@ -69,10 +69,15 @@ def test_an_order_whose_place_is_after_its_expiry_is_void_in_every_interface(slo
     batch = evencast.fetch_batch(venue.ids[0], live[3].sequence, venue.unix(2))
     assert evencast.verify_batch(batch, venue.directory / "venue.toml").orders[0].expires_ns == expires_ns
 
-    venue.kill(0)
-    venue.start(0)
-    venue.await_ready(0)
     with Publisher(venue.unix(0)) as publisher:
+        held_up = publisher.submit(b"held up", expires_in_s=TOO_SOON_S, timeout_s=60)
+        held_up.accepted()
+        venue.kill(0)
+        time.sleep(TOO_SOON_S)
+        venue.start(0)
+        with pytest.raises(Expired):
+            held_up.confirmed()
+        publisher.wait_ready(PATIENCE_S)
         assert publisher.publish(b"fresh", retry_of=receipts[1].id, expires_in_s=0) == numbers[1]
         with pytest.raises(Expired):
             publisher.publish(b"stale", retry_of=receipts[0].id, expires_in_s=600)

@@ -91,6 +91,15 @@ def test_quotes_that_were_held_up_do_not_follow_the_next_writers_cancel(venue):
         Writer("maker", venue.unix(1), standby=True, timeout_s=1)
 
 
+def test_a_retry_is_not_published_again_by_another_of_its_endpoints(venue):
+    assert run(venue, 0, "publish", "--id", "7", "once")[0] == 0
+    venue.kill(0)
+    nodes = f"{venue.unix(0)},{venue.unix(1)}"
+    with Publisher(nodes) as publisher, pytest.raises(evencast.OutcomeUnknown):
+        publisher.publish(b"once", retry_of=7)
+    assert subprocess.run([venue.binary, "publish", "--retry", "7", "once", "--api", nodes]).returncode == 3
+
+
 def test_nodes_of_two_firms_are_refused_at_once(venue, monkeypatch):
     monkeypatch.setattr(evencast._writer, "HASTE_S", PATIENCE_S)
     with pytest.raises(Rejected, match="not one firm's"):

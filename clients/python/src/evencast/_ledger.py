@@ -16,7 +16,7 @@ from ._events import Heartbeat, Refusal
 from ._pending import Pending, State
 
 # A node surely knows an id for this long. An older order is only asked after, and never published.
-_SAFE_RETRY_AGE_S = 150.0
+SAFE_RETRY_AGE_S = 150.0
 _DOUBTS_KEPT_S = 300.0
 # No attempt can have published an order that is refused so.
 _FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
@@ -120,6 +120,8 @@ class Ledger:
                 if order._expires_in_s < math.inf:
                     expires_ns = self._deadlines.at_node_ns(order._submitted + order._expires_in_s)
                     conditions = _conditions.encode(expires_ns + self._skew_ns)
+                    # Past its expiry, only an order that says that it is a retry is looked up.
+                    order._is_retry |= order._is_in_doubt
                 frames.append(
                     _wire.publish(
                         order.id, order._data, deadline_ns, run.is_begun, order._is_retry, conditions
@@ -206,4 +208,4 @@ class Ledger:
 
 def _take_by(order: Pending) -> float:
     """Until when the node may publish it."""
-    return min(order._deadline, order._submitted + min(order._expires_in_s, _SAFE_RETRY_AGE_S - order._age_s))
+    return min(order._deadline, order._submitted + min(order._expires_in_s, SAFE_RETRY_AGE_S - order._age_s))

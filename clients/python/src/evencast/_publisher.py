@@ -18,7 +18,7 @@ from typing import Self
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
-from ._ledger import Ledger
+from ._ledger import SAFE_RETRY_AGE_S, Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
 from ._tls import CaFile
 from ._turns import Turns
@@ -54,6 +54,8 @@ class Publisher:
         connection.send(steady())
         self._link: Connection | Attempt = connection
         self._venue = connection.welcome.venue
+        # With several nodes, a retry may go to another than its first attempt did, so it only asks.
+        self._least_retry_age_s = SAFE_RETRY_AGE_S if len(self._target.endpoints()) > 1 else 0.0
         self._ledger, self._tick_s = ledger, tick_s
         self._inbox: deque[Pending] = deque()
         # Orders whose `submit` has yet to return.
@@ -124,7 +126,7 @@ class Publisher:
             now=time.monotonic(),
             wall=time.time(),
             timeout_s=timeout_s,
-            age_s=0.0 if retry_of is None else _age_s(id),
+            age_s=0.0 if retry_of is None else max(_age_s(id), self._least_retry_age_s),
             expires_in_s=_checked_expiry(expires_in_s),
         )
         if self._is_closing:

@@ -48,6 +48,8 @@ class _Link:
     leave_at: float = math.inf
     is_of_firm: bool = False
     is_unfit: bool = False
+    is_healthy: bool = False
+    is_reading: bool = False
     deadlines: Deadlines | None = None
     skew_ns: int = 0
     # The last turn that it has been sent.
@@ -106,6 +108,9 @@ class Turns:
             link.began = now
             link.leave_at = now + _FIRST_PATIENCE_S * 2 ** min(self._fruitless_moves, _MOST_DOUBLINGS)
             self._fruitless_moves += 1
+        # A node that is catching up would have a new writer begin at an old block.
+        if not link.is_reading and (self._next_block is not None or link.is_healthy):
+            link.is_reading = True
             return _wire.writer(name, self._firm, self._next_block)
         if self.ended or self._next_block is None or not (link.is_of_firm and link.deadlines):
             return b""
@@ -169,7 +174,8 @@ class Turns:
                 if self.number is None and not link.is_of_firm:
                     self._end(OTHER_FIRM)
             case Health():
-                link.is_unfit |= message._is_unfit()
+                link.is_healthy = not message._is_unfit()
+                link.is_unfit |= not link.is_healthy
             case Heartbeat(time_ns):
                 link.deadlines = link.deadlines or Deadlines(now, time_ns)
                 link.deadlines.handle_heartbeat(now, time_ns)

@@ -10,7 +10,7 @@ use super::ids::tells_its_age;
 use super::submission::{Outcome, PublishError, Published, Submission};
 
 /// A node surely knows an id for this long. An older order is only asked after, and never published.
-const SAFE_RETRY_AGE: Duration = Duration::from_secs(150);
+pub const SAFE_RETRY_AGE: Duration = Duration::from_secs(150);
 /// The time that a spaced order must have left for its answer. A backlog of them would otherwise all leave at the very
 /// end of their timeouts, and end unknown.
 const ANSWER_TIME: Duration = Duration::from_secs(1);

@@ -207,6 +207,8 @@ impl Account for Ledger {
             if entry.state != State::Waiting || now >= entry.send_by() {
                 continue;
             }
+            // Past its expiry, only an order that says that it is a retry is looked up.
+            entry.submission.is_retry |= entry.is_in_doubt && entry.expires().is_some();
             let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
             self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
             let take_by = entry.take_by();

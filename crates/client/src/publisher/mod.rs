@@ -71,6 +71,8 @@ pub struct Publisher {
     entries: mpsc::UnboundedSender<Entry>,
     /// Bounds the channel and the ledger together.
     room: Arc<Semaphore>,
+    /// With several nodes, a retry may go to another than its first attempt did, so it counts as too old to publish.
+    least_retry_age: Duration,
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
     has_backlog: watch::Receiver<bool>,
@@ -97,6 +99,7 @@ impl Publisher {
                 break health;
             }
         };
+        ledger.handle_message(Instant::now(), &Message::Event(Event::Health(first_health)));
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
         let (held_by_out, held_by) = watch::channel(None);
@@ -115,6 +118,7 @@ impl Publisher {
         tokio::spawn(submitter.run(connection));
         Ok(Self {
             entries,
+            least_retry_age: if target.has_others() { entry::SAFE_RETRY_AGE } else { Duration::ZERO },
             room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)),
             health,
             held_by,
@@ -131,7 +135,8 @@ impl Publisher {
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, submission: Submission) -> Pending {
         let (id, now, wall) = (submission.id, Instant::now(), wall_clock());
-        let age = if submission.is_retry { ids::age(id, wall) } else { Duration::ZERO };
+        let age =
+            if submission.is_retry { ids::age(id, wall).max(self.least_retry_age) } else { Duration::ZERO };
         let room = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let ((on_accepted, accepted), (on_confirmed, confirmed)) = (oneshot::channel(), oneshot::channel());
         let waiter = Waiter { on_accepted: Some(on_accepted), on_confirmed, _room: room };

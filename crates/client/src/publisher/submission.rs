@@ -43,7 +43,8 @@ impl Submission {
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
-    /// one only learns its sequence number, provided that it is submitted within 90 s.
+    /// one only learns its sequence number, provided that it is submitted within 90 s. A publisher with several nodes
+    /// never publishes a retry.
     pub fn retry_of(self, id: OrderId) -> Self {
         Self { id, is_retry: true, ..self }
     }

@@ -56,6 +56,8 @@ struct Link {
     leave_at: Option<Instant>,
     is_of_firm: bool,
     is_unfit: bool,
+    is_healthy: bool,
+    is_reading: bool,
     time: NodeTime,
     /// How many of the open turns it has been sent.
     sent: usize,
@@ -254,10 +256,14 @@ impl Account for Turns {
         mut send: impl FnMut(Request),
     ) -> Option<Instant> {
         if self.link.began.is_none() {
-            send(Request::Writer { name: self.name, from: self.next_block.map(|next| (self.firm, next)) });
             let patience = FIRST_PATIENCE * (1 << self.fruitless_moves.min(MOST_DOUBLINGS));
             (self.link.began, self.link.leave_at) = (Some(now), Some(now + patience));
             self.fruitless_moves += 1;
+        }
+        // A node that is catching up would have a new writer begin at an old block.
+        if !self.link.is_reading && (self.next_block.is_some() || self.link.is_healthy) {
+            self.link.is_reading = true;
+            send(Request::Writer { name: self.name, from: self.next_block.map(|next| (self.firm, next)) });
         }
         let Some(since) = self.next_block.filter(|_| self.link.is_of_firm) else { return self.leave_at() };
         let clock = self.link.time.read(wall, now, &mut send)?;
@@ -330,7 +336,10 @@ impl Account for Turns {
             Message::Refused { id, reason } if reason != Refusal::OutOfTurn => {
                 self.handle_refusal(now, id, reason)
             }
-            Message::Event(Event::Health(health)) if health.is_unfit() => self.link.is_unfit = true,
+            Message::Event(Event::Health(health)) => {
+                self.link.is_healthy = !health.is_unfit();
+                self.link.is_unfit |= health.is_unfit();
+            }
             Message::Tape(TapeMessage::Taping { next }) => self.next_block = Some(next),
             Message::Tape(TapeMessage::Block(ref block)) => self.handle_block(now, block),
             Message::Tape(TapeMessage::TooOld { .. }) => self.give_up(WriterEnd::Lapsed),
