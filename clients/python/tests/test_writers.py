@@ -89,6 +89,10 @@ def test_quotes_that_were_held_up_do_not_follow_the_next_writers_cancel(venue):
     assert [(it.writer.name, it.writer.number) for it in signed if it.data] == [("maker", old.number)]
     with pytest.raises(TimeoutError):
         Writer("maker", venue.unix(1), standby=True, timeout_s=1)
+    code, [line] = run(
+        venue, 1, "publish", "--writer", "maker", "--standby", "--expires-in", "1", lines="old\n"
+    )
+    assert code == 1 and "not sent" in line
 
 
 def test_a_retry_is_not_published_again_by_another_of_its_endpoints(venue):
@@ -122,6 +126,14 @@ def test_a_standby_takes_over_once_the_tape_states_the_lapse(venue):
     assert [line.split()[-1] for line in lines] == ["quote", "maker", "next"]
     _, lines = run(venue, 2, "subscribe", "--from", "beginning", "--count", "2")
     assert sorted(line.split()[-1] for line in lines) == ["next", "quote"]
+
+
+def test_a_lease_outlasts_the_venues_auctions():
+    venue = Venue(1)
+    file = venue.directory / "venue.toml"
+    file.write_text(file.read_text().replace("[rules]", "[tape]\nauction_ms = 1000\n\n[rules]"))
+    with venue, Writer("maker", venue.unix(0)) as writer, Tape(venue.unix(0), start=writer.number) as tape:
+        assert next(iter(tape)).orders[0].writer.lease_ms == 3000
 
 
 def test_a_stock_websocket_client_is_a_writer(venue):

@@ -251,6 +251,7 @@ impl Driver {
         link.take_submissions(|id, order, Errand { is_retry, only_asks, conditions }| {
             let sequence = match is_retry.then(|| core.recall(id, order)).flatten() {
                 Some(known) => known?,
+                None if only_asks && !core.knows_its_orders() => return Err(Refusal::CatchingUp),
                 None if only_asks => return Err(Refusal::Expired),
                 None => core.submit_with(now, id, order, &conditions)?,
             };

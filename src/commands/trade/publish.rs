@@ -72,9 +72,9 @@ pub struct Args {
     #[arg(long, value_name = "NAME", conflicts_with_all = ["retry", "fail_fast"])]
     writer: Option<WriterName>,
     /// The writer lapses this long after the command has ended or lost its nodes
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "1", requires = "writer")]
+    #[arg(long, value_name = "SECONDS", value_parser = lease, default_value = "1", requires = "writer")]
     lease: Duration,
-    /// Fence nobody: wait until the name is free, and read no order before that
+    /// Fence nobody: wait until the name is free. A pipe's lines time out or expire meanwhile
     #[arg(long, requires = "writer")]
     standby: bool,
     /// Give up on an order at its first refusal
@@ -121,11 +121,40 @@ impl Args {
     /// The exit status of the orders that were sent, and what kept the rest from being sent.
     async fn publish(&self) -> anyhow::Result<(u8, anyhow::Result<()>)> {
         let deadline = Instant::now() + self.timeout();
-        let writer = self.open_writer().await?;
-        let publisher = match &writer {
-            Some(writer) => Publisher::clone(writer),
-            None => self.connect(deadline).await?,
+        let Some(name) = self.writer else {
+            return self.publish_by(self.connect(deadline).await?, deadline, std::future::pending()).await;
         };
+        let options = WriterOptions { lease: self.lease, standby: self.standby };
+        let (publisher, opening) =
+            self.node.explain(Writer::begin(self.node.target()?, name, options).await)?;
+        let opening = async {
+            let opened = timeout(if self.standby { Duration::MAX } else { self.timeout() }, opening).await;
+            let late = "the writer's opening did not reach the tape in time, and `evencast status` says why";
+            let writer = opened.ok().context(late)??;
+            let _ = writeln!(
+                io::stderr(),
+                "writing as {name}, number {}, of firm {}",
+                writer.number(),
+                writer.firm()
+            );
+            anyhow::Ok(writer)
+        };
+        // A producer's lines would go stale in the pipe, with their expiries yet to begin.
+        if self.order.is_none() && self.file.is_none() && has_producer() {
+            return self
+                .publish_by(publisher, deadline, async { Err(opening.await?.ended().await.into()) })
+                .await;
+        }
+        let writer = opening.await?;
+        self.publish_by(publisher, deadline, async { Err(writer.ended().await.into()) }).await
+    }
+
+    async fn publish_by(
+        &self,
+        publisher: Publisher,
+        deadline: Instant,
+        writers_end: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<(u8, anyhow::Result<()>)> {
         tokio::spawn(tell_why_orders_wait(publisher.held_by()));
         tokio::spawn(tell_why_orders_wait(publisher.turned_away()));
         let (submitted, pending) = mpsc::channel(MAX_UNREPORTED_ORDERS);
@@ -134,7 +163,7 @@ impl Args {
         let send = async {
             tokio::select! {
                 sent = self.send(&publisher, submitted, deadline) => sent,
-                Some(end) = async { Some(writer.as_ref()?.ended().await) } => Err(end.into()),
+                end = writers_end => end,
                 () = stop_sending.next() => Err(anyhow!("interrupted")),
             }
         };
@@ -144,25 +173,6 @@ impl Args {
 
     fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout.into())
-    }
-
-    async fn open_writer(&self) -> anyhow::Result<Option<Writer>> {
-        let Some(name) = self.writer else { return Ok(None) };
-        let opening = Writer::open(
-            self.node.target()?,
-            name,
-            WriterOptions { lease: self.lease, standby: self.standby },
-        );
-        let opened = timeout(if self.standby { Duration::MAX } else { self.timeout() }, opening).await;
-        let late = "the writer's opening did not reach the tape in time, and `evencast status` says why";
-        let writer = self.node.explain(opened.ok().context(late)?)?;
-        let _ = writeln!(
-            io::stderr(),
-            "writing as {name}, number {}, of firm {}",
-            writer.number(),
-            writer.firm()
-        );
-        Ok(Some(writer))
     }
 
     /// A retry waits for its node, since a restart is the usual cause of an unknown outcome.
@@ -305,6 +315,11 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
     let span = text.parse().ok().and_then(|it| Duration::try_from_secs_f64(it).ok());
     span.filter(|it| !it.is_zero() && *it <= Submission::MAX_EXPIRY)
         .ok_or("give seconds with no unit, such as 0.3, and at most a day")
+}
+
+fn lease(text: &str) -> anyhow::Result<Duration> {
+    let lease = seconds(text).map_err(anyhow::Error::msg)?;
+    Ok(WriterOptions { lease, standby: false }.check().map(|()| lease)?)
 }
 
 /// On a thread of its own, so that a reader that stalls holds up neither retries nor signals. The receiver hears

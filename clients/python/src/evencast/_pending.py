@@ -132,7 +132,11 @@ class Pending:
         """Why it ends, if it is given up now."""
         if not self._is_unsent():
             return OutcomeUnknown(self.id, self._refusal)
-        return Refused(self._refusal) if self._refusal else NotSent(cause or "the node could not be reached")
+        return (
+            Refused(self._refusal)
+            if self._refusal
+            else NotSent(cause or "the node could not be reached, or the order went stale first")
+        )
 
     def _accept(self, publisher: int, sequence: int) -> None:
         self.publisher = publisher

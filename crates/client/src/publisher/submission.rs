@@ -86,7 +86,7 @@ pub enum PublishError {
     #[error("refused: {0}")]
     Refused(Refusal),
     /// The order was not published, and never will be.
-    #[error("not sent: the node could not be reached")]
+    #[error("not sent: the node could not be reached, or the order went stale first")]
     NotSent,
     /// The order is on the tape, which marks it as void.
     #[error("expired: the tape has it as sequence {sequence}, but too late to count")]

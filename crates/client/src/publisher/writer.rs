@@ -22,6 +22,13 @@ pub struct WriterOptions {
     pub standby: bool,
 }
 
+impl WriterOptions {
+    pub fn check(&self) -> Result<(), WriterEnd> {
+        let fits = u16::try_from(self.lease.as_millis()).is_ok_and(|it| LEASES_MS.contains(&it));
+        fits.then_some(()).ok_or(WriterEnd::BadLease)
+    }
+}
+
 impl Default for WriterOptions {
     fn default() -> Self {
         Self { lease: Duration::from_secs(1), standby: false }
@@ -73,18 +80,29 @@ pub struct Writer {
 impl Writer {
     /// Waits, however long that takes, until the tape has given it the name. Dropping the future ends the attempt.
     pub async fn open(target: Target, name: WriterName, options: WriterOptions) -> Result<Self, Error> {
-        let lease_ms = u16::try_from(options.lease.as_millis()).ok().filter(|it| LEASES_MS.contains(it));
-        lease_ms.ok_or(WriterEnd::BadLease)?;
+        Self::begin(target, name, options).await?.1.await
+    }
+
+    /// Returns once it has a node, with the rest of [`open`](Self::open) to wait for. Orders that the publisher is given
+    /// meanwhile wait for the name, until their timeout or expiry.
+    pub async fn begin(
+        target: Target,
+        name: WriterName,
+        options: WriterOptions,
+    ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
+        options.check()?;
         let (target, (firm, auction)) = firm_of(target, name).await?;
         let options = WriterOptions { lease: options.lease.max(LEAST_AUCTIONS * auction), ..options };
         let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         let publisher = Publisher::start(target, turns).await?;
-        let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;
-        match first {
-            Standing::Open(number) => Ok(Self { publisher, firm, number, standing }),
-            Standing::Ended(end) => Err(end.into()),
-            Standing::Opening => unreachable!("that was waited out"),
-        }
+        Ok((publisher.clone(), async move {
+            let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;
+            match first {
+                Standing::Open(number) => Ok(Self { publisher, firm, number, standing }),
+                Standing::Ended(end) => Err(end.into()),
+                Standing::Opening => unreachable!("that was waited out"),
+            }
+        }))
     }
 
     pub fn firm(&self) -> NodeId {

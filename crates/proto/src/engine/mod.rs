@@ -279,6 +279,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.publisher.ids.recall(id, order)
     }
 
+    /// False after a start, until [`Self::recall`] can tell.
+    pub fn knows_its_orders(&self) -> bool {
+        self.publisher.is_open()
+    }
+
     fn signing(&mut self, now: Now) -> (&mut Publisher, Signing<'_, L>) {
         self.check_clock(now);
         let Self { publisher, context, streams, estimator, .. } = self;
