@@ -121,6 +121,7 @@ impl Peer {
             | Request::Steady
             | Request::Writer { .. }
             | Request::AskTime { .. }
+            | Request::Copy(_)
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());

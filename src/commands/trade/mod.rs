@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_client::{Endpoint, Target, Trust};
+use evencast_client::{Endpoint, Target};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -78,14 +78,12 @@ impl std::fmt::Display for Endpoints {
 
 impl NodeArgs {
     pub fn target(&self) -> anyhow::Result<Target> {
-        let credential = self.credential_file.as_deref().map(evencast_config::read_credential).transpose()?;
-        let trust = self.ca_file.as_ref().map(Trust::from_file).transpose()?.unwrap_or_default();
-        let node = |endpoint| Target {
-            credential: credential.clone(),
-            trust: trust.clone(),
-            ..Target::new(endpoint)
+        let node = |api| {
+            let (credential_file, ca_file) = (self.credential_file.clone(), self.ca_file.clone());
+            evencast_config::SourceConfig { api, credential_file, ca_file }.target()
         };
-        Ok(self.api.0.iter().cloned().map(node).reduce(Target::or).expect("there is an endpoint"))
+        let nodes = self.api.0.iter().cloned().map(node).collect::<Result<Vec<_>, _>>()?;
+        Ok(nodes.into_iter().reduce(Target::or).expect("there is an endpoint"))
     }
 
     fn explain<T>(&self, outcome: Result<T, evencast_client::Error>) -> anyhow::Result<T> {

@@ -12,7 +12,7 @@ use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTi
 use super::{Connection, Input, Phase};
 use crate::context::Context;
 use crate::http::{self, Route};
-use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
+use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
 use crate::room;
 use crate::steady::SteadyClock;
@@ -133,6 +133,17 @@ impl Connection {
         self.wants_body = wants_body;
         let tally = &context.tally;
         match route {
+            Route::Ask(Question::Node(Query::Peers | Query::Fairness | Query::Sites))
+            | Route::Batch { .. }
+                if context.is_archive =>
+            {
+                self.respond(
+                    http::NOT_FOUND,
+                    http::TEXT,
+                    &format!("Sorry: {}.\n", CloseReason::TapeOnly),
+                    context,
+                )
+            }
             Route::Ask(question) => {
                 context.questions.push(question);
                 self.enter(Phase::Asking(question), context.now);
@@ -196,6 +207,11 @@ impl Connection {
                 context.tally.connections_denied.add(1);
                 self.close(CloseReason::Forbidden, context);
             }
+            (Incoming::Request(Request::Subscribe { .. } | Request::Writer { .. }), _)
+                if context.is_archive =>
+            {
+                self.close(CloseReason::TapeOnly, context)
+            }
             (Incoming::Request(Request::Terms(terms)), _) => {
                 let is_retry = terms.is_retry && terms.conditions.writer.is_none();
                 (self.terms, self.has_sent_terms) = (Terms { is_retry, ..terms }, true);
@@ -209,11 +225,16 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
-            (Incoming::Request(Request::Tape { .. } | Request::Writer { .. }), _) if self.tape.is_some() => {
+            (Incoming::Request(Request::Tape { .. } | Request::Writer { .. } | Request::Copy(_)), _)
+                if self.tape.is_some() =>
+            {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
                 self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+            }
+            (Incoming::Request(Request::Copy(wanted)), _) => {
+                self.tape = Some(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::Writer { name, from }), _) => {
                 let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
@@ -354,7 +375,7 @@ impl Connection {
 /// A writer reads only its own orders.
 fn scope_to_read(request: &Request) -> Option<Scope> {
     match request {
-        Request::Subscribe { .. } | Request::Tape { .. } => Some(Scope::Read),
+        Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Some(Scope::Read),
         Request::Writer { .. } => Some(Scope::Publish),
         _ => None,
     }

@@ -4,13 +4,13 @@ use std::process::Command;
 
 use evencast_client::{
     CloseReason, Connection, Endpoint, Error, Message, PublishError, Publisher, Refusal, Request, Start,
-    Submission, Subscriber, Target, Trust,
+    Submission, Subscriber, Target, Trust, Wanted,
 };
 use evencast_config::{ApiConfig, Scope, Token, TokenHash};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Chain, Rig, handed_over, next_order};
+use crate::rig::{Chain, PATIENCE, Rig, handed_over, next_order};
 
 const CREDENTIAL: &str = "correct-horse-battery";
 
@@ -40,6 +40,30 @@ fn secure_rig() -> Rig {
     let endpoint = rig.core().link().endpoints()[0].clone();
     rig.target.endpoint = endpoint;
     rig
+}
+
+async fn end_of(mut connection: Connection) -> Error {
+    let ending = async {
+        loop {
+            if let Err(error) = connection.receive().await {
+                return error;
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, ending).await.expect("it stayed open")
+}
+
+#[tokio::test]
+async fn copying_the_tape_needs_the_scope_to_read() {
+    let rig = Rig::tcp(Some(CREDENTIAL));
+    let token = Token { name: "desk".into(), scopes: vec![Scope::Publish], sha256: TokenHash::of("desk") };
+    rig.settings.access.admit_only(CREDENTIAL, &[token]);
+    for wanted in [Wanted::Entries { from: 0 }, Wanted::Checkpoint { after: 0 }, Wanted::Rosters] {
+        let (mut connection, _) =
+            Connection::open(&rig.target.clone().with_credential("desk")).await.unwrap();
+        connection.send(&Request::Copy(wanted));
+        assert!(matches!(end_of(connection).await, Error::Closed(CloseReason::Forbidden)));
+    }
 }
 
 #[tokio::test]
@@ -106,11 +130,6 @@ async fn a_connection_lasts_only_while_its_token_allows_what_it_does() {
     assert_eq!(rig.core().link().subscribers(), 1);
 
     allow(&[Scope::Publish]);
-    let end = loop {
-        if let Err(error) = reader.receive().await {
-            break error;
-        }
-    };
-    assert!(matches!(end, Error::Closed(CloseReason::Forbidden)));
+    assert!(matches!(end_of(reader).await, Error::Closed(CloseReason::Forbidden)));
     assert!(publisher.publish("still allowed").await.is_ok());
 }

@@ -7,6 +7,8 @@
 //! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand. `HELD=20` has routers hold back
 //! twenty in a hundred and hosts stall, and `AFTER=10` judges a venue ten seconds after it is fair.
 
+mod cables;
+mod count;
 mod dice;
 mod network;
 mod one_lan;
@@ -21,7 +23,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use evencast_distance::packet::parse_reply;
-use evencast_distance::{Estimator, Output, Readiness};
+use evencast_distance::{Cause, Estimator, Output, Readiness};
 use evencast_routers::{
     Layout, MachineId, PORT, Plan, Reading, Recipe, World, asymmetry, path, signers, stated_link,
 };
@@ -350,8 +352,15 @@ fn misses_by(
         let honest = roster.ids().iter().filter(|id| world.members[id.index()].trick.is_none());
         let troubles: BTreeSet<_> = honest.filter_map(|id| nodes[id.index()].trouble()).collect();
         let pairs = nodes.iter().enumerate().flat_map(|from| roster.ids().iter().map(move |&to| (from, to)));
+        let is_untimed = |node: &Distances, to| {
+            node.one_way(to).is_none()
+                || matches!(
+                    node.verdict(to).cause,
+                    Some(Cause::Waiting | Cause::AnchorSilent | Cause::Silent)
+                )
+        };
         let mut untimed = pairs.filter(|((from, node), to)| {
-            *from != to.index() && world.members[*from].trick.is_none() && node.one_way(*to).is_none()
+            *from != to.index() && world.members[*from].trick.is_none() && is_untimed(node, *to)
         });
         let untimed = untimed.next().map(|((from, node), to)| {
             let way = sketch(plan, world.members[from].host, world.members[to.index()].host);
@@ -408,14 +417,15 @@ fn misses_by(
     (misses, started)
 }
 
-/// Every miss in the venues of `seeds`, as a line, and how long each venue took to start.
-fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) {
+/// What `run` gives for each venue of `seeds` that `ONLY` picks.
+fn in_each_venue<T: Send>(
+    seeds: RangeInclusive<u64>,
+    modes: &[Mode],
+    run: impl Fn(u64, usize, Mode) -> T + Sync,
+) -> BTreeMap<(u64, usize, Mode), T> {
     let only = std::env::var("ONLY").ok();
-    let venues = seeds.flat_map(|seed| {
-        [8, 20].map(|members| {
-            [Mode::Open, Mode::Pinned, Mode::Listed, Mode::Unequal].map(|it| (seed, members, it))
-        })
-    });
+    let venues =
+        seeds.flat_map(|seed| [8, 20].map(|members| modes.iter().map(move |&it| (seed, members, it))));
     let is_picked = |&(_, members, mode): &(u64, usize, Mode)| {
         only.as_ref().is_none_or(|only| format!("{members} {mode:?}").contains(only))
     };
@@ -426,14 +436,20 @@ fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) 
         for _ in 0..THREADS {
             scope.spawn(|| {
                 while let Some(venue @ (seed, members, mode)) = next() {
-                    let result = misses(seed, members, mode);
+                    let result = run(seed, members, mode);
                     results.lock().unwrap().insert(venue, result);
                 }
             });
         }
     });
+    results.into_inner().unwrap()
+}
+
+/// Every miss in the venues of `seeds`, as a line, and how long each venue took to start.
+fn rehearse(seeds: RangeInclusive<u64>) -> (Vec<String>, Vec<Option<Duration>>) {
     let (mut lines, mut starts) = (Vec::new(), Vec::new());
-    for ((seed, members, mode), (misses, started)) in results.into_inner().unwrap() {
+    let modes = [Mode::Open, Mode::Pinned, Mode::Listed, Mode::Unequal];
+    for ((seed, members, mode), (misses, started)) in in_each_venue(seeds, &modes, misses) {
         lines.extend(misses.iter().map(|miss| format!("{seed} {members} {mode:?}: {miss}")));
         starts.push(started);
     }
@@ -478,6 +494,13 @@ fn listed_venues_with_slower_branches_are_fair() {
         assert!(recipe.draw().shapes.contains(&"unequal ECMP"));
         assert_fair(&recipe);
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug 40.1")]
+fn a_listed_venue_with_five_sites_behind_silent_hops_is_fair_in_half_a_minute() {
+    let misses = misses(1030, 20, Mode::Listed).0;
+    assert!(!misses.iter().any(|it| it.starts_with("slow")), "open bug 40.1: {misses:#?}");
 }
 
 #[test]
@@ -556,11 +579,10 @@ fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_liar_that_floods_its_own_router_gains_nothing_by_a_slower_cable() {
     let mut gains = misses(9085, 20, Mode::Unequal).0;
     gains.retain(|it| it.starts_with("gain"));
-    assert!(gains.is_empty(), "open bug 5.7: {gains:#?}");
+    assert!(gains.is_empty(), "{gains:#?}");
 }
 
 /// Lateness is left out, since each of these venues has other shapes too.
