@@ -176,7 +176,8 @@ impl Batch {
         let mut orders = bytes.get(BATCH_OVERHEAD_BYTES..)?;
         let mut has_writers = false;
         for _ in 0..header.count {
-            has_writers |= next_order(&mut orders, Sequence::ZERO)?.conditions.writer.is_some();
+            let (_, conditions, _) = next_order(&mut orders)?;
+            has_writers |= !conditions.is_empty() && conditions_of(conditions).writer.is_some();
         }
         orders.is_empty().then_some(Self { header, has_writers, bytes })
     }
@@ -196,7 +197,11 @@ impl Batch {
 
     pub fn orders(&self) -> impl Iterator<Item = Order<'_>> {
         let mut rest = &self.bytes[BATCH_OVERHEAD_BYTES..];
-        (self.header.first.0..).map(Sequence).map_while(move |sequence| next_order(&mut rest, sequence))
+        (self.header.first.0..).map(Sequence).map_while(move |sequence| {
+            let (id, conditions, bytes) = next_order(&mut rest)?;
+            let conditions = if conditions.is_empty() { Conditions::NONE } else { conditions_of(conditions) };
+            Some(Order { sequence, id, conditions, bytes })
+        })
     }
 
     /// The same batch under another signature. Its hash, and so its place in the chain, stay.
@@ -217,14 +222,26 @@ impl Batch {
     }
 }
 
+/// Its id, its conditions as they are encoded, and its bytes.
 #[inline]
-fn next_order<'a>(bytes: &mut &'a [u8], sequence: Sequence) -> Option<Order<'a>> {
+fn next_order<'a>(bytes: &mut &'a [u8]) -> Option<(OrderId, &'a [u8], &'a [u8])> {
     let id = OrderId(bytes.try_get_u128_le().ok()?);
     let word = bytes.try_get_u16_le().ok()?;
-    let conditions = if word & CONDITIONAL == 0 { Conditions::NONE } else { Conditions::decode(bytes)? };
+    let conditions = if word & CONDITIONAL == 0 { &[] } else { bytes.split_off(..conditions_end(bytes)?)? };
     let length = usize::from(word & !CONDITIONAL);
     let order = bytes.split_off(..length).filter(|_| length <= MAX_ORDER_BYTES)?;
-    Some(Order { sequence, id, conditions, bytes: order })
+    Some((id, conditions, order))
+}
+
+#[cold]
+fn conditions_end(bytes: &[u8]) -> Option<usize> {
+    let mut rest = bytes;
+    Conditions::decode(&mut rest).map(|_| bytes.len() - rest.len())
+}
+
+#[cold]
+fn conditions_of(mut bytes: &[u8]) -> Conditions {
+    Conditions::decode(&mut bytes).expect("their end was found so")
 }
 
 /// The orders of a batch that is not yet signed.
