@@ -48,15 +48,16 @@ class Archive:
         return f"unix:{self.folder}.sock"
 
     @contextmanager
-    def following(self, source: str, venue_file: Path) -> Iterator[None]:
+    def following(self, source: str, venue_file: Path) -> Iterator[int]:
+        """Gives the id of its process."""
         (config := self.folder.with_suffix(".toml")).write_text(
             f'version = 1\nvenue_file = "{venue_file}"\ndata_dir = "{self.folder}"\n'
             f'[[source]]\napi = "{source}"\n[api]\nlisten = ["{self.api}"]\n'
         )
-        with running(self.binary, "archive", "--config", config):
+        with running(self.binary, "archive", "--config", config) as process:
             while not self.status():
                 time.sleep(0.05)
-            yield
+            yield process.pid
 
     def status(self) -> Any:
         command = [str(self.binary), "status", "--json", "--api", self.api]
@@ -137,6 +138,16 @@ def by_command(archive: Archive, last: int) -> int:
     )
 
 
+def clocks(archive: int) -> tuple[float, float, float]:
+    """The time, and the seconds for which the clients and the archive have run."""
+    threads = Path(f"/proc/{archive}/task").glob("*/schedstat")
+    return (
+        time.monotonic(),
+        sum(os.times()[:4]),
+        sum(int(it.read_text().split()[0]) for it in threads) / 1e9,
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
@@ -156,15 +167,24 @@ def main() -> None:
             f"{orders} orders in {last + 1} blocks, at {size / orders:.0f} bytes an order"
         )
         venue_file = first.folder / "rosters.toml"
-        with first.following(copy.api, venue_file):
+        with first.following(copy.api, venue_file) as process:
             for read in by_rust, by_python, by_websocket, by_command:
-                rates = []
+                runs = []
                 for _ in range(RUNS):
                     first.drop_from_cache()
-                    began = time.monotonic()
+                    before = clocks(process)
                     assert read(first, last) == orders
-                    rates.append(f"{orders / (time.monotonic() - began) / 1e6:.2f}")
-                print(f"{read.__name__:13}", *rates, "million orders/s", flush=True)
+                    runs.append(
+                        [
+                            (now - then) / orders * 1e6
+                            for now, then in zip(clocks(process), before, strict=True)
+                        ]
+                    )
+                rates = " ".join(f"{1 / run[0]:.2f}" for run in runs)
+                _, client, archive = map(max, *runs)
+                print(
+                    f"{read.__name__:13} {rates} million orders/s; us of CPU for each: client {client:.2f}, archive {archive:.2f}"
+                )
             began = time.monotonic()
             with copy.following(first.api, venue_file):
                 while copy.status()["next"] <= last:
