@@ -1,5 +1,6 @@
 //! `evencast tape`: the venue's orders in their final sequence, and the proof of a block.
 
+use std::borrow::Cow;
 use std::fmt::Write as _;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -115,11 +116,21 @@ fn lines(block: &Block) -> String {
         .iter()
         .map(|it| format!("{} {} {} lapsed {}\n", block.number, it.firm, it.number, it.name));
     shown(block).fold(lapses.collect::<Vec<_>>().concat(), |mut text, order| {
-        let (timing, bytes) = (if order.late { "late" } else { "on_time" }, order.bytes.escape_ascii());
+        let (timing, bytes) = (if order.late { "late" } else { "on_time" }, escaped(&order.bytes));
         let timing = order.void.map_or_else(|| timing.into(), |void| void.to_string());
         let _ = writeln!(text, "{} {} {} {timing} {bytes}", block.number, order.publisher, order.sequence);
         text
     })
+}
+
+/// `escape_ascii` would take most of a replay's time. This check never stops early, so it takes many bytes at once.
+fn escaped(bytes: &[u8]) -> Cow<'_, str> {
+    let is_plain =
+        |byte: u8| matches!(byte, b' '..=b'~') & (byte != b'"') & (byte != b'\'') & (byte != b'\\');
+    match str::from_utf8(bytes) {
+        Ok(text) if bytes.iter().fold(true, |all, &byte| all & is_plain(byte)) => text.into(),
+        _ => bytes.escape_ascii().to_string().into(),
+    }
 }
 
 /// What `evencast verify` prints for the proof of a block, and whether its clerks are still in office.
@@ -144,4 +155,11 @@ pub fn verify(text: &str, roster: &Roster, as_of: u32, is_json: bool) -> anyhow:
         format!("{heading}{}\n{}", doubt.unwrap_or_default(), lines(&block)).trim_end_matches('\n').into(),
         holds,
     ))
+}
+
+#[test]
+fn no_byte_that_needs_an_escape_goes_without() {
+    for byte in 0..=u8::MAX {
+        assert_eq!(escaped(&[b'a', byte]), [b'a', byte].escape_ascii().to_string());
+    }
 }

@@ -93,12 +93,7 @@ def decode(kind: int, body: bytes) -> TapeMessage:
             return Taping(number) if kind == _TAPING else TapeStopped(number)
         return Lacking(number if kind == _TOO_OLD else None)
     number, end_ns, hash, parent, roster, has_more, count = _BLOCK_HEAD.unpack_from(body)
-    orders, at = [], _BLOCK_HEAD.size
-    for _ in range(count):
-        publisher, sequence, id, instant_ns, time_ns, late, length = _ORDER_HEAD.unpack_from(body, at)
-        at += _ORDER_HEAD.size + length
-        data = body[at - length : at]
-        orders.append(TapeOrder(publisher, sequence, int.from_bytes(id), instant_ns, time_ns, late, data))
+    orders, at = _decode_orders(body, _BLOCK_HEAD.size, count)
     lapsed, (count,), at = [], struct.unpack_from("<I", body, at), at + 4
     for _ in range(count):
         firm, writer = _LAPSE.unpack_from(body, at)
@@ -113,3 +108,18 @@ def decode(kind: int, body: bytes) -> TapeMessage:
     if at > len(body):
         raise ValueError("a block is cut short")
     return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders, lapsed), has_more)
+
+
+def _decode_orders(body: bytes, at: int, count: int) -> tuple[list[TapeOrder], int]:
+    """Also gives where they end. A replay spends its time here, so it saves the call of `__init__`."""
+    orders, new, from_bytes = [], object.__new__, int.from_bytes
+    unpack, head_bytes = _ORDER_HEAD.unpack_from, _ORDER_HEAD.size
+    for _ in range(count):
+        it = new(TapeOrder)
+        it.publisher, it.sequence, id, it.instant_ns, it.time_ns, it.late, length = unpack(body, at)
+        start = at + head_bytes
+        at = start + length
+        it.id, it.data = from_bytes(id), body[start:at]
+        it.void = it.expires_ns = it.firm = it.writer = None
+        orders.append(it)
+    return orders, at
