@@ -1,0 +1,39 @@
+# The archive
+
+## The problem
+
+A node keeps a quarter of its log's size for the tape, which is under an hour at the peak, and nothing kept more. An engine that had been away for longer needed another firm's snapshot, and had to trust it.
+An auditor could not read the tape at all without becoming a member.
+
+## What it copies
+
+| Option | Verdict |
+|---|---|
+| The blocks that clients get | They have no certificates, so the archive would have to trust its source, and could give no proofs. |
+| One proof for each block, over HTTP | It needs no new frames. But it is a request every 50 ms, and a proof is checked alone, without asking whether its clerks were in office. |
+| The notes between replicas, over UDP | Those need a session, and so a member's key. |
+| **The node's stored entries, on the client's binary stream** | Chosen. Tokens, TLS and push come with it, and an archive can be another's source. |
+
+So the archive has the node's block files, its `Ledger::append` and its API server. The writers' marks were built at the same time, and needed no line in the archive, since the server works them out from the stored entry.
+
+The server expects a log. Making that optional would have touched every path of subscriptions and retries, so an archive gives it an empty one, and turns subscribers away at the door.
+
+## Rosters
+
+Certificates are checked against the roster, and an archive hears no gossip. When a block names a roster that it lacks, it asks its source for the venue file, and takes from that only what its own last roster's signers have signed.
+A node also polls the members before it believes a roster, which guards against signers' old keys. An archive cannot, and the manual says so.
+
+## When no source has the next block
+
+Waiting looks safest, but the sources go on dropping blocks meanwhile, so it loses more. The archive goes on from the earliest checkpoint that it can believe, and lists the blocks between as missing. A second task fetches them
+from any source that comes to have them, and mends damaged files the same way.
+
+A new archive is the exception. It will never ask for what came before its first block, so it hears every source before it chooses one.
+
+A node's tape gives way to a full disk by dropping its oldest file. Reusing the files as they were would have made an archive do that too, so it opens them in a mode that never deletes.
+
+## Limits
+
+- Damage is found only when a reader meets it. Reading the tape from its first block checks every file.
+- It keeps a block's bytes as the node does, with no compression.
+- One thread serves all readers, and reads the disk for them.
