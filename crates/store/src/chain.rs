@@ -80,7 +80,22 @@ impl Shared {
         end: Sequence,
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
-        let Some(head) = self.head(publisher) else { return Ok(()) };
+        let mut from = Some(end);
+        // Damage can take thousands of batches in a row whose ends are known, so this must not recurse.
+        while let Some(end) = from {
+            from = self.visit_back_from(publisher, end, visit)?;
+        }
+        Ok(())
+    }
+
+    /// If `end` is in a gap, it visits nothing, and returns the end to try next.
+    fn visit_back_from(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Option<Sequence>, Unreadable> {
+        let Some(head) = self.head(publisher) else { return Ok(None) };
         let end = end.min(self.rewound_to(publisher));
         let sought = end.min(head.header().end()) - 1;
         let top = match self.at_hand(publisher, sought)?.into_iter().next() {
@@ -96,7 +111,7 @@ impl Shared {
             }
         }
         let before_gap = is_in_gap.then(|| self.state.lock().index.chains[&publisher].known_end_before(end));
-        before_gap.flatten().map_or(Ok(()), |end| self.visit_chain_back(publisher, end, visit))
+        Ok(before_gap.flatten())
     }
 
     /// The same, over just the batches that `visit_chain` shows.

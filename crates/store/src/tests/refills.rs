@@ -32,6 +32,26 @@ fn a_refilled_gap_is_given_to_peers_and_to_replays_and_holds_up_neither() {
 }
 
 #[test]
+fn a_read_backwards_passes_thousands_of_refills_that_damage_has_taken() {
+    let (whole, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut script = Script::default();
+    script.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 1, 10_000);
+    let (batches, mut log) = (script.chain(PEER), open(dir.path(), AMPLE_BYTES));
+    [0, 9_999].into_iter().for_each(|it| log.append(script.records[it].clone()));
+    batches[1..9_999].iter().rev().for_each(|it| log.fill(it.clone(), WallTime::ZERO));
+    drop(log);
+    let (mut log, segment) = (open(dir.path(), AMPLE_BYTES), &segment_files(dir.path())[0]);
+    let mut bytes = fs::read(segment).unwrap();
+    bytes[2000..].fill(0);
+    fs::write(segment, bytes).unwrap();
+    let end = batches[9_900].header().end();
+    while log.read_back(PEER, end, &mut |_| ControlFlow::Break(())).is_err() {
+        answer_holes(&mut log, &Script::default());
+    }
+    assert!(chain_back(&log, PEER, end) == batches[..1]);
+}
+
+#[test]
 fn the_log_says_where_its_unconfirmed_own_batches_begin() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
