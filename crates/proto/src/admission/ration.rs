@@ -155,6 +155,11 @@ impl Rationer {
         }
     }
 
+    /// Batches keep waiting for longer than the target, though perhaps not yet for long enough to begin a ration.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.strain > 0.0 && now < self.last.1 + LONGEST_TICK
+    }
+
     /// The wait by which rations are now cut, or zero if there are none.
     pub fn pressure(&self) -> Duration {
         if self.ranked.is_empty() { Duration::ZERO } else { self.usual_wait.max(TARGET_WAIT / 2) }
@@ -237,6 +242,15 @@ mod tests {
         play(&mut rationer, 9000..9010, 3000);
         play(&mut rationer, 9010..9100, 0);
         assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
+    }
+
+    #[test]
+    fn only_waits_past_the_target_are_a_strain_and_it_ends_with_the_flow() {
+        let mut rationer = Rationer::default();
+        play(&mut rationer, 5000..6000, 14);
+        assert!(!rationer.is_strained(at(6000)));
+        play(&mut rationer, 6000..6010, 30);
+        assert!(rationer.is_strained(at(6010)) && !rationer.is_strained(at(6300)));
     }
 
     #[test]

@@ -412,8 +412,8 @@ impl Publisher {
             Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         let receipt = batch.receipt();
-        // A node that is behind does without notices, as its peers most likely are too. Its orders are then late.
-        if context.lag.is_zero() {
+        // An overloaded venue does without notices, and its orders are then late. journal/one-hold.md compares the rules.
+        if !self.throttle.is_rationed() && !context.rationer.is_strained(now.mono) {
             self.hold.announce::<S>(*now, context, &receipt, &self.secret);
         }
         self.tip = receipt.place();

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use evencast_proto::Production;
 use evencast_proto::notice::Notice;
 use evencast_proto::wire::Frame;
+use evencast_proto::{MAX_DATAGRAM_BYTES, Production};
 use evencast_types::Now;
 
 use crate::net::{Net, id, ms};
@@ -72,6 +72,21 @@ fn every_clerk_and_nobody_else_has_a_signed_notice_ten_milliseconds_ahead() {
             );
         }
     }
+}
+
+#[test]
+fn a_publisher_whose_datagrams_wait_ten_milliseconds_still_gives_notice() {
+    let mut net = holding();
+    let (now, frames) = (net.clock(2), Frame::Unfollow {}.to_bytes());
+    while !net.core(2).is_behind() {
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        let (_, length) = net.core(1).seal(id(2), &frames, &mut datagram).unwrap();
+        net.core(2).handle_datagram(Now { mono: now.mono - ms(10), ..now }, &mut datagram[..length]);
+        net.core(2).poll_output(now);
+    }
+    net.submit(2, 1, b"buy").unwrap();
+    net.run(ms(400));
+    assert!(!notices(&mut net, 0).is_empty());
 }
 
 #[test]
