@@ -41,9 +41,17 @@ fn parent_of(batch: &Batch) -> Row {
     Row { publisher: header.publisher, end: header.previous.end, hash: header.previous.hash }
 }
 
+/// Removes the batches of proposals that end within the first `blocks`.
+fn remove_saved(store: &Store, blocks: u64) {
+    for name in store.names(FOLDER).iter().take_while(|it| it[..8] <= blocks.to_be_bytes()[..]) {
+        store.remove(FOLDER, name);
+    }
+}
+
 impl Shelf {
-    /// Puts the batches that were voted for back on the desk.
-    pub fn open(store: Store, desk: &mut Desk, now: WallTime) -> Self {
+    /// Puts the batches that were voted for back on the desk, unless the node has `stored` their blocks.
+    pub fn open(store: Store, stored: u64, desk: &mut Desk, now: WallTime) -> Self {
+        remove_saved(&store, stored);
         for name in store.names(FOLDER) {
             let saved: Vec<Bytes> = store.get(FOLDER, &name).and_then(|it| decode(&it)).unwrap_or_default();
             for batch in saved.into_iter().filter_map(Batch::decode) {
@@ -102,9 +110,7 @@ impl Shelf {
         {
             rows.iter().for_each(|row| drop(self.finals.remove(row)));
         }
-        for name in self.store.names(FOLDER).iter().take_while(|it| it[..8] <= blocks.to_be_bytes()[..]) {
-            self.store.remove(FOLDER, name);
-        }
+        remove_saved(&self.store, blocks);
     }
 
     /// Keeps the batch if it is final and was missing.

@@ -5,6 +5,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+/// The next draft keeps this much room, so that a file that a burst has swollen can shrink on a disk that is full.
+const SPARE_BYTES: u32 = 1 << 20;
+
 pub trait Disk {
     /// None if there is no file.
     fn read(&mut self) -> io::Result<Option<Vec<u8>>>;
@@ -45,11 +48,13 @@ impl Disk for FileDisk {
         fs::create_dir_all(&self.directory)?;
         let path = self.directory.join(Self::NAME);
         let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(bytes)?;
+        let mut file = File::options().write(true).create(true).truncate(false).open(&draft)?;
+        file.write_all(bytes).inspect_err(|_| drop(file.set_len(SPARE_BYTES.into())))?;
+        file.set_len(bytes.len() as u64)?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
+        fs::rename(&draft, path)?;
         File::open(&self.directory)?.sync_all()?;
+        let _ = File::create(draft).map(|it| nix::fcntl::posix_fallocate(it, 0, SPARE_BYTES.into()));
         self.file = Some(file);
         Ok(())
     }
