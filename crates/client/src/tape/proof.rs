@@ -13,7 +13,15 @@ impl BlockProof {
 
     /// Asks a node for it. It blocks.
     pub fn fetch(target: &Target, number: u64) -> Result<Self, EvidenceError> {
-        let response = http::get(target, &format!("/v1/block/{number}"))?;
+        let response = loop {
+            match http::get(target, &format!("/v1/block/{number}"))? {
+                // The node does not show the block yet, and a reader of the tape would wait for it too.
+                http::Response { status: 202, .. } => {
+                    std::thread::sleep(std::time::Duration::from_millis(100))
+                }
+                response => break response,
+            }
+        };
         let proof = Self::parse(&response.body).filter(|_| response.status == 200);
         proof.ok_or_else(|| EvidenceError::Declined(response.body.trim().into()))
     }
@@ -28,5 +36,28 @@ impl BlockProof {
 impl std::fmt::Display for BlockProof {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{}{}", Self::HEADING, BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::Endpoint;
+
+    #[test]
+    fn a_proof_waits_for_a_block_that_its_node_is_still_fetching() {
+        let (node, proof) = (TcpListener::bind("127.0.0.1:0").unwrap(), BlockProof(vec![7]));
+        let target = Target::new(Endpoint::Tcp(node.local_addr().unwrap()));
+        let answers = ["202 Accepted\r\n\r\nstill fetching".to_owned(), format!("200 OK\r\n\r\n{proof}")];
+        std::thread::spawn(move || {
+            for (answer, mut client) in answers.into_iter().zip(node.incoming().map(Result::unwrap)) {
+                BufReader::new(&client).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(client, "HTTP/1.1 {answer}").unwrap();
+            }
+        });
+        assert_eq!(BlockProof::fetch(&target, 1).unwrap().0, proof.0);
     }
 }
