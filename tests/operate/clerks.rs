@@ -135,7 +135,9 @@ fn the_only_clerk_shows_and_confirms_a_block_only_once_another_member_has_it() {
     let next = || venue.status("a")["tape"]["next"].as_u64().unwrap();
     let alone = next();
     wait_until(|| next() > alone);
-    assert!(venue.fails(&format!("tape --api unix:a.sock --proof {alone}")).contains("has only come to"));
+    let asked = evencast_client::http::get(&venue.target("a"), &format!("/v1/block/{alone}")).unwrap();
+    assert!(asked.status == 202 && asked.body.contains("waits for its second copy"), "{asked:?}");
+    wait_until(|| venue.status("a")["tape"]["stopped_because"].to_string().contains("second member's disk"));
     venue.signal("b", "CONT");
     venue.wait_until_healthy("a");
     venue.ok("publish --api unix:a.sock --timeout 60 after");

@@ -31,6 +31,8 @@ const MAGIC: [u8; 8] = *b"EVCTAPE\x01";
 const DRAFT: &str = "draft";
 /// Has the blocks that are awaited. Without it they only count as damaged, so it is never synced.
 const AWAITED: &str = "awaited";
+/// It keeps room for a checkpoint on a full disk. The clerk's file cannot shrink until the tape has passed its batches.
+const SPARE: &str = "spare";
 const HEADER_BYTES: usize = 32;
 /// Old segments whose records' places are kept in memory.
 const INDEXED_SEGMENTS: usize = 4;
@@ -97,6 +99,10 @@ impl Found {
             return Err(damaged());
         }
         Ok(bytes.into())
+    }
+
+    pub(crate) fn entry(&self) -> io::Result<Entry> {
+        Entry::decode(self.read()?).ok_or_else(damaged)
     }
 
     /// For a peer, who checks it against the certificate.
@@ -173,7 +179,7 @@ struct Contents {
     /// Blocks that the node has leapt over, and is fetching now.
     awaited: Range<u64>,
     /// The first block that only peers may have as yet.
-    withheld: Option<u64>,
+    withheld: u64,
     /// A block that a reader could not read.
     damaged: Option<u64>,
     /// When the last block ended, and when it came.
@@ -201,8 +207,13 @@ pub struct Reader {
 impl Reader {
     /// It is empty until an [`Archive`] has been opened on it.
     pub fn new(dir: &Path, now: Instant) -> Self {
-        let contents = Contents { ended_at: now, grown_at: now, ..Contents::default() };
+        let contents = Contents { ended_at: now, grown_at: now, withheld: u64::MAX, ..Contents::default() };
         Self { dir: dir.into(), contents: Arc::new(Mutex::new(contents)) }
+    }
+
+    /// Keeps [`Self::entry`] from giving that block and later ones.
+    pub(crate) fn withhold(&self, first: u64) {
+        self.lock().withheld = first;
     }
 
     pub fn is_open(&self) -> bool {
@@ -229,16 +240,11 @@ impl Reader {
         if !self.has_come(number) {
             return Err(ReadError::NotYet);
         }
-        let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
+        let entry = self.find(number).and_then(|it| Ok(it.entry()?));
         if let Err(ReadError::Unreadable(_)) = entry {
             self.lock().damaged = Some(number);
         }
         entry
-    }
-
-    /// Keeps [`Self::entry`] from giving that block and later ones. True if that is a change.
-    pub fn withhold(&self, first: Option<u64>) -> bool {
-        std::mem::replace(&mut self.lock().withheld, first) != first
     }
 
     /// Whether [`Self::entry`] gives the block, or a lasting error.
@@ -255,7 +261,7 @@ impl Reader {
     /// The first block that [`Self::entry`] does not give yet.
     pub fn shown_end(&self) -> u64 {
         let end = self.numbers().end;
-        self.lock().withheld.map_or(end, |it| it.min(end))
+        self.lock().withheld.min(end)
     }
 
     /// The blocks that it holds.
@@ -458,8 +464,14 @@ impl Archive {
     /// Gives up every block, and goes on from `first`.
     pub fn begin_again(&mut self, first: u64, base: &[u8]) -> io::Result<()> {
         self.retire(0)?;
+        remove(&self.reader.dir.join(SPARE))?;
         self.begin_segment(first, base)?;
-        self.retire(0)
+        self.retire(0).map(|()| self.keep_spare(base))
+    }
+
+    /// Keeps room for a checkpoint like this one, as far as there is any.
+    pub fn keep_spare(&self, base: &[u8]) {
+        let _ = fs::write(self.reader.dir.join(SPARE), vec![0; 2 * base.len() + (16 << 10)]);
     }
 
     /// If `first` does not follow the last block, those in between count as damaged.

@@ -33,6 +33,7 @@ pub struct VenueTime {
     asked_all: Instant,
     asked_some: Instant,
     offset_ns: i64,
+    is_known: bool,
 }
 
 impl VenueTime {
@@ -68,6 +69,11 @@ impl VenueTime {
         }
     }
 
+    /// Whether most clerks have been heard since the start.
+    pub fn is_known(&self) -> bool {
+        self.is_known
+    }
+
     pub fn hears(&self, now: Instant, clerk: NodeId) -> bool {
         self.answers.get(&clerk).is_some_and(|answer| now < answer.at + HEARD_FOR)
     }
@@ -88,6 +94,7 @@ impl VenueTime {
         if lows.len() * 2 <= clerks.len() {
             return self.offset_ns;
         }
+        self.is_known = true;
         lows.sort_unstable_by(|a, b| b.cmp(a));
         highs.sort_unstable();
         // Each bound is backed by a third of the clerks, and by more while they contradict each other.
@@ -111,13 +118,17 @@ mod tests {
 
     /// Each clerk is (its clock's error, the delay to it, the delay back), in ms. Member 0 is a clerk if it is listed.
     fn offset_ms(own_error_ms: i64, is_clerk: bool, others: &[(i64, i64, i64)]) -> i64 {
+        offset_ms_beside(0, own_error_ms, is_clerk, others)
+    }
+
+    fn offset_ms_beside(silent: usize, own_error_ms: i64, is_clerk: bool, others: &[(i64, i64, i64)]) -> i64 {
         let mono = |ms: i64| Instant::from_nanos(((10_000 + ms) * MS) as u64);
         let wall = |ms: i64| WallTime::from_nanos(((1_800_000_000_000 + ms) * MS) as u64);
         let mut time = VenueTime::default();
         for (&(error, out, back), id) in others.iter().zip(1..) {
             time.handle_answer(mono(out + back), NodeId(id), mono(0), [wall(out + error); 2]);
         }
-        let clerks: Vec<_> = (u16::from(!is_clerk)..=others.len() as u16).map(NodeId).collect();
+        let clerks: Vec<_> = (u16::from(!is_clerk)..=(others.len() + silent) as u16).map(NodeId).collect();
         let now = Now { mono: mono(400), wall: wall(400 + own_error_ms) };
         (time.offset_ns(now, NodeId(0), &clerks) as f64 / MS as f64).round() as i64
     }
@@ -132,6 +143,17 @@ mod tests {
         let clerks = [(0, 1, 1), (0, 2, 2), (0, 80, 80), (0, 150, 150)];
         assert_eq!([-3_600_000, -20, 20].map(|error| offset_ms(error, false, &clerks)), [3_600_000, 20, -20]);
         assert_eq!(offset_ms(5_000, true, &[(0, 1, 1), (0, 1, 1)]), -5_000);
+    }
+
+    /// Clerks with different times name a batch in different slots, so the tape needs them to agree.
+    #[test]
+    fn three_fast_clocks_of_seven_yield_unless_two_right_ones_are_down() {
+        const FAST: i64 = 3_600_000;
+        let clerks = [FAST, FAST, FAST, 0, 0, 0, 0].map(|error| (error, 1, 1));
+        for (down, time) in [(0, 0), (2, FAST)] {
+            let times = [0, FAST].map(|own| own + offset_ms_beside(down, own, false, &clerks[..7 - down]));
+            assert_eq!(times, [time; 2]);
+        }
     }
 
     #[test]

@@ -82,6 +82,9 @@ impl TapeStatus {
                     self.next, self.hash
                 );
             }
+            if tape.shown_end() < numbers.end {
+                return "its only clerk's last blocks are not on a second member's disk yet".to_owned();
+            }
             format!(
                 "it needs {} of its {} clerks, running and in touch, and all of them for the first block or if one has lost its disk",
                 self.quorum, self.clerks
