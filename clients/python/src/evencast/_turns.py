@@ -29,7 +29,7 @@ _FIRST_PATIENCE_S = 2.0
 _MOST_DOUBLINGS = 3
 _REST_S = 0.1
 _OPENING_EXPIRY_S = 10.0
-_MOST_UNANSWERED = 1024
+_WINDOW_AFTER_A_REFUSAL = 1024
 
 
 @dataclass(slots=True)
@@ -53,6 +53,8 @@ class _Link:
     # The last turn that it has been sent.
     sent: int = 0
     unanswered: int = 0
+    # An auction accepts its orders only as it closes, so a fixed limit would also limit each auction.
+    window: float = math.inf
     # Nothing has been refused since the last order that followed none.
     follows: bool = False
     rest_until: float = -math.inf
@@ -116,7 +118,7 @@ class Turns:
             frames.append(_wire.publish(id, data, 2**64 - 1, link.follows, False, conditions))
             link.follows, link.unanswered = True, link.unanswered + 1
 
-        while link.unanswered < _MOST_UNANSWERED and now >= link.rest_until:
+        while link.unanswered < link.window and now >= link.rest_until:
             next_turn = max(link.sent, self._settled) + 1
             if self.number is None:
                 if link.follows and now < self._beat_at:
@@ -149,13 +151,16 @@ class Turns:
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
         match message:
-            case _wire.Acknowledgement() | _wire.Refusing(reason=Refusal.OUT_OF_TURN):
+            case _wire.Acknowledgement():
+                link.unanswered, link.window = link.unanswered - 1, link.window + 1
+            case _wire.Refusing(reason=Refusal.OUT_OF_TURN):
                 link.unanswered -= 1
             case _wire.Refusing(id, reason):
                 # The node refuses all that follows it as out of turn.
                 refused = next((number for number, turn in self._turns.items() if turn.id == id), 1)
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
                 link.follows, link.rest_until = False, now + _REST_S
+                link.window = _WINDOW_AFTER_A_REFUSAL
                 link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
             case Part():
                 self._handle_part(now, message)

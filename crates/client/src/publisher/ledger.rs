@@ -12,10 +12,9 @@ use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, State};
 use super::submission::{Outcome, PublishError, Published, Submission};
+use super::window::Window;
 use crate::{Message, Request, Terms};
 
-/// A patient publisher has at most so many orders unanswered, since one refusal has it send them all again.
-pub const PATIENT_WINDOW: usize = 1024;
 /// Timers are coarse, so spaced orders make up so much lost time.
 const SPACING_SLACK: Duration = Duration::from_millis(10);
 
@@ -31,7 +30,8 @@ struct Run {
     /// A refused order is to be tried again, after the next sweep.
     is_resting: bool,
     /// A patient publisher's turns, from the oldest that has no answer.
-    window: VecDeque<u64>,
+    in_flight: VecDeque<u64>,
+    window: Window,
 }
 
 /// Entries are keyed by their turn, so that retries keep the order in which they were submitted.
@@ -190,12 +190,12 @@ impl Account for Ledger {
             if run.last.is_some_and(|last| self.unanswered.contains_key(&last)) || run.is_resting {
                 return None;
             }
-            *run = Run::default();
+            *run = Run { window: Window::NARROW, ..Run::default() };
         }
         let is_answered =
             |turn: &mut u64| self.entries.get(turn).is_none_or(|it| it.state != State::InFlight);
-        while run.window.pop_front_if(is_answered).is_some() {}
-        while run.window.len() < PATIENT_WINDOW
+        while run.in_flight.pop_front_if(is_answered).is_some() {}
+        while run.window.has_room(run.in_flight.len())
             && let Some(&turn) = self.waiting.first()
         {
             if self.next_send.is_some_and(|next| now < next) {
@@ -217,7 +217,7 @@ impl Account for Ledger {
             send(Request::Publish { id, order: bytes.clone() });
             (entry.state, run.is_begun, run.last) = (State::InFlight, true, Some(id));
             *self.unanswered.entry(id).or_default() += 1;
-            run.window.extend(self.is_patient.then_some(turn));
+            run.in_flight.extend(self.is_patient.then_some(turn));
         }
         None
     }
@@ -238,6 +238,7 @@ impl Account for Ledger {
         let publisher = self.node.unwrap_or_default();
         match *message {
             Message::Accepted { id, sequence } => {
+                self.run.window.widen();
                 self.held_by.take_if(|_| self.run.ended_by.is_none());
                 self.entry(id).into_iter().for_each(|entry| entry.accept(publisher, sequence));
             }

@@ -9,6 +9,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod window;
 mod writer;
 
 use std::sync::Arc;

@@ -103,6 +103,21 @@ fn an_order_is_refused_at_its_timeout_only_if_every_attempt_was() {
 }
 
 #[test]
+fn an_auction_gets_every_waiting_order_and_twice_as_many_each_time_after_a_refusal() {
+    let mut desk = Desk::new(true);
+    (0..5000).for_each(|id| drop(desk.order(id)));
+    assert_eq!(desk.sent().len(), 5000);
+    (0..5000).for_each(|id| desk.refuse(id, Refusal::Overloaded));
+    desk.pass(Duration::ZERO);
+    for count in [1024, 2048] {
+        let sent = desk.sent();
+        assert_eq!(sent.len(), count);
+        sent.into_iter()
+            .for_each(|(id, _)| desk.hear(Message::Accepted { id: OrderId(id), sequence: id as u64 }));
+    }
+}
+
+#[test]
 fn a_cancel_waits_behind_a_quote_whose_retry_is_refused() {
     for is_patient in [false, true] {
         let mut desk = Desk::new(is_patient);

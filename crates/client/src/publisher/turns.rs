@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::deadlines::NodeTime;
 use super::entry::{Entry, State};
 use super::ids::new_id;
-use super::ledger::PATIENT_WINDOW;
+use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
 use crate::node_clock::wall_clock;
 use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
@@ -60,6 +60,7 @@ struct Link {
     /// How many of the open turns it has been sent.
     sent: usize,
     unanswered: usize,
+    window: Window,
     /// Nothing has been refused since the last order that followed none.
     follows: bool,
     rest_until: Option<Instant>,
@@ -207,6 +208,7 @@ impl Turns {
         // The node refuses all that follows it as out of turn.
         let refused = self.open.iter().position(|it| it.id == id).unwrap_or(0);
         (self.link.sent, self.link.follows) = (self.link.sent.min(refused), false);
+        self.link.window = Window::NARROW;
         (self.link.rest_until, self.held_by) = (Some(now + REST), Some(reason));
         if !matches!(reason, Refusal::Overloaded | Refusal::OverRate) {
             self.link.is_unfit = true;
@@ -264,7 +266,7 @@ impl Account for Turns {
         if Some(now) < self.link.rest_until {
             return self.link.rest_until;
         }
-        while self.link.unanswered < PATIENT_WINDOW {
+        while self.link.window.has_room(self.link.unanswered) {
             let is_beat = self.beat_at <= Some(now);
             match (self.standing(), self.open.get(self.link.sent)) {
                 (Standing::Ended(_), _) => return None,
@@ -326,7 +328,10 @@ impl Account for Turns {
                 self.link.is_of_firm = false;
                 self.link.is_unfit = true;
             }
-            Message::Accepted { .. } => drop(self.held_by.take_if(|_| self.link.follows)),
+            Message::Accepted { .. } => {
+                self.link.window.widen();
+                self.held_by.take_if(|_| self.link.follows);
+            }
             Message::Refused { id, reason } if reason != Refusal::OutOfTurn => {
                 self.handle_refusal(now, id, reason)
             }
