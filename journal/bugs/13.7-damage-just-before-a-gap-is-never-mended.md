@@ -62,3 +62,16 @@ That is still a `gap` for an order that a peer holds, so [it stays open](../test
 ## Since the tape decides
 
 Now that [repair goes by the tape](../history-by-the-tape.md), a node knows every jump in a gap, so one peer's batch under a listed key is enough. `one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_other` in `crates/proto/tests/venue/gaps.rs` shows it. It stays open for a batch whose key has ended: the core then names none, which is what `one_peer_is_enough_before_a_gap_that_has_no_note` plays.
+
+## What else could name that batch
+
+A model went through the options once more, and built none.
+
+| Witness to the hash | Why it does not close the bug |
+|---|---|
+| The ended key's signature | A thief with one colluding peer could then put any order into a replay |
+| Two thirds of the peers, who agree | The bug is the case of one holder |
+| The tape's blocks | Orders from before the upgrade are in none, and the tape is kept for a quarter as long as the log |
+| A note for each old gap, made by reading the whole log at the upgrade | It helps only with damage that comes later, and only until retention has passed that gap |
+
+With the hash on no disk and the key ended, one peer's batch cannot be told from a forgery. The guarantees state that as a condition of Retention.

@@ -38,3 +38,16 @@ Now that [every change is a signed roster](../signed-history.md), only the signe
 ## Since the tape decides
 
 Now that [repair goes by the tape](../history-by-the-tape.md), joiners ask no elders, and `last_id` means nothing. What is left is the upgrade itself: if members that never ran are most of the clerks, no third of them names the old heads. Two tests in `crates/proto/tests/venue/upgrades.rs` are expected to fail, and the one before them shows that naming the clerks prevents it. The other tests are now in `joiners.rs`.
+
+## Why the upgrade's part has no safe mend
+
+Take ten clerks, of which seven have empty logs. In one venue the other three are honest, and hold a leaver's confirmed orders. In another they collude, hold its old key, and have made those orders up.
+Three of ten is within what the tape must bear, and the seven hear the same bytes in both. A model worked through these rules, and built none:
+
+| Rule | What it gives a liar |
+|---|---|
+| Count a third of only those clerks that have a log | The three forge a leaver's orders |
+| A clerk with an empty log repeats the highest head that it hears | One clerk does |
+| A clerk that holds a head vetoes an opening that passes over it | One clerk keeps a new key from ever publishing |
+
+Only the signers know who ran, and naming the clerks is how they say so.

@@ -1,7 +1,13 @@
 # 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long
 
-A model found it, with an earlier tester's script. Its grade is Stuck, and it is open. It has no test, since it shows in about one run of four.
+A model found it, with an earlier tester's script. Its grade is Stuck, and it is fixed.
 
 **How it shows.** A clerk keeps 4 MiB on a disk of 16 MiB, and a burst of 20 MB fills that. It usually takes orders again after 95 s. In one run of five that took 180 s.
 
 **The cause.** In that run the clerk's file held 9 MB when the disk filled, and still did at 105 s. Our reading is that catching up took the room that retention had freed, and that those records then had to age 90 s too. The file had shrunk by the end.
+
+**The fix.** Ten runs with a trace of each file's size showed three things that each kept the file large.
+
+1. The tape could not take a checkpoint on a full disk, so it never passed the batches that the clerk held. It now keeps a spare file of that size.
+2. A clerk that started from such a checkpoint kept those batches until its node stored a further block. It now drops them at its start.
+3. The file shrinks by being written afresh, which needs room. The next draft now keeps 1 MiB.
