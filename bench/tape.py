@@ -220,6 +220,9 @@ def measure(
             + " ".join(f"{rate / 1e9:.3f}" for rate in rates[2:])
             + ("" if last["clerk?"] else "  no clerk")
         )
+    pooled = sorted(it for times, _ in readings.get() for it in times)
+    p50, p99 = (pooled[len(pooled) * share // 100] for share in (50, 99))
+    lines.append(f"{'all':13} {len(pooled):7} {p50:7.0f} {p99:7.0f} {pooled[-1]:5.0f}")
     return "\n".join(lines)
 
 

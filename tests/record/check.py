@@ -34,7 +34,6 @@ def judge(record):
         return [it for it in faults if it[1] == kind]
 
     members, wraps = rows("members")[0][2], int(rows("options")[0][2]["mib"]) < 1024
-    is_final = rows("options")[0][2].get("final") == "1"
     has_keeper = rows("options")[0][2].get("keeper", "0") != "0"
     disks = collections.defaultdict(list)
     for t, _, n, _ in rows("disk"):
@@ -174,7 +173,7 @@ def judge(record):
                 position[row[0]] = row[2]
             elif kind == "abandoned":
                 p, first, last = row
-                has_left = is_final and any(it[2] == p and it[0] < t for it in rows("leave"))
+                has_left = any(it[2] == p and it[0] < t for it in rows("leave"))
                 check("D12", has_left or lost_disk(p, 0, t), name, t, row, "abandoned with no lost disk")
                 check("C9", first < last and (is_library or last == position.get(p, 0)), name, t, row)
                 position[p] = first
@@ -289,20 +288,6 @@ def judge(record):
                 if said and said[-1][2] != "catching_up":
                     check("D13", said[-1][5], name, t, said[-1])
 
-    # No order is sent and confirmed while its node hears under two thirds of its witnesses.
-    for (t, _, pairs, _), after in zip(nets, nets[1:], strict=False):
-        since = min(it[0] for it in rows("net-done") if it[0] >= t)
-        venue = {*range(1, int(rows("options")[0][2]["nodes"]) + 1)}
-        venue |= {it[2] for it in rows("join") if it[0] < t}
-        venue -= {it[2] for it in rows("leave") if it[0] < t}
-        is_changing = any(since - 5 < it[0] < after[0] for it in rows("leave") + rows("join"))
-        if is_final or is_changing or len(venue) > 49:  # a larger venue draws its witnesses
-            continue
-        heard = {n: sum([m, n] not in pairs for m in venue - {n}) for n in venue}
-        short = {n for n in venue if 3 * heard[n] < 2 * (len(venue) - 1)}
-        for key, (at, _) in confirmed.items() if short else ():
-            if key[0] in short and since < sent[key][0] < after[0]:
-                check("D16", at >= after[0], key, at, "confirmed by too few")
     for name, lines in record.items():
         for it in lines:
             if it[1] == "refused" and it[-1] == "barred":

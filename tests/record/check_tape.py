@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""check_tape.py OUT [final]: judges the tape in a record of load.py. Exits with 1 if a promise is broken.
+"""check_tape.py OUT: judges the tape in a record of load.py. Exits with 1 if a promise is broken.
 
-With `final`, or if the record was made with `final=1`, the tape alone must decide what stands.
 It also judges a record that is still running, as far as that goes. README.md lists the promises.
 """
 
@@ -14,8 +13,6 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 from check import read
 
-# Beside witnesses, a confirmed order may be in no block if its publisher loses its disk, key or seat so soon.
-JUST_BEFORE_S = 5
 # The record's times are rounded, and its wall clock is read once.
 CLOCK_SLACK_S = 0.002
 Block = collections.namedtuple("Block", "hash parent end_ns roster orders")
@@ -41,18 +38,15 @@ def load(folder):
 
 
 class Verdict:
-    """By promise: the number of checks, the breaches, and the known differences from the witnesses."""
+    """By promise: the number of checks, and the breaches."""
 
-    def __init__(self, record, is_final=False):
+    def __init__(self, record):
         self.record, self.checked = record, collections.Counter()
-        self.broken, self.known = collections.defaultdict(list), collections.defaultdict(list)
+        self.broken = collections.defaultdict(list)
         options = self.rows("options")[0][2]
-        self.is_final, self.wraps = is_final or options["final"] == "1", int(options["mib"]) < 1024
+        self.wraps = int(options["mib"]) < 1024
         self.members = [n for it in self.rows("members") for n in it[2]]  # none while the record runs
         self.has_true_clocks = not any(it[3] for it in self.rows("clock"))
-        self.losses = collections.defaultdict(list)
-        for t, _, n, *_ in self.rows("disk") + self.rows("key") + self.rows("leave"):
-            self.losses[n].append(t)
         self.read_traders(), self.judge_readers(), self.judge_blocks(), self.judge_waits()
         self.judge_partitions(), self.judge_answers(), self.judge_streams()
 
@@ -62,26 +56,18 @@ class Verdict:
     def files(self, prefix):
         return [it for it in self.record.items() if it[0].startswith(prefix)]
 
-    def check(self, promise, holds, *what, is_known=False):
-        """`is_known` says that a breach would be bug 41.1, which only the switch from the witnesses mends."""
+    def check(self, promise, holds, *what):
         self.checked[promise] += 1
         if not holds:
-            (self.known if is_known and not self.is_final else self.broken)[promise].append(what)
-
-    def has_lost(self, n, since, until=1e18):
-        return sum(since < it < until for it in self.losses[n])
+            self.broken[promise].append(what)
 
     def read_traders(self):
-        self.sent, self.tries, self.confirmed, self.refused = {}, collections.defaultdict(list), {}, set()
-        for name, lines in self.files("trader"):
+        self.sent, self.confirmed, self.refused = {}, {}, set()
+        for _, lines in self.files("trader"):
             for t, kind, *row in lines:
                 key = tuple(row[:2])
-                if (
-                    kind in ("confirmed", "outcome") and "wire" not in name
-                ):  # a library retries unseen till then
-                    self.tries[key].append(t)
                 if kind == "send" and row[3] not in ("reuse", "large"):
-                    self.sent.setdefault(key, (t, row[2])), self.tries[key].append(t)
+                    self.sent.setdefault(key, (t, row[2]))
                 elif kind == "confirmed":
                     self.confirmed.setdefault((key, row[2]), t)
                 elif kind == "outcome" and row[2] == "refused":
@@ -164,12 +150,9 @@ class Verdict:
                 latest_ns, last[publisher], newest = time_ns, sequence, max(newest, made)
                 self.taped[key].append(Place(sequence, number, instant_ns))
                 self.checked["(late orders)"] += late
-        self.taped, disks = dict(self.taped), self.rows("disk")
+        self.taped = dict(self.taped)
         for key, places in self.taped.items():
-            times = self.tries[key] or [0]
-            losses = sum(n == key[0] and min(times) < t < max(times) for t, _, n, _ in places[1:] and disks)
-            is_retry = len(places) <= 1 + losses
-            self.check("Once", len(places) == 1, key, places, is_known=is_retry or not self.members)
+            self.check("Once", len(places) == 1, key, places)
 
     def judge_waits(self):
         for t, _, kind, n, seconds in self.rows("goes-on"):
@@ -198,24 +181,20 @@ class Verdict:
                     end_s > since + 1 and self.has_true_clocks and going_on.add(n)
                 elif f"tape-library-{n}" in self.record:
                     self.check("SaysStopped", any(it[1] == "stopped" for it in told), since, n)
-            if self.is_final:
-                going_on |= {
-                    key[0]
-                    for (key, _), t in self.confirmed.items()
-                    if since < self.sent[key][0] and t < until
-                }
+            going_on |= {
+                key[0] for (key, _), t in self.confirmed.items() if since < self.sent[key][0] and t < until
+            }
             self.check("NeedsQuorum", len(going_on) <= 1, since, going_on)
 
     def judge_answers(self):
         wall = self.rows("wall")[0][2]
         for (key, sequence), t in self.confirmed.items() if self.is_whole else ():
             place = next((it for it in self.taped.get(key, ()) if it.sequence == sequence), None)
-            is_known = not place and self.has_lost(key[0], t - JUST_BEFORE_S, t + JUST_BEFORE_S)
-            self.check("Taped", place, t, key, sequence, is_known=is_known)
-            if place and self.is_final and self.has_true_clocks:
+            self.check("Taped", place, t, key, sequence)
+            if place and self.has_true_clocks:
                 early_s = self.tape[place.block].end_ns / 1e9 - wall - t
                 self.check("FinalFirst", early_s < CLOCK_SLACK_S, t, key, place, early_s)
-        if not (self.is_whole and self.is_final):
+        if not self.is_whole:
             return
         # A node owes the answer on a connection that it has said `accepted` on, and that lasts to the end.
         for name, lines in self.files("trader-wire"):
@@ -242,7 +221,7 @@ class Verdict:
                         self.check("SameOrder", holds, name, t, row)
                 elif kind == "abandoned":
                     final = taped_in(*row)
-                    self.check("Abandoned", not final, name, t, row, is_known=self.has_lost(row[0], 0, t))
+                    self.check("Abandoned", not final, name, t, row)
                     while shown[row[0]] and shown[row[0]][-1][0] >= row[1]:
                         shown[row[0]].pop()
                 elif kind == "gap":
@@ -255,20 +234,18 @@ class Verdict:
             for key in (stands ^ self.taped.keys()) - in_gaps:
                 made = self.sent.get(key, [1e18])[0]
                 where = "only in the stream" if key in stands else "only on the tape"
-                is_known = self.has_lost(key[0], made - JUST_BEFORE_S, made + 60)
-                self.check("StreamAgrees", False, name, made, key, where, is_known=is_known)
+                self.check("StreamAgrees", False, name, made, key, where)
 
     def tell(self):
         faults = collections.Counter(it[2] for it in self.rows("play"))
         print(f"{faults.total()} faults:", dict(faults))
         print(len(self.tape), "blocks,", len(self.taped), "orders,", len(self.confirmed), "confirmed")
         print("the tape:", dict(self.checked))
-        for label, found in (("KNOWN (41.1)", self.known), ("BROKEN", self.broken)):
-            for promise, cases in found.items():
-                print(f"{label} {promise}, {len(cases)} times:", *cases[:3], *cases[3:][-1:], sep="\n   ")
+        for promise, cases in self.broken.items():
+            print(f"BROKEN {promise}, {len(cases)} times:", *cases[:3], *cases[3:][-1:], sep="\n   ")
 
 
 if __name__ == "__main__":
-    verdict = Verdict(load(sys.argv[1]), sys.argv[2:] == ["final"])
+    verdict = Verdict(load(sys.argv[1]))
     verdict.tell()
     sys.exit(bool(verdict.broken))

@@ -158,7 +158,7 @@ def retire(n):
 
 def go_stale(n):
     """A publisher is paused or cut off while members join, or replace others, one at a time. It returns among
-    two thirds of its old witnesses, and then gets a new disk among two thirds of its new ones."""
+    two thirds of its old peers, and then gets a new disk among two thirds of its new ones."""
     quorum = -(-2 * len(old := rest(n)) // 3)
     side = sorted(rng.sample(old, quorum), reverse=True)
     may_grow = 3 * quorum - len(old) <= 3 and len(members) <= N

@@ -48,6 +48,7 @@ from faults import (
 )
 from run import KINDS, OPTIONS, OUT, now, recorder, rng
 from tape_readers import command_tape, library_tape, prove, replay_tape, tip, web_tape
+from writers import rival
 
 
 def tape_goes_on(after, limit):
@@ -77,6 +78,8 @@ for n in members:
 if clerks := members[: int(OPTIONS["clerks"])]:
     named_clerks[:] = clerks
     ec("venue", "clerks", *[f"n{it}" for it in clerks])
+if has_writers := OPTIONS["writers"] == "1":
+    ec("venue", "firm", "n1", "n2")
 ec("venue", "found")
 hand_out(*members)
 if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one datagram in fifty is overtaken
@@ -93,6 +96,8 @@ if OPTIONS["clients"] == "all":
     spawn("reader", "reader-roaming-command", command_reader, "cursor", None)
 spawn("reader", "tape-roaming", library_tape, any_member)
 spawn("reader", "tape-web", web_tape, 1), spawn("reader", "tape-command", command_tape, members[:2][-1])
+for name in ("first", "standby", "standby2") if has_writers else ():
+    spawn("trader", f"writer-{name}", rival, name, name != "first")
 stop_at, script = now() + float(OPTIONS["seconds"]), OPTIONS["script"].split(",")
 stalls = 0
 while script if OPTIONS["script"] else now() < stop_at:
@@ -136,5 +141,6 @@ for n in members:
         pass
     note.file.close(), (OUT / f"status-{n}.json").write_text(json.dumps(status(n)))
 say("recorded"), kill(*nodes)
-judges = [subprocess.Popen([sys.executable, HERE / it, OUT]) for it in ("check_tape.py", "check.py")]
+names = ["check_writers.py"] if has_writers else ["check_tape.py", "check.py"]
+judges = [subprocess.Popen([sys.executable, HERE / it, OUT]) for it in names]
 leave(max(abs(it.wait()) for it in judges))

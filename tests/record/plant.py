@@ -60,12 +60,6 @@ def repeat(r):
     r[R].append([*final(r)[:3], final(r)[3] + 1, *final(r)[4:]])
 
 
-def confirm_alone(r):
-    others = [[m, 1] for m in range(2, 50)]
-    r[F] += [[1e9, "net", others, 0], [1e9, "net-done"], [1e9 + 3, "net", [], 0], [1e9 + 3, "net-done"]]
-    r["trader-planted"] = [[1e9 + 1, "send", 1, "2" * 32, 0, "new"], [1e9 + 2, "confirmed", 1, "2" * 32, 1]]
-
-
 def swap(lines, a, b):
     lines[a], lines[b] = lines[b], lines[a]
 
@@ -122,7 +116,6 @@ PLANTS = [
             r[T], lambda it, id_=r[T][middle(r[T], "confirmed")][3]: it[1] == "accepted" and it[3] == id_
         ),
     ),
-    ("D16", "a node that hears nobody confirms", confirm_alone),
     ("D12", "an honest node says barred", lambda r: r[T].append([1e9, "refused", 1, "1" * 32, "barred"])),
     (
         "D17",

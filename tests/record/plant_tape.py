@@ -10,7 +10,7 @@ sys.dont_write_bytecode = True
 from check_tape import Verdict, load
 
 clean = load(sys.argv[1])
-before = {is_final: Verdict(clean, is_final) for is_final in (False, True)}
+before = Verdict(clean)
 TAPE, STREAM, TRADER, FAULTS = "tape-library-1", "reader-replay-1", "trader-wire-1", "faults"
 # The breaches concern this trader's last confirmed order, and its block.
 ID = [
@@ -96,8 +96,6 @@ PLANTS = [
     ("Proof", edit(FAULTS, "proof", field(5, lambda _: "0" * 64))),
     ("SaysStopped", edit(TAPE, "stopped", drop)),
     ("NeedsQuorum", go_on_apart),
-]
-ONCE_FINAL = [
     (
         "Taped",
         lambda it: (
@@ -111,12 +109,11 @@ ONCE_FINAL = [
     ("StreamAgrees", add(STREAM, "order", 1, 2**52, "0" * 32, 0, 0)),
 ]
 missed = 0
-for is_final, plants in ((False, PLANTS), (True, ONCE_FINAL)):
-    for promise, plant in plants:
-        found = Verdict(clean | plant(clean), is_final).broken[promise]
-        is_caught = bool({*map(repr, found)} - {*map(repr, before[is_final].broken[promise])})
-        missed += not is_caught
-        print("caught" if is_caught else "MISSED", promise, flush=True)
-unplanted = {it for it in before[True].checked if it[0] != "("} - {it for it, _ in PLANTS + ONCE_FINAL}
+for promise, plant in PLANTS:
+    found = Verdict(clean | plant(clean)).broken[promise]
+    is_caught = bool({*map(repr, found)} - {*map(repr, before.broken[promise])})
+    missed += not is_caught
+    print("caught" if is_caught else "MISSED", promise, flush=True)
+unplanted = {it for it in before.checked if it[0] != "("} - {it for it, _ in PLANTS}
 unplanted and print("NOT PLANTED", unplanted)
 sys.exit(bool(missed or unplanted))

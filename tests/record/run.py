@@ -31,7 +31,7 @@ OPTIONS = {
     "overlap": "0",
     "clerks": "0",
     "least_clerks": "1",
-    "final": "0",
+    "writers": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),

@@ -34,7 +34,20 @@ def note_orders(note, orders):
     return digest
 
 
+def note_writers(note, block):
+    """All that a block says of writers."""
+    orders = [
+        (it.data.decode(), it.void, it.time_ns, it.expires_ns, it.publisher)
+        + ((it.writer.number, it.writer.turn) if hasattr(it.writer, "turn") else (None, it.writer.standby))
+        for it in block.orders
+        if it.writer
+    ]
+    note("writers", block.number, [it.number for it in block.lapsed], orders)
+
+
 def note_block(note, it):
+    if OPTIONS["writers"] == "1":
+        note_writers(note, it)
     orders = [
         (o.publisher, o.sequence, f"{o.id:032x}", mark(o.data), o.instant_ns, o.time_ns, o.late)
         for o in it.orders
