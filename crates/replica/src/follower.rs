@@ -83,9 +83,7 @@ impl Follower {
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
         let wanted = self.wanted;
-        self.transfer(from)
-            .into_iter()
-            .for_each(move |it| it.handle_piece(wanted, Piece { numbers: piece.numbers.clone(), ..piece }));
+        self.transfer(from).into_iter().for_each(move |it| it.handle_piece(wanted, piece.clone()));
     }
 
     pub fn handle_end(&mut self, now: Instant, from: NodeId, next: u64, will_feed: bool, out: &mut Outbox) {

@@ -16,6 +16,7 @@ mod reach;
 mod replica;
 mod roll_call;
 mod second_copy;
+mod skip;
 mod transfer;
 mod venue_time;
 

@@ -12,6 +12,7 @@ use evencast_types::{Instant, NodeId, Roster};
 use crate::archive::Archive;
 use crate::follower::Peer;
 use crate::note::Form;
+use crate::skip::Skip;
 use crate::transfer::{Piece, Transfer};
 use crate::{Entry, Outbox};
 
@@ -27,8 +28,8 @@ pub(crate) struct Mender {
     ledger: Ledger,
     draft: Archive,
     untried: Vec<Peer>,
-    /// A peer has said that the next block is past its retention.
-    is_too_old: bool,
+    /// It has the peers that have said that the next block is past their retention.
+    skip: Skip,
     /// With when it last brought something.
     source: Option<(Transfer, Instant)>,
 }
@@ -48,13 +49,15 @@ impl Mender {
             ledger,
             draft,
             untried,
-            is_too_old: false,
+            skip: Skip::default(),
             source: None,
         }))
     }
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
-        if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from) {
+        if piece.form == Form::Start {
+            self.skip.handle_piece(from, piece);
+        } else if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from) {
             transfer.handle_piece(self.ledger.blocks(), piece);
         }
     }
@@ -67,8 +70,10 @@ impl Mender {
         }
     }
 
-    pub fn handle_too_old(&mut self, from: NodeId) {
-        self.is_too_old |= self.source.take_if(|it| it.0.peer == from).is_some();
+    pub fn handle_too_old(&mut self, from: NodeId, first: u64) {
+        if let Some((Transfer { round_trip, .. }, _)) = self.source.take_if(|it| it.0.peer == from) {
+            self.skip.handle_offer(first, Peer { id: from, round_trip, is_clerk: false });
+        }
     }
 
     /// None once it is done, or has no peer left to ask.
@@ -91,16 +96,14 @@ impl Mender {
             let follows =
                 |it: &Entry| after.append::<S>(&it.certified, roster).is_ok_and(|it| !it.is_empty());
             let Some(mut entry) = archive.reader().entry(wanted).ok().or_else(fetched).filter(follows) else {
-                let goes_on = self.ask(now, out).is_some();
-                if !goes_on && self.is_too_old && awaited.contains(&wanted) {
-                    archive.retire_before(awaited.end)?;
-                }
+                let goes_on = self.ask(now, out).is_some()
+                    || awaited.contains(&wanted) && self.skip.advance::<S>(now, archive, roster, out)?;
                 return Ok(goes_on.then_some(self));
             };
             entry.start_at(wanted);
             let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
             self.draft.append(wanted..after.blocks(), bare_bytes, &bytes)?;
-            (self.ledger, self.is_too_old) = (after, false);
+            (self.ledger, self.skip) = (after, Skip::default());
         }
         Ok(Some(self))
     }

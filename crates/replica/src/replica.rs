@@ -245,7 +245,10 @@ impl<S: Suite> Replica<S> {
                         }
                     }
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => self.foresight.handle_piece(from, piece),
+                    _ => {
+                        self.mender.iter_mut().for_each(|it| it.handle_piece(from, piece.clone()));
+                        self.foresight.handle_piece(from, piece)
+                    }
                 }
             }
             Note::End { next, will_feed } => {
@@ -265,7 +268,7 @@ impl<S: Suite> Replica<S> {
                 }
             }
             Note::TooOld { first } if first <= wanted => {
-                self.mender.iter_mut().for_each(|it| it.handle_too_old(from))
+                self.mender.iter_mut().for_each(|it| it.handle_too_old(from, first))
             }
             Note::TooOld { first } => {
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {

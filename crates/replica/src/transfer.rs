@@ -25,6 +25,7 @@ struct Part {
     whole: Option<Bytes>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Piece<'a> {
     pub numbers: Range<u64>,
     pub form: Form,

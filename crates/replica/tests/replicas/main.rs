@@ -209,6 +209,19 @@ fn blocks_that_were_leapt_over_are_too_old_once_no_peer_has_them() {
 }
 
 #[test]
+fn of_the_blocks_that_were_leapt_over_it_fetches_those_that_peers_still_have() {
+    let mut venue = leapt();
+    for node in 0..2 {
+        venue.nodes[node].retention_bytes = 8 << 20;
+        venue.start(node);
+    }
+    venue.run(10 * SECOND);
+    let reader = &venue.nodes[2].reader;
+    assert!(matches!(reader.entry(1000), Err(ReadError::TooOld { .. })) && reader.entry(2900).is_ok());
+    venue.assert_all_agree();
+}
+
+#[test]
 fn a_member_past_everyones_retention_starts_from_a_checkpoint() {
     let mut venue = Venue::new(5, 4);
     for node in 0..4 {
