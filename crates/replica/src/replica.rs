@@ -28,6 +28,8 @@ const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const DISK_REST: Duration = Duration::from_secs(1);
+/// Retired blocks never come back, so none is given up for a disk that is full only for a moment.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
 /// In place of a checkpoint's number: the last that the peer has.
 const LATEST: u64 = u64::MAX;
@@ -94,6 +96,7 @@ pub struct Replica<S> {
     /// Since when the next entry has waited for the stream.
     lacking_since: Option<Instant>,
     rest_until: Instant,
+    full_since: Option<Instant>,
     hold_us: Option<u32>,
     trouble: Option<Trouble>,
     appended: Vec<Arc<Certified>>,
@@ -148,6 +151,7 @@ impl<S: Suite> Replica<S> {
             is_level_with_feed: false,
             lacking_since: None,
             rest_until: now,
+            full_since: None,
             hold_us,
             trouble: None,
             appended: Vec::new(),
@@ -473,11 +477,13 @@ impl<S: Suite> Replica<S> {
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
         (self.ledger, self.grown_at) = (ledger, now);
-        (self.trouble, self.lacking_since, self.jump) = (None, None, None);
+        (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 
     fn fail(&mut self, now: Instant, error: &io::Error) {
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            && now >= *self.full_since.get_or_insert(now) + FULL_PATIENCE
+        {
             let _ = self.archive.make_room();
         }
         (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
