@@ -119,7 +119,9 @@ impl Peer {
             Request::Terms(_)
             | Request::History(_)
             | Request::Steady
+            | Request::Writer { .. }
             | Request::AskTime { .. }
+            | Request::Copy(_)
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());

@@ -58,7 +58,7 @@ mod kind {
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 const FAIRNESS: [Fairness; 3] = [Fairness::Surveying, Fairness::Fair, Fairness::Degraded];
 const FLAGS: [bool; 2] = [false, true];
-const REFUSALS: [Option<Refusal>; 14] = [
+const REFUSALS: [Option<Refusal>; 15] = [
     None,
     Some(Refusal::TooLarge),
     Some(Refusal::IdReused),
@@ -73,8 +73,9 @@ const REFUSALS: [Option<Refusal>; 14] = [
     Some(Refusal::Expired),
     Some(Refusal::OutOfTurn),
     Some(Refusal::Forbidden),
+    Some(Refusal::ReadOnly),
 ];
-const CLOSE_REASONS: [CloseReason; 7] = [
+const CLOSE_REASONS: [CloseReason; 8] = [
     CloseReason::SlowReader,
     CloseReason::ShuttingDown,
     CloseReason::Unauthorized,
@@ -82,6 +83,7 @@ const CLOSE_REASONS: [CloseReason; 7] = [
     CloseReason::BadStream,
     CloseReason::OtherVenue,
     CloseReason::Forbidden,
+    CloseReason::TapeOnly,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -152,6 +154,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
+        Request::Copy(wanted) => tape::encode_wanted(*wanted, out),
         Request::Writer { name, from } => frame(out, kind::WRITER, |out| {
             name.encode(out);
             put_positions(out, &from.iter().copied().collect());
@@ -197,7 +200,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
-        other => return Err(DecodeError::UnknownType(other)),
+        other => Request::Copy(tape::decode_wanted(other, body)?),
     };
     if frame.is_empty() { Ok(request) } else { Err(DecodeError::Long) }
 }

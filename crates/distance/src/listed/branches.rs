@@ -90,11 +90,21 @@ impl Flows {
 
     /// How far apart its branches lie, if it has shown any.
     pub fn width(&self) -> Micros {
-        self.least().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
+        if self.deviant >= 2 { self.spread() } else { Micros::ZERO }
+    }
+
+    /// From its quickest round trip to its slowest.
+    pub fn spread(&self) -> Micros {
+        self.least().map_or(Micros::ZERO, |least| self.most - least)
     }
 
     pub fn are_wanted(&self) -> bool {
         self.count < FLOWS && self.misses < MOST_MISSES
+    }
+
+    /// Too few have come back to show the branches, and the latest have drawn nothing.
+    pub fn are_unanswered(&self) -> bool {
+        usize::from(self.count) < FIRST_BURST && self.misses >= MOST_MISSES / 4
     }
 
     /// How many are sent in this second.
@@ -134,8 +144,7 @@ impl Listed {
         }
     }
 
-    /// Once a second, which is as often as Linux makes an error. A start needs those errors more, and so does a
-    /// check of a way that holds back `fair`, at the routers on that way.
+    /// Once a second, which is as often as Linux makes an error. A start needs those errors more.
     pub(super) fn sound_branches(&mut self) {
         if !self.pace.is_tiny() || !self.takes_turns() {
             return;
@@ -151,14 +160,10 @@ impl Listed {
             let gateways = self.places.iter().filter(|it| it.1.facts.has_gateway);
             turns.extend(gateways.map(|(&key, place)| (key, place.flows.due(true, &mut self.rng), true)));
         }
-        let audited = self.screening.audits.iter().filter(|it| it.1.is_grave);
-        for place in audited.filter_map(|(id, _)| self.peers.get(id.index())?.place) {
-            turns.retain(|it| it.0 != place && Some(it.0) != self.places[&place].station);
-        }
         let mut seekers: Vec<_> = self
             .places
             .iter()
-            .filter(|it| it.1.seeks_rivals() && !it.1.kept.may_be_cut())
+            .filter(|it| it.1.seeks_rivals() && !it.1.fall.may_be_cut())
             .map(|it| *it.0)
             .collect();
         seekers.shuffle(&mut self.rng);
@@ -200,18 +205,23 @@ impl Listed {
 
     pub(super) fn handle_gateway_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
-        let Some(heard) = heard.filter(Heard::arrived) else {
-            // An audit can take all its errors.
-            if !place.members.iter().any(|id| self.screening.audits.contains_key(id)) {
-                place.flows.miss(self.now);
-            }
-            return;
-        };
+        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss(self.now) };
         place.flows.sample(query, heard.rtt, None);
         match place.station {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
         }
+    }
+
+    /// How much slower than the quickest branch the trace went that met the place's `hop`. Its gateway's flows differ by the
+    /// branches, however late it answers. Members can vary that lateness, so no more counts than some station has shown.
+    pub(super) fn detour_of_trace(&self, place: &Place, hop: Micros) -> Micros {
+        let by_echo = place.gateway.get().filter(|_| place.way.is_some_and(|way| way.query.echo));
+        let gap = by_echo.zip(place.flows.least()).map(|(by_echo, quickest)| by_echo - quickest);
+        // The branches of a long last link lie past the hop.
+        let gap = gap.filter(|&gap| gap > place.facts.last_link + Micros::NOISE && gap * 5 <= hop);
+        let widest = || self.stations.values().map(|it| it.flows.width()).max();
+        gap.and_then(|gap| Some(gap.min(widest()?))).unwrap_or_default()
     }
 
     pub(super) fn has_branches(&self) -> bool {
