@@ -34,6 +34,7 @@ from rig import (
 from clients import any_member, command_reader, kids, library_reader, note_message, serve, spawn
 from faults import (
     admit,
+    change,
     come_back,
     fault,
     hand_out,
@@ -78,9 +79,9 @@ for n in members:
 if clerks := members[: int(OPTIONS["clerks"])]:
     named_clerks[:] = clerks
     ec("venue", "clerks", *[f"n{it}" for it in clerks])
-if has_writers := OPTIONS["writers"] == "1":
-    ec("venue", "firm", "n1", "n2")
 ec("venue", "found")
+if has_writers := OPTIONS["writers"] == "1":
+    change("firm", "n1", "n2")
 hand_out(*members)
 if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one datagram in fifty is overtaken
     places, jitter = [rng.choice((0, 0.01, 0.3, 0.5, 1)) * most_s for _ in range(256)], random.Random(1)
