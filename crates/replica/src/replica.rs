@@ -17,6 +17,7 @@ use crate::foresight::{Foresight, LEAP_BLOCKS};
 use crate::mender::Mender;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
+use crate::second_copy::SecondCopy;
 use crate::transfer::{Piece, Transfer};
 use crate::{Entry, Outbox};
 
@@ -27,6 +28,8 @@ const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const DISK_REST: Duration = Duration::from_secs(1);
+/// Retired blocks never come back, so none is given up for a disk that is full only for a moment.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
 /// In place of a checkpoint's number: the last that the peer has.
 const LATEST: u64 = u64::MAX;
@@ -77,6 +80,7 @@ pub struct Replica<S> {
     base_committee: u32,
     follower: Follower,
     feeder: Feeder,
+    second_copy: SecondCopy,
     foresight: Foresight,
     foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
@@ -92,6 +96,7 @@ pub struct Replica<S> {
     /// Since when the next entry has waited for the stream.
     lacking_since: Option<Instant>,
     rest_until: Instant,
+    full_since: Option<Instant>,
     hold_us: Option<u32>,
     trouble: Option<Trouble>,
     appended: Vec<Arc<Certified>>,
@@ -102,15 +107,19 @@ pub struct Replica<S> {
 impl<S: Suite> Replica<S> {
     pub fn open(
         now: Instant,
+        me: NodeId,
         reader: Reader,
         retention_bytes: u64,
         roster: Arc<Roster>,
         seed: [u8; 32],
     ) -> io::Result<Self> {
+        reader.withhold(0);
         let mut archive = Archive::open(reader, retention_bytes)?;
         let Resumed { ledger, base_committee, hold_us } = archive.resume(&roster)?;
-        Ok(Self {
+        archive.keep_spare(&ledger.encode());
+        let mut replica = Self {
             follower: Follower::new(now, ledger.blocks(), seed),
+            second_copy: SecondCopy::new(me, ledger.blocks()),
             roster,
             ledger,
             archive,
@@ -129,12 +138,15 @@ impl<S: Suite> Replica<S> {
             is_level_with_feed: false,
             lacking_since: None,
             rest_until: now,
+            full_since: None,
             hold_us,
             trouble: None,
             appended: Vec::new(),
             out: Vec::new(),
             suite: std::marker::PhantomData,
-        })
+        };
+        replica.show(now);
+        Ok(replica)
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -196,6 +208,16 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.appended)
     }
 
+    /// Whether blocks are kept from readers only because they are not synced.
+    pub fn awaits_sync(&self) -> bool {
+        self.second_copy.awaits_sync
+    }
+
+    /// Give it the result of each [`Reader::sync`].
+    pub fn handle_synced(&mut self, next: u64) {
+        self.second_copy.synced = self.second_copy.synced.max(next);
+    }
+
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: Note<'_>) {
         let (wanted, out) = (self.ledger.blocks(), &mut self.out);
         let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
@@ -214,7 +236,10 @@ impl<S: Suite> Replica<S> {
                         }
                     }
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => self.foresight.handle_piece(from, piece),
+                    _ => {
+                        self.mender.iter_mut().for_each(|it| it.handle_piece(from, piece.clone()));
+                        self.foresight.handle_piece(from, piece)
+                    }
                 }
             }
             Note::End { next, will_feed } => {
@@ -234,7 +259,7 @@ impl<S: Suite> Replica<S> {
                 }
             }
             Note::TooOld { first } if first <= wanted => {
-                self.mender.iter_mut().for_each(|it| it.handle_too_old(from))
+                self.mender.iter_mut().for_each(|it| it.handle_too_old(from, first))
             }
             Note::TooOld { first } => {
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
@@ -246,6 +271,16 @@ impl<S: Suite> Replica<S> {
                     self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
                 }
                 self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
+            }
+            Note::AskSynced => {
+                let (next, awaited) = (self.second_copy.synced, self.archive.reader().awaited());
+                out.push((
+                    from,
+                    Note::Synced { next, awaited: (awaited.start, awaited.end) }.encode().into(),
+                ));
+            }
+            Note::Synced { next, awaited } => {
+                self.second_copy.handle_synced(next.min(wanted), awaited.0..awaited.1)
             }
             Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
         }
@@ -273,7 +308,18 @@ impl<S: Suite> Replica<S> {
             }
             end => self.foreseen = end.or(self.foreseen.take()),
         }
+        self.show(now);
         has_more
+    }
+
+    fn show(&mut self, now: Instant) {
+        let tape = (&self.ledger, &*self.roster);
+        self.archive.reader().withhold(self.second_copy.withheld(
+            now,
+            tape,
+            &mut self.follower,
+            &mut self.out,
+        ));
     }
 
     fn leap(&mut self, now: Instant, end: Ledger) {
@@ -321,6 +367,7 @@ impl<S: Suite> Replica<S> {
         self.base_committee = ledger.tip().committee;
         (self.is_caught_up, self.is_level_with_feed) = (false, false);
         self.has_jumped = true;
+        self.handle_synced(ledger.blocks());
         self.appended.clear();
         self.move_to(now, ledger, None, Duration::ZERO);
     }
@@ -417,11 +464,13 @@ impl<S: Suite> Replica<S> {
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
         (self.ledger, self.grown_at) = (ledger, now);
-        (self.trouble, self.lacking_since, self.jump) = (None, None, None);
+        (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 
     fn fail(&mut self, now: Instant, error: &io::Error) {
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            && now >= *self.full_since.get_or_insert(now) + FULL_PATIENCE
+        {
             let _ = self.archive.make_room();
         }
         (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
