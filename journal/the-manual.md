@@ -2,7 +2,7 @@
 
 **The problem.** A model tried the documents as a new user would, and could not tell from the README whether Evencast works. Two thirds of it was known issues, in terms that it had not defined. The README and docs/ had 54,000 words in 21 files, and most of them retold the code's branches, since each fix had added a sentence.
 
-**The choice.** There is one page for each thing that a reader sets out to do, and one page defines the terms that the others use. That came to about 16,000 words by `wc -w`, which counts code and table rules too.
+**The choice.** There is one page for each thing that a reader sets out to do, and one page defines the terms that the others use. That came to about 16,000 words by `wc -w`, which counts code and table rules too. Writers, tokens, the archive and upgrades then brought it to 17,500, where the aim was 15,000.
 
 | What | Where it went |
 |---|---|
@@ -20,7 +20,7 @@
 
 **What the rewrite found.**
 
-- The known issues lacked what is left of 5.3, 38.1, 49.2, 49.7 and 50.3. The files in bugs/ have no uniform line for their state, so a model had to read them, and no test holds the list to them.
+- The known issues lacked what is left of 5.3, 38.1, 49.2, 49.7, 49.8 and 50.3. The files in bugs/ have no uniform line for their state, so a model had to read them, and no test holds the list to them.
 - Five rows of the binary protocol's table stood under another heading, where they did not render.
 - No test ran the commands of the first venue, which are the first that a new user types. One does now.
 - The commit of most figures, 0084476, is no longer in the history. Nobody had noted a commit for the tape's figures, so the page names those that recorded them.
