@@ -54,7 +54,10 @@ from writers import rival
 
 def tape_goes_on(after, limit):
     """Every node must get blocks that no node had when the fault ended. The last block is then proved."""
-    began, newest = now(), max(tip(n) or 0 for n in members) + 2
+    began = now()
+    # After a power cut no node answers at first, and any old block would pass for a new one.
+    until(lambda: look() or all(tip(n) is not None for n in members), limit)
+    newest = max(tip(n) or 0 for n in members) + 2
     stuck = []
     for n in members:
         has_it = until(
