@@ -105,7 +105,9 @@ impl Reading {
 
     fn read(&mut self) {
         let Some(next) = self.next else {
-            let next = *self.next.insert(self.from.unwrap_or(self.tape.numbers().end));
+            // A lone clerk that has just started shows nothing yet.
+            let present = Some(self.tape.shown_end()).filter(|&it| it > 0).unwrap_or(self.tape.numbers().end);
+            let next = *self.next.insert(self.from.unwrap_or(present));
             return self.parts.push_back(TapeMessage::Taping { next });
         };
         match self.tape.stored_entry(next) {

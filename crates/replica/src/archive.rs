@@ -472,6 +472,10 @@ impl Archive {
         Ok(())
     }
 
+    pub fn keep_to_its_room(&mut self) -> io::Result<()> {
+        self.retire(self.allowed_bytes())
+    }
+
     /// Whether the draft is as large as this archive's segments grow.
     pub fn is_filled_by(&self, draft: &Self) -> bool {
         draft.is_last_over(self.segment_bytes())

@@ -121,6 +121,9 @@ impl Feeder {
 /// None if nothing more is to be said.
 fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> {
     let (mut number, mut offset, full) = (ask.number, ask.offset, out.len() + WINDOW_PIECES);
+    if ask.form == Form::Start && tape.awaited().contains(&number) {
+        return Some(());
+    }
     while out.len() < full {
         let found = match if ask.form == Form::Start { tape.base(number) } else { tape.find(number) } {
             Ok(found) => found,

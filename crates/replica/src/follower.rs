@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -208,11 +208,12 @@ impl Follower {
         Some(peer)
     }
 
-    /// Every clerk that is up, and a few other members.
+    /// Every clerk that is up, and a few other members, in random order.
     pub fn sample(&mut self, others: usize) -> Vec<Peer> {
         let (mut sample, rest): (Vec<Peer>, Vec<Peer>) = self.peers.iter().partition(|it| it.is_clerk);
         let mut rng = ChaCha8Rng::from_seed(self.rng.random());
         sample.extend(rest.choose_multiple(&mut rng, others));
+        sample.shuffle(&mut rng);
         sample
     }
 }

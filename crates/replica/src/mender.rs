@@ -3,77 +3,69 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::Ledger;
+use evencast_tape::{Hash, Ledger};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::archive::Archive;
 use crate::follower::Peer;
 use crate::note::Form;
-use crate::skip::Skip;
-use crate::transfer::{Piece, Transfer};
+use crate::sources::Sources;
+use crate::transfer::Piece;
 use crate::{Entry, Outbox};
 
-/// A peer that brings nothing for so long is given up.
-const PATIENCE: Duration = Duration::from_secs(1);
-/// Beyond a round trip, how long an answer may take.
-const ANSWER_TIME: Duration = Duration::from_millis(50);
 const ENTRIES_PER_TURN: usize = 32;
 
 pub(crate) struct Mender {
     numbers: Range<u64>,
+    /// The hash that the last of those must have, if the first builds on a peer's checkpoint.
+    last_hash: Option<Hash>,
     /// Where the draft ends.
     ledger: Ledger,
     draft: Archive,
-    untried: Vec<Peer>,
-    /// It has the peers that have said that the next block is past their retention.
-    skip: Skip,
-    /// With when it last brought something.
-    source: Option<(Transfer, Instant)>,
+    pub sources: Sources,
+}
+
+fn base(archive: &Archive, first: u64) -> Option<Ledger> {
+    Ledger::decode(&archive.reader().base(first).ok()?.read().ok()?)
 }
 
 impl Mender {
     /// None if nothing before the damaged block is sound, or if it has been retired.
-    pub fn begin(archive: &Archive, damaged: u64, untried: Vec<Peer>) -> io::Result<Option<Self>> {
-        let (reader, firsts) = (archive.reader(), archive.firsts());
-        let base = |&first: &u64| Ledger::decode(&reader.base(first).ok()?.read().ok()?);
+    pub fn begin(archive: &Archive, damaged: u64, peers: Vec<Peer>) -> io::Result<Option<Self>> {
+        let firsts = archive.firsts();
         let (before, after) = firsts.split_at(firsts.partition_point(|&it| it <= damaged));
-        let (Some(ledger), Some(&end)) = (before.iter().rev().find_map(base), after.first()) else {
-            return Ok(None);
+        let ledger = before.iter().rev().find_map(|&first| base(archive, first));
+        ledger.zip(after.first()).map(|(ledger, &end)| Self::new(archive, ledger, end, peers)).transpose()
+    }
+
+    /// For the awaited blocks from a peer's `checkpoint` on. With nothing to check that against, it begins at their start.
+    pub fn begin_at(archive: &Archive, checkpoint: Ledger, peers: Vec<Peer>) -> io::Result<Option<Self>> {
+        let awaited = archive.reader().awaited();
+        let Some(next) = base(archive, awaited.end)
+            .filter(|it| it.blocks() == awaited.end && checkpoint.blocks() > awaited.start)
+        else {
+            return Self::begin(archive, awaited.start, peers);
         };
+        let mender = Self::new(archive, checkpoint, awaited.end, peers)?;
+        Ok(Some(Self { last_hash: Some(next.tip().hash), ..mender }))
+    }
+
+    fn new(archive: &Archive, ledger: Ledger, end: u64, mut peers: Vec<Peer>) -> io::Result<Self> {
         let draft = archive.draft(ledger.blocks(), &ledger.encode())?;
-        Ok(Some(Self {
+        peers.sort_unstable_by_key(|it| std::cmp::Reverse(it.round_trip));
+        Ok(Self {
             numbers: ledger.blocks()..end,
+            last_hash: None,
             ledger,
             draft,
-            untried,
-            skip: Skip::default(),
-            source: None,
-        }))
+            sources: Sources::new(peers),
+        })
     }
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
-        if piece.form == Form::Start {
-            self.skip.handle_piece(from, piece);
-        } else if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from) {
-            transfer.handle_piece(self.ledger.blocks(), piece);
-        }
-    }
-
-    /// The peer's answer is complete.
-    pub fn handle_end(&mut self, from: NodeId) {
-        if let Some((transfer, _)) = self.source.as_mut().filter(|it| it.0.peer == from && it.0.has_progress)
-        {
-            transfer.asked_at = Instant::ZERO;
-        }
-    }
-
-    pub fn handle_too_old(&mut self, from: NodeId, first: u64) {
-        if let Some((Transfer { round_trip, .. }, _)) = self.source.take_if(|it| it.0.peer == from) {
-            self.skip.handle_offer(first, Peer { id: from, round_trip, is_clerk: false });
-        }
+        self.sources.handle_piece(from, self.ledger.blocks(), piece);
     }
 
     /// None once it is done, or has no peer left to ask.
@@ -87,23 +79,24 @@ impl Mender {
         let awaited = archive.reader().awaited();
         for _ in 0..ENTRIES_PER_TURN {
             let (wanted, mut after) = (self.ledger.blocks(), self.ledger.clone());
-            if wanted >= self.numbers.end
-                || wanted > awaited.start && awaited.contains(&wanted) && archive.is_filled_by(&self.draft)
-            {
+            let may_cut = self.last_hash.is_none() && wanted > awaited.start && awaited.contains(&wanted);
+            if wanted >= self.numbers.end || may_cut && archive.is_filled_by(&self.draft) {
                 return self.finish(archive).map(|()| None);
             }
-            let fetched = || Entry::decode(self.source.as_ref()?.0.ready(wanted)?.1);
+            let fetched = || Entry::decode(self.sources.present()?.ready(wanted)?.1);
             let follows =
                 |it: &Entry| after.append::<S>(&it.certified, roster).is_ok_and(|it| !it.is_empty());
             let Some(mut entry) = archive.reader().entry(wanted).ok().or_else(fetched).filter(follows) else {
-                let goes_on = self.ask(now, out).is_some()
-                    || awaited.contains(&wanted) && self.skip.advance::<S>(now, archive, roster, out)?;
-                return Ok(goes_on.then_some(self));
+                return Ok(self.sources.ask(now, wanted, Form::Whole, out).then_some(self));
             };
+            let last = entry.certified.blocks.iter().find(|it| it.number + 1 == self.numbers.end);
+            if last.zip(self.last_hash).is_some_and(|(block, hash)| block.hash() != hash) {
+                return Ok(None);
+            }
             entry.start_at(wanted);
             let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
             self.draft.append(wanted..after.blocks(), bare_bytes, &bytes)?;
-            (self.ledger, self.skip) = (after, Skip::default());
+            self.ledger = after;
         }
         Ok(Some(self))
     }
@@ -117,21 +110,10 @@ impl Mender {
                 archive.replace(next..next + 1, &archive.draft(next, &self.ledger.encode())?)?;
             }
             archive.set_awaited(next..awaited.end);
+        } else if next == awaited.end {
+            archive.set_awaited(awaited.start..first);
+            archive.keep_to_its_room()?;
         }
         Ok(())
-    }
-
-    fn ask(&mut self, now: Instant, out: &mut Outbox) -> Option<()> {
-        self.source.iter_mut().filter(|it| it.0.has_progress).for_each(|it| it.1 = now);
-        if self.source.as_ref().is_none_or(|it| now >= it.1 + PATIENCE) {
-            let peer = self.untried.pop()?;
-            self.source = Some((Transfer::new(peer.id, peer.round_trip), now));
-        }
-        let (transfer, _) = self.source.as_mut()?;
-        if now >= transfer.asked_at + transfer.round_trip + ANSWER_TIME {
-            transfer.forget_before(self.ledger.blocks());
-            transfer.ask(now, self.ledger.blocks(), Form::Whole, false, out);
-        }
-        Some(())
     }
 }

@@ -14,8 +14,8 @@ use crate::archive::{Archive, Reader, Resumed};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
-use crate::mender::Mender;
 use crate::note::{Form, Note};
+use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
 use crate::second_copy::SecondCopy;
 use crate::transfer::{Piece, Transfer};
@@ -85,8 +85,7 @@ pub struct Replica<S> {
     foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
-    mender: Option<Mender>,
-    mended_at: Instant,
+    repairs: Repairs,
     is_caught_up: bool,
     grown_at: Instant,
     is_fed_here: bool,
@@ -129,8 +128,7 @@ impl<S: Suite> Replica<S> {
             foreseen: None,
             roll_call: None,
             jump: None,
-            mender: None,
-            mended_at: Instant::ZERO,
+            repairs: Repairs::default(),
             is_caught_up: false,
             grown_at: now,
             is_fed_here: false,
@@ -230,14 +228,10 @@ impl<S: Suite> Replica<S> {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
                 match jump {
                     Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
-                    _ if form == Form::Whole && next <= wanted => {
-                        if let Some(mender) = &mut self.mender {
-                            mender.handle_piece(from, piece);
-                        }
-                    }
+                    _ if form == Form::Whole && next <= wanted => self.repairs.handle_piece(from, piece),
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
                     _ => {
-                        self.mender.iter_mut().for_each(|it| it.handle_piece(from, piece.clone()));
+                        self.repairs.handle_piece(from, piece.clone());
                         self.foresight.handle_piece(from, piece)
                     }
                 }
@@ -248,7 +242,7 @@ impl<S: Suite> Replica<S> {
                 {
                     jump.transfer.ask(now, jump.number, Form::Start, false, out);
                 }
-                self.mender.iter_mut().for_each(|it| it.handle_end(from));
+                self.repairs.handle_end(from);
                 self.foresight.handle_end(now, from, next, out);
                 self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
                 self.follower.handle_end(now, from, next, will_feed, out);
@@ -258,9 +252,7 @@ impl<S: Suite> Replica<S> {
                     self.follower.try_peer(now, peer, out);
                 }
             }
-            Note::TooOld { first } if first <= wanted => {
-                self.mender.iter_mut().for_each(|it| it.handle_too_old(from, first))
-            }
+            Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from),
             Note::TooOld { first } => {
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
                     jump.number = LATEST;
@@ -300,7 +292,8 @@ impl<S: Suite> Replica<S> {
         self.call_the_roll(now, stream);
         self.fetch_checkpoint(now);
         // The next reader to meet the damage has it tried again.
-        let _ = self.mend(now);
+        let tape = (&mut self.archive, &self.ledger, &*self.roster);
+        let _ = self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
         self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
         match self.foresight.take::<S>(&self.roster) {
             Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
@@ -326,30 +319,11 @@ impl<S: Suite> Replica<S> {
         let (awaited, next) = (self.archive.reader().awaited(), end.blocks());
         let first = if awaited.is_empty() { self.ledger.blocks() } else { awaited.start };
         self.archive.set_awaited(first..next);
+        self.repairs.wants_newest = true;
         self.skip_to(now, end);
         if self.ledger.blocks() < next {
             self.archive.set_awaited(awaited);
         }
-    }
-
-    fn mend(&mut self, now: Instant) -> io::Result<()> {
-        if let Some(mender) = self.mender.take() {
-            self.mender = mender.advance::<S>(now, &mut self.archive, &self.roster, &mut self.out)?;
-        } else if now >= self.mended_at + DISK_REST
-            && let Some(damaged) = self.archive.take_damaged()
-        {
-            self.mended_at = now;
-            if self.archive.firsts().last() <= Some(&damaged) {
-                self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
-            }
-            self.mender = Mender::begin(&self.archive, damaged, self.follower.sample(OTHERS_CALLED))?;
-        } else if now >= self.mended_at + DISK_REST
-            && let Some(first) = self.archive.reader().awaited().next()
-        {
-            self.mended_at = now;
-            self.mender = Mender::begin(&self.archive, first, self.follower.sample(OTHERS_CALLED))?;
-        }
-        Ok(())
     }
 
     /// Goes on from where this node's own clerk remembers that the tape ended. Nobody has the blocks in between.

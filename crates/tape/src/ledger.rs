@@ -135,12 +135,14 @@ impl Ledger {
     /// hand over to them. Of earlier ones a third must have signed with keys that still hold, since the rest may be in
     /// anybody's hands by now.
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        let Some(certificate) = self.certificate.as_ref().filter(|it| *it.tip() == self.tip) else {
-            return false;
-        };
         let is_recent = roster.committees().iter().rev().take(2).any(|it| it.from == self.tip.committee);
-        certificate.is_genuine::<S>(roster)
-            && (is_recent || certificate.is_signed_by_present_keys::<S>(roster))
+        self.is_certified::<S>(roster)
+            && (is_recent || self.certificate().is_some_and(|it| it.is_signed_by_present_keys::<S>(roster)))
+    }
+
+    /// Whether the clerks of its time have signed it.
+    pub fn is_certified<S: Suite>(&self, roster: &Roster) -> bool {
+        self.certificate().is_some_and(|it| *it.tip() == self.tip && it.is_genuine::<S>(roster))
             && self.cut.hash() == self.tip.cut
     }
 

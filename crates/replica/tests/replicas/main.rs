@@ -177,7 +177,7 @@ fn leapt() -> Venue {
     venue.start(2);
     venue.run(2 * SECOND);
     assert!(venue.behind(2) <= 4, "{}", venue.behind(2));
-    assert!(matches!(venue.nodes[2].reader.entry(2500), Err(ReadError::NotYet)));
+    assert!(matches!(venue.nodes[2].reader.entry(1500), Err(ReadError::NotYet)));
     venue
 }
 
@@ -188,7 +188,7 @@ fn a_member_far_behind_goes_on_from_the_end_and_fetches_the_rest_across_a_restar
     let awaited = venue.nodes[2].reader.awaited();
     venue.start(2);
     assert!(
-        awaited.start > 500 && !awaited.is_empty() && venue.nodes[2].reader.awaited() == awaited,
+        awaited.end < 2900 && !awaited.is_empty() && venue.nodes[2].reader.awaited() == awaited,
         "{awaited:?}"
     );
     venue.run(20 * SECOND);
@@ -204,7 +204,7 @@ fn blocks_that_were_leapt_over_are_too_old_once_no_peer_has_them() {
         venue.start(node);
     }
     venue.run(10 * SECOND);
-    assert!(matches!(venue.nodes[2].reader.entry(2500), Err(ReadError::TooOld { .. })));
+    assert!(matches!(venue.nodes[2].reader.entry(1500), Err(ReadError::TooOld { .. })));
     venue.assert_all_agree();
 }
 
