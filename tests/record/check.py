@@ -265,6 +265,11 @@ def judge(record):
                 ):
                     check("D10", p in told_fork[name], name, t, p)
     nets = rows("net")
+
+    def members_at(t):
+        joined, left = ({it[2] for it in rows(kind) if it[0] < t} for kind in ("join", "leave"))
+        return {*range(1, int(rows("options")[0][2]["nodes"]) + 1), *joined} - left
+
     for name, lines in record.items():
         if not name.startswith("reader-wire"):
             continue
@@ -280,7 +285,7 @@ def judge(record):
             peers = {b for a, b in pairs if a == n} | {a for a, b in pairs if b == n}
             t = min(it[0] for it in rows("net-done") if it[0] >= t)
             if (
-                peers >= {*members, *(it for pair in pairs for it in pair)} - {n}
+                peers >= {*members_at(t), *(it for pair in pairs for it in pair)} - {n}
                 and after[0] > t + 1.2
                 and steady(n, t - 3, t + 1.2)
             ):
