@@ -40,3 +40,29 @@ fn every_city_holds_for_the_same_time_and_a_wrong_clock_goes_by_the_venues() {
         "{orders:?}"
     );
 }
+
+#[test]
+fn numbers_rise_though_every_disk_is_lost_and_a_clock_has_gone_back() {
+    let scratch = tempfile::tempdir().unwrap();
+    let scenario = scratch.path().join("scenario.toml");
+    let timeline = r#"
+        [[phase]]
+        name = "nothing but the other clocks remembers the numbers"
+        seconds = 600
+        event = [
+            { do = "kill", nodes = "all", at_s = 0 },
+            { do = "clock-step", nodes = [0], at_s = 0.2, by_s = -3600 },
+            { do = "restart", nodes = "all", at_s = 0.5, disk = "wiped" },
+        ]"#;
+    std::fs::write(&scenario, timeline).unwrap();
+    let began_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let up =
+        Up::start(&format!("--nodes 4 --colluders 0 --estimator none --scenario {}", scenario.display()));
+    let name = &up.listing.nodes[0].name;
+    eventually("it has started again", || {
+        up.json::<Value>(name, "status")["tape"]["clock_offset_us"].as_i64() > Some(3_000_000_000)
+    });
+    up.publish(name, "", "buy\n");
+    let order = &up.orders(name, 1)[0];
+    assert!(order["sequence"].as_u64().unwrap() > began_us, "{order}");
+}

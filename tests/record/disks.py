@@ -41,7 +41,9 @@ def spoil_tape(n, rng):
     done = []
     for name in rng.choice((["clerk"], ["tape"], ["clerk", "tape"])):
         folder, how = Path(f"data{n}", name), rng.choice(("flip", "zeros", "cut", "delete", "old"))
-        if not (files := [it for it in folder.glob("*") if it.stat().st_size]):
+        if not (
+            files := [it for it in folder.glob("*.tape" if name == "tape" else "*") if it.stat().st_size]
+        ):
             continue
         if how in ("delete", "old"):
             shutil.rmtree(folder)

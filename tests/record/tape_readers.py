@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 
 from rig import BINARY, WebLink
+from run import OPTIONS
 
 # isort: split
 import evencast
@@ -162,7 +163,7 @@ def prove(n, number):
     """The exit code and the output of `verify`, for a proof that node n gives."""
     with open("block.proof", "wb") as file:
         asked = [BINARY, "tape", "--proof", str(number), "--api", f"unix:{n}.sock"]
-        done = subprocess.run(asked, stdout=file, stderr=subprocess.PIPE)
+        done = subprocess.run(["timeout", OPTIONS["tape_wait"], *asked], stdout=file, stderr=subprocess.PIPE)
     if done.returncode == 0:
         done = subprocess.run([BINARY, "verify", "block.proof"], capture_output=True)
     return done.returncode, ((done.stdout or b"") + done.stderr)[:400].decode(errors="replace")

@@ -16,6 +16,7 @@ pub const JSON: &str = "application/json";
 pub const TEXT: &str = "text/plain; charset=utf-8";
 pub const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 pub const OK: &str = "200 OK";
+pub const ACCEPTED: &str = "202 Accepted";
 pub const UNAVAILABLE: &str = "503 Service Unavailable";
 pub const NOT_FOUND: &str = "404 Not Found";
 const FORBIDDEN: &str = "403 Forbidden";

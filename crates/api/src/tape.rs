@@ -56,7 +56,7 @@ impl Reading {
     pub fn feed(&mut self, wire: &mut Wire) {
         let mut send = |message| wire.send(&Message::Tape(message));
         let Some(next) = self.next else {
-            let next = *self.next.insert(self.from.unwrap_or(self.tape.shown_end()));
+            let next = *self.next.insert(self.from.unwrap_or(self.tape.numbers().end));
             return send(TapeMessage::Taping { next });
         };
         if self.parts.is_empty() {
@@ -135,7 +135,7 @@ pub fn proof_page(tape: &Reader, number: u64) -> (&'static str, String) {
             format!("That block is past this node's retention, which begins at block {first}.\n"),
         ),
         Err(ReadError::NotYet) if tape.awaited().contains(&number) => {
-            (http::UNAVAILABLE, "This node is still fetching that block.\n".into())
+            (http::ACCEPTED, "This node is still fetching that block.\n".into())
         }
         Err(ReadError::NotYet) => {
             (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.shown_end()))

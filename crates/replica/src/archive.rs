@@ -99,6 +99,10 @@ impl Found {
         Ok(bytes.into())
     }
 
+    pub(crate) fn entry(&self) -> io::Result<Entry> {
+        Entry::decode(self.read()?).ok_or_else(damaged)
+    }
+
     /// For a peer, who checks it against the certificate.
     pub fn read_unchecked(&self, range: Range<u32>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; range.len()];
@@ -173,7 +177,7 @@ struct Contents {
     /// Blocks that the node has leapt over, and is fetching now.
     awaited: Range<u64>,
     /// The first block that only peers may have as yet.
-    withheld: Option<u64>,
+    withheld: u64,
     /// A block that a reader could not read.
     damaged: Option<u64>,
     /// When the last block ended, and when it came.
@@ -229,16 +233,11 @@ impl Reader {
         if !self.has_come(number) {
             return Err(ReadError::NotYet);
         }
-        let entry = self.find(number).and_then(|it| Ok(Entry::decode(it.read()?).ok_or_else(damaged)?));
+        let entry = self.find(number).and_then(|it| Ok(it.entry()?));
         if let Err(ReadError::Unreadable(_)) = entry {
             self.lock().damaged = Some(number);
         }
         entry
-    }
-
-    /// Keeps [`Self::entry`] from giving that block and later ones. True if that is a change.
-    pub fn withhold(&self, first: Option<u64>) -> bool {
-        std::mem::replace(&mut self.lock().withheld, first) != first
     }
 
     /// Whether [`Self::entry`] gives the block, or a lasting error.
@@ -255,7 +254,7 @@ impl Reader {
     /// The first block that [`Self::entry`] does not give yet.
     pub fn shown_end(&self) -> u64 {
         let end = self.numbers().end;
-        self.lock().withheld.map_or(end, |it| it.min(end))
+        self.lock().withheld.min(end)
     }
 
     /// The blocks that it holds.
@@ -400,6 +399,11 @@ impl Archive {
 
     fn is_last_over(&self, enough: u64) -> bool {
         self.reader.lock().last.as_ref().is_none_or(|last| last.places.len() > 1 && last.bytes() >= enough)
+    }
+
+    /// Keeps [`Reader::entry`] from giving that block and later ones.
+    pub fn show_before(&mut self, first: u64) {
+        self.reader.lock().withheld = first;
     }
 
     pub fn set_awaited(&mut self, numbers: Range<u64>) {

@@ -15,6 +15,7 @@ mod proof;
 mod reach;
 mod replica;
 mod roll_call;
+mod second_copy;
 mod transfer;
 mod venue_time;
 

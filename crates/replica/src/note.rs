@@ -37,6 +37,10 @@ pub enum Note<'a> {
     Time { asked: u64, arrived: u64, answered: u64 },
     /// To a clerk: the longest one-way delay from the sender to any member.
     Reach { micros: u32 },
+    /// From a clerk that signs alone.
+    AskSynced,
+    /// The sender's disk has the blocks before `next`, but for this range, which it is still fetching.
+    Synced { next: u64, awaited: (u64, u64) },
 }
 
 impl<'a> Note<'a> {

@@ -17,6 +17,7 @@ use crate::foresight::{Foresight, LEAP_BLOCKS};
 use crate::mender::Mender;
 use crate::note::{Form, Note};
 use crate::roll_call::{Answer, RollCall};
+use crate::second_copy::SecondCopy;
 use crate::transfer::{Piece, Transfer};
 use crate::{Entry, Outbox};
 
@@ -77,6 +78,7 @@ pub struct Replica<S> {
     base_committee: u32,
     follower: Follower,
     feeder: Feeder,
+    second_copy: SecondCopy,
     foresight: Foresight,
     foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
@@ -102,6 +104,7 @@ pub struct Replica<S> {
 impl<S: Suite> Replica<S> {
     pub fn open(
         now: Instant,
+        me: NodeId,
         reader: Reader,
         retention_bytes: u64,
         roster: Arc<Roster>,
@@ -118,12 +121,13 @@ impl<S: Suite> Replica<S> {
             Ledger::decode(&reader.base(next).map_err(io::Error::other)?.read()?).ok_or_else(unsound)?;
         let base_committee = ledger.tip().committee;
         while ledger.blocks() < next {
-            let entry = reader.entry(ledger.blocks()).map_err(io::Error::other)?;
+            let entry = reader.find(ledger.blocks()).map_err(io::Error::other)?.entry()?;
             hold_us =
                 Some(ledger.replay(&entry.certified).ok().and_then(<[_]>::last).ok_or_else(unsound)?.hold_us);
         }
         Ok(Self {
             follower: Follower::new(now, ledger.blocks(), seed),
+            second_copy: SecondCopy::new(me, ledger.blocks()),
             roster,
             ledger,
             archive,
@@ -209,6 +213,16 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.appended)
     }
 
+    /// Whether blocks are kept from readers only because they are not synced.
+    pub fn awaits_sync(&self) -> bool {
+        self.second_copy.awaits_sync
+    }
+
+    /// Give it the result of each [`Reader::sync`].
+    pub fn handle_synced(&mut self, next: u64) {
+        self.second_copy.synced = self.second_copy.synced.max(next);
+    }
+
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: Note<'_>) {
         let (wanted, out) = (self.ledger.blocks(), &mut self.out);
         let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
@@ -260,6 +274,16 @@ impl<S: Suite> Replica<S> {
                 }
                 self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
             }
+            Note::AskSynced => {
+                let (next, awaited) = (self.second_copy.synced, self.archive.reader().awaited());
+                out.push((
+                    from,
+                    Note::Synced { next, awaited: (awaited.start, awaited.end) }.encode().into(),
+                ));
+            }
+            Note::Synced { next, awaited } => {
+                self.second_copy.handle_synced(next.min(wanted), awaited.0..awaited.1)
+            }
             Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
         }
     }
@@ -286,6 +310,8 @@ impl<S: Suite> Replica<S> {
             }
             end => self.foreseen = end.or(self.foreseen.take()),
         }
+        let tape = (&self.ledger, &*self.roster);
+        self.archive.show_before(self.second_copy.withheld(now, tape, &mut self.follower, &mut self.out));
         has_more
     }
 
@@ -334,6 +360,7 @@ impl<S: Suite> Replica<S> {
         self.base_committee = ledger.tip().committee;
         (self.is_caught_up, self.is_level_with_feed) = (false, false);
         self.has_jumped = true;
+        self.handle_synced(ledger.blocks());
         self.appended.clear();
         self.move_to(now, ledger, None, Duration::ZERO);
     }

@@ -31,6 +31,7 @@ pub struct VenueTime {
     asked_all: Instant,
     asked_some: Instant,
     offset_ns: i64,
+    is_known: bool,
 }
 
 impl VenueTime {
@@ -66,6 +67,11 @@ impl VenueTime {
         }
     }
 
+    /// Whether most clerks have been heard since the start.
+    pub fn is_known(&self) -> bool {
+        self.is_known
+    }
+
     /// What to add to this host's wall clock. It stays as it was while half of the clerks are not heard.
     pub fn offset_ns(&mut self, now: Now, me: NodeId, clerks: &[NodeId]) -> i64 {
         let own_ns = now.wall.as_nanos().wrapping_sub(now.mono.as_nanos()) as i64;
@@ -82,6 +88,7 @@ impl VenueTime {
         if lows.len() * 2 <= clerks.len() {
             return self.offset_ns;
         }
+        self.is_known = true;
         lows.sort_unstable_by(|a, b| b.cmp(a));
         highs.sort_unstable();
         // Each bound is backed by a third of the clerks, and by more while they contradict each other.

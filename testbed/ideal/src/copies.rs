@@ -23,6 +23,8 @@ struct Copy {
     /// The checkpoint that it has started from, and how many stretches it has reached.
     base: usize,
     length: usize,
+    /// How many stretches its clerk has voted on, and so holds.
+    voted: usize,
     /// Its process has been told what its disk held.
     has_replayed: bool,
     lacking_since: Option<Instant>,
@@ -53,7 +55,7 @@ impl Copies {
     }
 
     pub fn are_empty(&self) -> bool {
-        self.by_node.iter().all(|it| it.length == 0)
+        self.by_node.iter().all(|it| it.length.max(it.voted) == 0)
     }
 
     pub fn handle_start(&mut self, node: NodeId) {
@@ -63,7 +65,7 @@ impl Copies {
 
     pub fn cut(&mut self, node: NodeId, length: usize) {
         let copy = self.of(node);
-        copy.length = copy.length.min(length);
+        (copy.length, copy.voted) = (copy.length.min(length), copy.voted.min(length));
     }
 
     /// `voters` have just made the last stretch final. True if any node has news.
@@ -77,14 +79,14 @@ impl Copies {
     ) -> bool {
         self.steps += 1;
         self.by_node.iter_mut().for_each(|copy| copy.told = (None, 0..0));
-        let longest = self.by_node.iter().map(|it| it.length).max().unwrap_or(0);
+        voters.iter().for_each(|&node| self.of(node).voted = reel.len());
         for &node in voters.iter().chain(venue.roster().ids().iter().filter(|it| !voters.contains(it))) {
             let Some(core) = venue.core(node).filter(|it| it.store().has_room()) else { continue };
+            let voted = self.of(node).voted;
             if !self.of(node).has_replayed {
                 self.of(node).replay(core.store(), reel);
-            } else if voters.contains(&node) || voters.is_empty() && self.length(node) == longest {
-                // What is final stays so, even if every disk that held it is lost.
-                self.of(node).follow(now, core, reel, (0, reel.len()), bytes_per_s);
+            } else if self.length(node) < voted {
+                self.of(node).follow(now, core, reel, (0, voted), bytes_per_s);
             } else if let Some(&Copy { base, length, .. }) = self.source_for(node, venue) {
                 self.of(node).follow(
                     now,

@@ -2,7 +2,8 @@
 //!
 //! The clerks' desks, and the rules that make blocks of their reports, are the real ones. Consensus is ideal: it sends
 //! no packet and always agrees. But it needs a quorum that can reach one leader, and an adversary picks each proposal's
-//! reports and how long it takes. A node gets a block only from a node that has it.
+//! reports and how long it takes. A node gets a block only from a node that has it, so the tape stops for good if every
+//! disk that held its last blocks is lost.
 
 mod clerk;
 mod consensus;

@@ -164,3 +164,11 @@ fn colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse() {
     assert_eq!(report.refused, 0);
     assert!(report.phases[2].timely_share > 0.95);
 }
+#[test]
+fn sweep() {
+    for (load, event) in [(0.75, r#"do = "partition", nodes = "40%", for_s = 4"#), (3.75, "")] {
+        let v: Vec<_> = (0..12).map(|s| { let r = play(&[(2.0, 0.75, ""),(1.0, 0.75, ""),(4.0, load, event),(5.0, 0.75, ""),(2.0, 0.75, "")], (100, SLOWDOWN), |o| o.seed += s); (r.phases[4].timely_share * 1000.0) as u32 }).collect();
+        println!("SWEEP {v:?}");
+    }
+    println!("SWEEP held {}", (0..RUNS).map(refusals).filter(|&it| is_within_limits(it)).count());
+}

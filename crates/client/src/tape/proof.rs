@@ -13,7 +13,15 @@ impl BlockProof {
 
     /// Asks a node for it. It blocks.
     pub fn fetch(target: &Target, number: u64) -> Result<Self, EvidenceError> {
-        let response = http::get(target, &format!("/v1/block/{number}"))?;
+        let response = loop {
+            match http::get(target, &format!("/v1/block/{number}"))? {
+                // The node is still fetching the block, and a reader of the tape would wait for it too.
+                http::Response { status: 202, .. } => {
+                    std::thread::sleep(std::time::Duration::from_millis(100))
+                }
+                response => break response,
+            }
+        };
         let proof = Self::parse(&response.body).filter(|_| response.status == 200);
         proof.ok_or_else(|| EvidenceError::Declined(response.body.trim().into()))
     }

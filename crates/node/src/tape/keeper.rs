@@ -15,7 +15,6 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::herald::Herald;
-use super::seconds::Seconds;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, Voice};
 use crate::clocks::Clocks;
 
@@ -28,6 +27,8 @@ const SYNC_EVERY: Duration = Duration::from_millis(500);
 const OPEN_AGAIN: Duration = Duration::from_secs(5);
 /// A node that is merely behind may stand among clerks who left long ago. It hears of later blocks in this time.
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
+/// Most of the clerks that a roster names may not run yet.
+const TIME_PATIENCE: Duration = Duration::from_secs(5);
 const CLAIM_EVERY: Duration = Duration::from_secs(4);
 /// A reach that has moved by this much is claimed at once.
 const NEW_REACH: Duration = Duration::from_millis(1);
@@ -53,10 +54,10 @@ struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
-    seconds: Seconds,
     herald: Herald,
     terms: Terms,
     time: VenueTime,
+    time_awaited_since: Option<Instant>,
     claims: Claims,
     /// This node's last claim, when it was made, and how many peers were up.
     claimed: (Duration, Instant, usize),
@@ -77,7 +78,8 @@ pub(super) fn run(
 ) {
     let open = || -> std::io::Result<_> {
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
-        let replica = Replica::open(clock::mono(), reader, setup.retention_bytes, roster, rand::random())?;
+        let replica =
+            Replica::open(clock::mono(), setup.me, reader, setup.retention_bytes, roster, rand::random())?;
         Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
     };
     let (replica, sync) = loop {
@@ -112,7 +114,7 @@ pub(super) fn run(
         },
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         clerking: Clerking::default(),
-        seconds: Seconds::default(),
+        time_awaited_since: (replica.ledger().blocks() == 0).then(clock::mono),
         setup,
         desk,
         replica,
@@ -199,6 +201,7 @@ impl Keeper {
             }
             Input::Synced(Ok(next)) => {
                 self.sync_error = None;
+                self.replica.handle_synced(next);
                 while let Some(certified) = self.unsynced.pop_front_if(|it| it.tip().blocks <= next) {
                     self.clerking.handle_stored(certified);
                 }
@@ -212,7 +215,6 @@ impl Keeper {
     }
 
     fn handle_note(&mut self, arrived: Now, from: NodeId, note: Note<'_>) {
-        self.seconds.handle_note(from, note, self.replica.ledger().blocks());
         if let Note::End { next, .. } = note {
             self.clerking.handle_end(from, next);
         }
@@ -240,6 +242,7 @@ impl Keeper {
 
     /// Returns how long to wait for the next input.
     fn turn(&mut self, now: Instant) -> Duration {
+        let shown = self.setup.reader.shown_end();
         let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook));
         self.desk.send(Voice::Replica, self.replica.take_notes());
         if self.replica.take_jump() {
@@ -251,10 +254,11 @@ impl Keeper {
         if !appended.is_empty() {
             self.unsynced.extend(appended);
             self.announce_growth();
+        } else if shown != self.setup.reader.shown_end() {
+            (self.setup.wake_readers)();
         }
-        if !self.unsynced.is_empty()
-            && (is_handover || now >= self.synced_at + SYNC_EVERY || self.clerking.awaits_blocks())
-        {
+        let is_urgent = is_handover || self.clerking.awaits_blocks() || self.replica.awaits_sync();
+        if !self.unsynced.is_empty() && (is_urgent || now >= self.synced_at + SYNC_EVERY) {
             self.synced_at = now;
             let _ = self.sync.try_send(());
         }
@@ -265,25 +269,34 @@ impl Keeper {
             self.keep_clerk(now);
             self.publish_status(now);
         }
-        let ledger = self.replica.ledger();
-        let signs_alone = self.terms.clerks.contains(&self.setup.me)
-            && ledger.certificate().is_some_and(|it| it.signatures.len() == 1);
-        let withheld = signs_alone
-            .then(|| self.seconds.withheld(now, ledger.blocks(), &self.outlook.roster, &self.desk));
-        if self.setup.reader.withhold(withheld.flatten()) {
-            (self.setup.wake_readers)();
-        }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
-        if self.herald.tell(self.replica.ledger()) {
-            self.desk.shared.waker.wake();
-        }
-        let has_more = has_more || has_batches || self.herald.has_unread(self.replica.ledger());
+        let has_untold = !self.awaits_time(now) && self.tell_core();
+        let has_more = has_more || has_batches || has_untold;
         match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,
         }
+    }
+
+    /// The core signs its opening once it has heard of the tape. If every disk was lost, only the time of day keeps that
+    /// number above the old ones, so a node with no tape first asks the clerks for the time.
+    fn awaits_time(&mut self, now: Instant) -> bool {
+        if !self.outlook.has_met_peers {
+            self.time_awaited_since = self.time_awaited_since.and(Some(now));
+        }
+        let is_known = self.time.is_known() || self.outlook.has_posts;
+        self.time_awaited_since.take_if(|since| is_known || now >= *since + TIME_PATIENCE);
+        self.time_awaited_since.is_some()
+    }
+
+    /// True if there is more to tell at once.
+    fn tell_core(&mut self) -> bool {
+        if self.herald.tell(self.replica.ledger()) {
+            self.desk.shared.waker.wake();
+        }
+        self.herald.has_unread(self.replica.ledger())
     }
 
     fn announce_growth(&self) {

@@ -4,7 +4,6 @@ mod clerking;
 mod conveyor;
 mod herald;
 mod keeper;
-mod seconds;
 mod status;
 
 use std::collections::VecDeque;

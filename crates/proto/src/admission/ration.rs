@@ -76,6 +76,7 @@ pub(crate) struct Rationer {
     last: (Duration, Instant),
     /// A running mean of those waits.
     usual_wait: Duration,
+    slow_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
     strain: f32,
     /// The last time that the host was overloaded.
@@ -117,6 +118,8 @@ impl Rationer {
     fn handle_wait(&mut self, now: Instant, wait: Duration) {
         let (before, since) = std::mem::replace(&mut self.last, (wait, now));
         self.usual_wait = (3 * self.usual_wait + wait) / 4;
+        let part = ((now - since).as_secs_f32() / (knob("T") as f32 / 1e3).max(0.001)).min(0.25);
+        self.slow_wait = self.slow_wait.mul_f32(1.0 - part) + wait.min(TARGET_WAIT).mul_f32(part);
         // Only a wait that both groups had can have lasted from one to the other.
         let excess = (wait.min(before).div_duration_f32(TARGET_WAIT) - 1.0) / (FULL_STRAIN_AT - 1.0);
         // A mild wait is slow to count. If less kept a ration than begins one, a spike would leave one behind for good.
@@ -155,6 +158,7 @@ impl Rationer {
         }
     }
 
+    pub fn x(&self) -> (f32, Duration) { (self.strain, self.slow_wait) }
     /// The wait by which rations are now cut, or zero if there are none.
     pub fn pressure(&self) -> Duration {
         if self.ranked.is_empty() { Duration::ZERO } else { self.usual_wait.max(TARGET_WAIT / 2) }
@@ -186,6 +190,7 @@ impl Rationer {
     }
 }
 
+pub fn knob(name: &str) -> u64 { std::env::var(name).map_or(0, |it| it.parse().unwrap()) }
 fn micros(span: Duration) -> f32 {
     span.as_secs_f32() * 1e6
 }

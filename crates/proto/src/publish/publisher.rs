@@ -410,7 +410,11 @@ impl Publisher {
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         let receipt = batch.receipt();
         // A node that is behind does without notices, as its peers most likely are too. Its orders are then late.
-        if context.lag.is_zero() {
+        use crate::admission::ration::knob;
+        let (lags, (rationed, any), (strain, slow)) = (!context.lag.is_zero(), self.throttle.x(), context.rationer.x());
+        let sheds = match knob("V") { 0 => lags, 1 => false, 2 => rationed, 3 => rationed || lags && any, 4 => rationed || strain > 0.0,
+          5 => rationed || slow > Duration::from_millis(knob("W")), _ => lags && slow > Duration::from_millis(knob("W")) };
+        if !sheds {
             self.hold.announce::<S>(*now, context, &receipt, &self.secret);
         }
         self.tip = receipt.place();

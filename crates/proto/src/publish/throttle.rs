@@ -93,6 +93,10 @@ impl Throttle {
         (wait <= LONGEST_WAIT).then(|| now + wait)
     }
 
+    pub fn x(&self) -> (bool, bool) {
+        (self.ration.is_some(), !self.limits.is_empty())
+    }
+
     /// The part of a receiver's time that this node may take.
     fn rate(&self) -> Option<f32> {
         self.ration.map(|us_per_s| us_per_s * (1.0 - self.forgone) / 1e6)

@@ -239,6 +239,7 @@ fn epochs_rise_though_every_disk_is_lost() {
 fn a_minority_of_fast_clocks_neither_raises_a_publishers_numbers_nor_holds_it_up() {
     let mut net = Net::new(7, 13).started();
     (1..4).for_each(|node| net.nodes[node].clock_step_ns = 100_000 * HOUR_NS);
+    [5, 6].into_iter().for_each(|node| net.kill(node));
     restart(&mut net, 0, usize::MAX);
     net.run(ms(3000));
     let sequence = net.submit(0, 1, b"order").unwrap();

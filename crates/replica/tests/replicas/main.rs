@@ -1,3 +1,4 @@
+mod lone_clerk;
 mod venue;
 
 use std::time::Duration;

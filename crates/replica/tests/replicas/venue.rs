@@ -50,6 +50,7 @@ pub struct Node {
     /// As a clerk, it learns of so many blocks at a time.
     pub stretch: usize,
     pub received_bytes: usize,
+    pub syncs: bool,
 }
 
 /// May change, drop or keep a note from the first node to the second.
@@ -60,6 +61,7 @@ pub struct Venue {
     pub roster: Arc<Roster>,
     pub nodes: Vec<Node>,
     pub blocks: Vec<Block>,
+    pub publisher: NodeId,
     pub orders_per_block: usize,
     pub is_ticking: bool,
     pub loss: f64,
@@ -98,6 +100,7 @@ impl Venue {
             has_stream: true,
             stretch: 1,
             received_bytes: 0,
+            syncs: true,
         };
         let mut venue = Self {
             nodes: (0..members).map(node).collect(),
@@ -105,6 +108,7 @@ impl Venue {
             dir,
             roster,
             blocks: Vec::new(),
+            publisher: NodeId(0),
             orders_per_block: 3,
             is_ticking: true,
             loss: 0.0,
@@ -131,8 +135,15 @@ impl Venue {
     pub fn start(&mut self, index: usize) {
         let reader = Reader::new(&self.path(index), self.now);
         let (node, roster) = (&mut self.nodes[index], Arc::clone(&self.roster));
-        let mut replica =
-            Replica::open(self.now, reader.clone(), node.retention_bytes, roster, self.rng.random()).unwrap();
+        let mut replica = Replica::open(
+            self.now,
+            NodeId(index as u16),
+            reader.clone(),
+            node.retention_bytes,
+            roster,
+            self.rng.random(),
+        )
+        .unwrap();
         let others = self.roster.ids().iter().filter(|id| id.index() != index);
         let peer = |&id: &NodeId| Peer {
             id,
@@ -158,6 +169,9 @@ impl Venue {
             }
             for (from, node) in self.nodes.iter_mut().enumerate() {
                 let Some(replica) = &mut node.replica else { continue };
+                if node.syncs {
+                    replica.handle_synced(node.reader.numbers().end);
+                }
                 while replica.advance(self.now, &View(node.has_stream.then_some(&self.log))) {}
                 replica.take_appended();
                 for (to, note) in replica.take_notes() {
@@ -177,12 +191,17 @@ impl Venue {
         for place in 0..self.orders_per_block {
             let (mut draft, instant) = (Draft::default(), tip.end + Duration::from_micros(1 + place as u64));
             draft.push(OrderId(self.head.end.0.into()), &[b'x'; 200]);
-            let header =
-                Header { publisher: NodeId(0), previous: self.head, first: self.head.end, count: 0, instant };
+            let header = Header {
+                publisher: self.publisher,
+                previous: self.head,
+                first: self.head.end,
+                count: 0,
+                instant,
+            };
             let batch = draft.sign::<Production>(header, &secret(0), "venue");
             self.head = batch.receipt().place();
             entries.push(Entry {
-                publisher: NodeId(0),
+                publisher: self.publisher,
                 end: self.head.end,
                 hash: self.head.hash,
                 time: instant,
