@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Times the tape on real daemons in the lab, and says what it costs each node.
+"""Times the tape on real daemons, and says what it costs each node.
 
 bench/tape.py target/release/evencast --nodes 4 --one-city --rate 20000
 bench/tape.py target/release/evencast --nodes 7 --rate 200 --kill --seconds 70
+unshare --map-root-user --net bench/tape.py target/release/evencast --nodes 31 --loopback --rate 20000
 """
 
 import argparse
@@ -44,7 +45,7 @@ def read(api: str, from_ns: int, until_ns: int) -> tuple[list[float], int]:
     return times, late
 
 
-def usage(binary: str, lab: Path, node: dict[str, Any]) -> Counter[str]:
+def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
     """The seconds that each kind of thread has run, and the tape's bytes."""
     status = subprocess.run(
         [binary, "status", "--json", "--api", node["api"]],
@@ -61,11 +62,7 @@ def usage(binary: str, lab: Path, node: dict[str, Any]) -> Counter[str]:
     )
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            if (
-                (process / "cmdline")
-                .read_bytes()
-                .endswith(f"{lab}\0{node['id']}\0".encode())
-            ):
+            if (process / "cmdline").read_bytes().endswith(node["cmdline"].encode()):
                 for task in (process / "task").iterdir():
                     name = (task / "comm").read_text().strip().removesuffix("-sync")
                     used[name] += int((task / "schedstat").read_text().split()[0])
@@ -90,33 +87,78 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--one-city", action="store_true")
     parser.add_argument(
+        "--loopback",
+        action="store_true",
+        help="with no lab, whose one hub cannot carry 31 busy clerks",
+    )
+    parser.add_argument(
         "--kill", action="store_true", help="kill each other clerk in turn, for 3 s"
     )
     options = parser.parse_args()
+    if options.kill and options.loopback:
+        parser.error("--kill needs the lab")
+    options.binary = Path(options.binary).resolve()
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        venue = f"--nodes {options.nodes} --colluders 0 --listed --seed {options.seed} --dir {folder}/lab"
-        if options.one_city:
-            (folder / "city.csv").write_text(",East,West\nEast,0,1\nWest,1,0\n")
-            venue += f" --rtt-matrix {folder}/city.csv"
-        up = subprocess.Popen(
-            [options.binary, "lab", "up", *venue.split()],
-            stdout=subprocess.PIPE,
-            text=True,
+        nodes = (start_on_loopback if options.loopback else start_lab)(
+            options, folder, stack
         )
-        stack.enter_context(up)
-        stack.callback(up.terminate)
-        if not any("The venue is ready" in line for line in up.stdout or ()):
-            sys.exit("the lab did not start")
-        nodes = json.loads((folder / "lab/lab.json").read_text())["nodes"]
         time.sleep(WARM_UP_S)
-        print(measure(options, nodes, folder / "lab", stack))
+        print(measure(options, nodes, stack))
+
+
+def start_lab(
+    options: argparse.Namespace, folder: Path, stack: ExitStack
+) -> list[dict[str, Any]]:
+    lab = folder / "lab"
+    venue = f"--nodes {options.nodes} --colluders 0 --listed --seed {options.seed} --dir {lab}"
+    if options.one_city:
+        (folder / "city.csv").write_text(",East,West\nEast,0,1\nWest,1,0\n")
+        venue += f" --rtt-matrix {folder}/city.csv"
+    up = subprocess.Popen(
+        [options.binary, "lab", "up", *venue.split()], stdout=subprocess.PIPE, text=True
+    )
+    stack.enter_context(up)
+    stack.callback(up.terminate)
+    if not any("The venue is ready" in line for line in up.stdout or ()):
+        sys.exit("the lab did not start")
+    nodes = json.loads((lab / "lab.json").read_text())["nodes"]
+    return [node | {"lab": lab, "cmdline": f"{lab}\0{node['id']}\0"} for node in nodes]
+
+
+def start_on_loopback(
+    options: argparse.Namespace, folder: Path, stack: ExitStack
+) -> list[dict[str, Any]]:
+    def run(words: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        command = [options.binary, *words.split()]
+        return subprocess.run(
+            command, cwd=folder, capture_output=True, text=True, check=check
+        )
+
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    run("venue new bench")
+    for n in range(options.nodes):
+        run(f"venue add n{n} 127.0.1.{n + 1}:7400 {run(f'keygen {n}.key').stdout}")
+        run(f"config {n}.toml --key-file {n}.key --data-dir {n} --listen unix:{n}.sock")
+    nodes = []
+    for n in range(options.nodes):
+        config = folder / f"{n}.toml"
+        command = [options.binary, "node", "--config", config]
+        daemon = subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL)
+        stack.callback(stack.enter_context(daemon).kill)
+        api = f"unix:{folder}/{n}.sock"
+        nodes.append({"api": api, "city": "loopback", "cmdline": f"{config}\0"})
+    give_up_at = time.monotonic() + 120
+    while any(run(f"status --api {it['api']}", check=False).returncode for it in nodes):
+        if time.monotonic() > give_up_at:
+            sys.exit("the venue did not start")
+        time.sleep(0.5)
+    return nodes
 
 
 def measure(
     options: argparse.Namespace,
     nodes: list[dict[str, Any]],
-    lab: Path,
     stack: ExitStack,
 ) -> str:
     publishers = nodes[: 1 if options.kill else 4]
@@ -138,7 +180,7 @@ def measure(
         pipes.append(writer.stdin.fileno())
     victims = [str(node["id"]) for node in nodes[1:]] if options.kill else []
     faults = [[verb, victim] for victim in victims for verb in ("kill", "restart")]
-    before = [usage(options.binary, lab, node) for node in watched]
+    before = [usage(options.binary, node) for node in watched]
     began, sent, struck = time.monotonic(), 0, 0
     while time.time_ns() < until_ns:
         elapsed = time.monotonic() - began
@@ -152,13 +194,13 @@ def measure(
         ):
             verb, victim = faults[struck]
             subprocess.Popen(
-                [options.binary, "lab", verb, "--dir", lab, victim],
+                [options.binary, "lab", verb, "--dir", nodes[0]["lab"], victim],
                 stdout=subprocess.DEVNULL,
             )
             struck += 1
         time.sleep(TICK_S)
     after, seconds = (
-        [usage(options.binary, lab, node) for node in watched],
+        [usage(options.binary, node) for node in watched],
         time.monotonic() - began,
     )
     lines = [
@@ -173,7 +215,7 @@ def measure(
         )
         rates = [(last[key] - first[key]) / seconds for key in ("in", "out", *THREADS)]
         lines.append(
-            f"{node['city']:13} {len(times):7} {p50:7.0f} {p99:7.0f} {most:5.0f} {100 * late / len(times):7.2f}"
+            f"{node['city']:13} {len(times):7} {p50:7.0f} {p99:7.0f} {most:5.0f} {100 * late / len(times):7.3f}"
             f"  {rates[0] / 1e3:7.1f} {rates[1] / 1e3:6.1f}  "
             + " ".join(f"{rate / 1e9:.3f}" for rate in rates[2:])
             + ("" if last["clerk?"] else "  no clerk")
