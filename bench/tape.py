@@ -69,6 +69,17 @@ def usage(binary: str, node: dict[str, Any]) -> Counter[str]:
     return used
 
 
+def threads():
+    import re
+    c = Counter()
+    for t in Path("/proc").glob("[0-9]*/task/*"):
+        with suppress(OSError):
+            name = re.sub("[0-9]|evencast-", "", (t / "comm").read_text().strip())
+            a, b, _ = (t / "schedstat").read_text().split()
+            c[name, 0] += int(a); c[name, 1] += int(b)
+    return c
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -181,6 +192,7 @@ def measure(
     victims = [str(node["id"]) for node in nodes[1:]] if options.kill else []
     faults = [[verb, victim] for victim in victims for verb in ("kill", "restart")]
     before = [usage(options.binary, node) for node in watched]
+    t0 = threads()
     began, sent, struck = time.monotonic(), 0, 0
     while time.time_ns() < until_ns:
         elapsed = time.monotonic() - began
@@ -203,6 +215,11 @@ def measure(
         [usage(options.binary, node) for node in watched],
         time.monotonic() - began,
     )
+    t = threads() - t0
+    print(" ".join(f"{k[0]}={v/seconds/1e9:.1f}/{t[k[0],1]/seconds/1e9:.1f}" for k, v in t.items() if not k[1] and v > 0.15e9 * seconds))
+    got = readings.get(60); every = sorted(x for a, _ in got for x in a)
+    d = [json.loads(f.read_text() or "[0,0,0,0,0]") for f in Path("/dev/shm").glob("diag-*")]
+    return f"n {len(got[0][0])} p50 {every[len(every)//2]:.0f} p99 {every[len(every)*99//100]:.0f} late% {100*got[0][1]/len(got[0][0]):.3f} seen,notices,ln,lb,missed {[sum(x) for x in zip(*d)]}"
     lines = [
         f"{'':14} orders  p50 ms  p99 ms  most  late %  KB/s in, out  cores: {', '.join(THREADS)}"
     ]

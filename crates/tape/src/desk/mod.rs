@@ -22,6 +22,14 @@ const BYTES_PER_BATCH: usize = 256;
 /// A batch or a notice that is dated further ahead than this comes from a wrong clock, and cannot be on time.
 const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 
+fn count(at: usize, so: bool) {
+    use std::sync::atomic::*;
+    static N: [AtomicU64; 5] = [const { AtomicU64::new(0) }; 5];
+    if N[at].fetch_add(so.into(), Ordering::Relaxed) % 500 == 0 && at == 0 {
+        let _ = std::fs::write(format!("/dev/shm/diag-{}", std::process::id()), format!("{N:?}"));
+    }
+}
+
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
     closed: BTreeSet<NodeId>,
@@ -84,6 +92,8 @@ impl Desk {
 
     /// `seal` is the salted hash of a batch that is yet to come.
     pub fn notice(&mut self, publisher: NodeId, instant: WallTime, seal: Hash, arrived: WallTime) {
+        count(1, true);
+        count(2, !self.is_ahead(instant, arrived));
         if self.is_ahead(instant, arrived) {
             self.publishers.entry(publisher).or_default().notice(instant, seal, arrived);
             self.timely.entry(slot::of(instant)).or_default();
@@ -111,6 +121,9 @@ impl Desk {
             self.next_want.get_or_insert(arrived);
             return;
         }
+        count(0, true);
+        count(3, arrived > instant + GRACE);
+        count(4, arrived <= instant + GRACE && slot::of(instant) < self.next);
         let is_timely = (was_noticed || is_own_notice) && arrived <= instant + GRACE;
         if self.keep(batch, hash, arrived, is_timely) && is_timely {
             self.timely.entry(slot::of(instant)).or_default().push(row);
