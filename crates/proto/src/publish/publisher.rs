@@ -410,7 +410,7 @@ impl Publisher {
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         let receipt = batch.receipt();
         // A node that is behind does without notices, as its peers most likely are too. Its orders are then late.
-        if context.lag.is_zero() {
+        {
             self.hold.announce::<S>(*now, context, &receipt, &self.secret);
         }
         self.tip = receipt.place();
