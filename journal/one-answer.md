@@ -13,9 +13,9 @@ The switch may land only after a record of 30 minutes has passed, and [none has]
 | `anchor::no_small_lie_pays` and `no_large_lie_pays` in `tests/attacks` | They fail on this branch, with a harm of 11.4 ms for `FloodVictimsEchoes` and 5.8 ms for `NothingBefore`. The cause is unknown, and may be a real loss of fairness |
 | `colluders_who_are_nine_tenths_of_a_city_make_nobody_late` | It should fail for bug 5.10, and here it does not: the harm is 110 us, though the worst head start is still 54 ms. The cause is unknown. We suspected that the ideal tape hands batches over too soon, but holding them back changed no figure |
 | 50.1: a second tape | Mended after the records, here and on main. An upgraded venue then takes no order until every founding clerk has run |
-| 47.1: a clerk's file can keep a full disk full | Open. It is what [46.1](bugs/46.1-full-disk-strands-the-tape.md) left, and an old case fails for it in about one run of five |
-| [Old cases](#the-old-cases) | Three are not ported, and three showed nothing on a busy machine |
-| An opening's number when every disk is lost and its node's clock is wrong | Two tests became weaker, and none shows that the daemon has the venue's time by then |
+| 47.1: a clerk's file can keep a full disk full | [Mended](bugs/47.1-clerks-file-keeps-a-full-disk-full.md) |
+| [Old cases](#the-old-cases) | All are now ported and pass, but for three that showed nothing on a busy machine |
+| An opening's number when every disk is lost and its node's clock is wrong | A test on real daemons found [55.7](bugs/55.7-opening-is-signed-before-the-time-is-known.md), which is mended. The other weaker test stays so: with three fast clocks of seven and two right ones down, the venue takes the fast time. A test in `venue_time.rs` bounds that |
 
 The records must then be made again, with the same seeds and limits. Someone must also accept [what it costs](#what-it-costs) a small venue.
 
@@ -74,8 +74,8 @@ We ran the scripts that guard earlier fixes against real daemons, on a busy mach
 | Scripts | Result |
 |---|---|
 | Seven that give a publisher a new disk or key while a peer is away, among four or five, and one that does so among seven | They waited for ever, since that is more faults than those clerks bear. Each passes with fewer clerks, of which the publisher is none |
-| A stale acknowledgement, and a client's gap that hides an abandoned order | They stop at such a start too. We did not port them |
-| Fourteen of sixteen keys revoked at once | The nodes did not start, as the signers must now restart the tape. We did not port it |
+| A stale acknowledgement, and a client's gap that hides an abandoned order | They stopped at such a start too. The first passes when it does not wait for those starts, and the second when the publisher is no clerk |
+| Fourteen of sixteen keys revoked at once | The nodes did not start, as the signers must now restart the tape. It passes once they do |
 | A full disk that frees itself | It found [46.1](bugs/46.1-full-disk-strands-the-tape.md) |
 | Forty subscribers that resume at once, while a trader may wait 500 ms | The longest wait was 676 ms in one run and 421 ms in another. The last release gave 138 ms beside the second |
 | Three that catch up on a heavy flow | The machine could not carry the flow, so they showed nothing |

@@ -36,7 +36,7 @@ We first chained notices, so that a cheat could not send thousands and reveal on
 | While its witnesses ration it | 6 of 10 |
 | While it is behind on its own datagrams | 10 of 10 |
 
-So a node that is behind does without, and its orders are late. Whoever can flood a publisher until it is behind can thus cost it its place, by up to a slot and the grace.
+So a node that was behind did without, and its orders were late. Whoever can flood a publisher until it gives notices up can thus cost it its place, by up to a slot and the grace.
 
 ### Why 31 real clerks marked so many orders late
 
@@ -64,6 +64,22 @@ Milder changes gave this, on tests that sit at the venue's capacity:
 
 With 31 real clerks, always sending notices gave 1.3% late against 19%, in one run of each. The run with notices had the quieter host.
 One failure more or less is within those tests' noise. The next thing to try is one notice datagram for several batches.
+
+### The rule that replaced it
+
+A notice costs a simulated slow host about a third as much as a batch of one order, so an overloaded venue must give them up. The question is only what counts as overload. Commit 8b0779c3 has these rules, and each ran once, in the simulator:
+
+| Notices are given up | Tests of overload that fail | Runs of 25 that keep to the capacity | Timely orders after a partition, in the worst of 12 seeds |
+|---|---|---|---|
+| While datagrams wait 5 ms, as before | 1 | 17 | 94.2% |
+| Never | 5 | 0 | |
+| While the node has a ration | 3 | 4 | |
+| The same, or it is behind and any one assessor has sent a ration | 2 | | |
+| While it is behind, and its mean wait over 300 ms is 3 ms; 5 ms | 1; 0 | 16, at 5 ms | 97.8% |
+| While it has a ration, or that mean is 5 ms | 1 | | |
+| **While it has a ration, or batches keep waiting over 15 ms** | 0 | 15 | 97.5% |
+
+The last needs no new measure, since 15 ms is the wait at which rations begin.
 
 ## The clock
 

@@ -57,3 +57,6 @@ needed a round trip for each 50 ms. It now keeps to its bundles, and asks as soo
 Rule 11 made the cut at a roster's block the end of every key that the roster ends. I left that out. A batch's hash does not cover its signature, so two honest clerks can hold one batch under different keys, and a rule on keys
 would split their votes. Instead a node stops handing over a key's batches when it has the roster, and a row needs an honest clerk. So a batch that an honest clerk took before then may still come after the roster's block.
 Whatever replaces the witnesses should take the tape's word for where a key ends.
+
+It now does. A leaver's chain is closed by the roster's block, which is rule 11. For a revoked key that rule would also break Accepted, since the new key signs the node's unconfirmed batches again, and their hashes are the same.
+So those orders stop at the new key's first opening, and every node agrees on that place.

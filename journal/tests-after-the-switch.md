@@ -28,6 +28,8 @@ I compared `reviews.rs`, the old tests of audits and the deleted scripts of test
 
 The new test of decoys behind a total flood allows 170 s, where the aim is 120 s and the measure is 123. So that miss has no expected failure.
 
+Since then, the ideal tape has come to lose what all of its holders have lost (1), and the core's tests and the checker's seeds still pass. [One answer](one-answer.md) says what became of the two tests of clocks (8).
+
 ## What is as strict, or stricter
 
 - **The checker's judge** has lost its excuses for leavers, revivals and the tape. It also checks each stream against the tape, in both directions, and has planted faults for that.

@@ -19,3 +19,4 @@ time seq 8000 | evencast publish --wait accepted > /dev/null
 Growth alone was my first version, and a burst of 8,000 would still have taken four auctions. Writers, in both libraries, had the same window and have the same fix.
 
 **Test.** `an_auction_gets_every_waiting_order_and_twice_as_many_each_time_after_a_refusal` in `crates/client/src/publisher/tests.rs`.
+On three real nodes the 8,000 orders took 7.5 s before it, and 0.9 s after.
