@@ -34,6 +34,8 @@ pub struct Proven {
     /// The number of the roster that named the clerks.
     pub committee: u32,
     pub signatures: usize,
+    /// False if those are a quorum only because clerks left after the committee was replaced.
+    pub was_a_quorum: bool,
 }
 
 impl Proof {
@@ -55,11 +57,19 @@ impl Proof {
         if committee > roster.number() {
             return Err(ProofError::RosterBehind(committee));
         }
-        if !certified.is_genuine::<S>(roster) {
+        // The last clerks of a replaced committee could forge this, but so could its old keys. `verify` warns of both.
+        if !certified.is_plausible::<S>(roster) {
             return Err(ProofError::Uncertified);
         }
+        let was_a_quorum = certified.is_genuine::<S>(roster);
         let block = certified.blocks.into_iter().next().ok_or(ProofError::Malformed)?;
         let batches = block.arrange(batches.into_iter().filter_map(|bytes| Batch::decode(bytes.into())));
-        Ok(Proven { batches: batches.ok_or(ProofError::OtherOrders)?, block, committee, signatures })
+        Ok(Proven {
+            batches: batches.ok_or(ProofError::OtherOrders)?,
+            block,
+            committee,
+            signatures,
+            was_a_quorum,
+        })
     }
 }

@@ -72,7 +72,10 @@ impl Repairs {
             Some(Job::StepBack(mut it)) => match it.advance::<S>(now, roster, out) {
                 Some(Step::From(ledger)) => mend(Mender::begin_at(archive, *ledger, peers())?),
                 Some(Step::TooOld) => archive.retire_before(awaited.end).map(|()| None)?,
-                Some(Step::Unanswered) => None,
+                Some(Step::Unanswered) => {
+                    self.wants_newest = false;
+                    None
+                }
                 None => Some(Job::StepBack(it)),
             },
             None if now < self.begun_at + REST => None,

@@ -133,6 +133,13 @@ impl Certificate {
                 .is_some_and(|it| self.is_signed_by::<S>(&it))
     }
 
+    /// Whether a node that follows the tape would take it. That asks less than [`Self::is_genuine`] of a committee that has
+    /// been replaced, since clerks can leave between that roster and the handover.
+    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
+        !self.tip().is_given_up(roster)
+            && Bench::of(roster, self.tip().committee).is_some_and(|it| self.is_signed_by::<S>(&it))
+    }
+
     pub(crate) fn is_signed_by<S: Suite>(&self, bench: &Bench) -> bool {
         bench.is_certified::<S>(&self.digest(bench), &self.signatures)
     }
@@ -169,6 +176,10 @@ impl Certified {
 
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
         self.tip().ends(&self.blocks) && self.certificate.is_genuine::<S>(roster)
+    }
+
+    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
+        self.tip().ends(&self.blocks) && self.certificate.is_plausible::<S>(roster)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -136,14 +136,20 @@ impl Ledger {
     /// anybody's hands by now.
     pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
         let is_recent = roster.committees().iter().rev().take(2).any(|it| it.from == self.tip.committee);
-        self.is_certified::<S>(roster)
-            && (is_recent || self.certificate().is_some_and(|it| it.is_signed_by_present_keys::<S>(roster)))
+        let is_believed = |it: &Certificate| {
+            it.is_genuine::<S>(roster) && (is_recent || it.is_signed_by_present_keys::<S>(roster))
+        };
+        self.own_certificate().is_some_and(is_believed)
     }
 
-    /// Whether the clerks of its time have signed it.
-    pub fn is_certified<S: Suite>(&self, roster: &Roster) -> bool {
-        self.certificate().is_some_and(|it| *it.tip() == self.tip && it.is_genuine::<S>(roster))
-            && self.cut.hash() == self.tip.cut
+    /// See [`Certificate::is_plausible`].
+    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
+        self.own_certificate().is_some_and(|it| it.is_plausible::<S>(roster))
+    }
+
+    /// Its certificate, if that is of this very tip and cut.
+    fn own_certificate(&self) -> Option<&Certificate> {
+        self.certificate().filter(|it| *it.tip() == self.tip && self.cut.hash() == self.tip.cut)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -97,7 +97,9 @@ fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
     let append = |seats: &[usize]| {
         let certified = tape.certify(&one_block(&tape), seats.iter().copied());
         assert!(!certified.is_genuine::<Production>(&now));
-        tape.ledger.clone().append::<Production>(&certified, &now).is_ok()
+        let is_taken = tape.ledger.clone().append::<Production>(&certified, &now).is_ok();
+        assert_eq!(certified.is_plausible::<Production>(&now), is_taken);
+        is_taken
     };
     // The two that roster 2 left are in every quorum of the four.
     assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(append), [true, false, false]);
