@@ -29,7 +29,7 @@ const MOST_MISSES: u8 = 12;
 /// Each second's datagrams leave at random within this time.
 const SPREAD: Duration = Duration::from_millis(400);
 /// After so long a node stops holding back `fair` for this, since a member can fake the signs of a branch.
-pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(22);
+pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(28);
 
 /// What datagrams to one router have shown.
 #[derive(Default)]
@@ -43,6 +43,8 @@ pub(super) struct Flows {
     /// In how many seconds in a row they have drawn nothing. A router that is short of errors misses a whole burst.
     misses: u8,
     missed_at: Instant,
+    /// How many have drawn nothing in all.
+    lost: u8,
 }
 
 /// A round trip that is plainly quicker than any other. It is a branch, or a route that was shorter for a moment.
@@ -102,9 +104,10 @@ impl Flows {
         self.count < FLOWS && self.misses < MOST_MISSES
     }
 
-    /// Too few have come back to show the branches, and the latest have drawn nothing.
+    /// Too few have come back to show the branches, and the latest or most have drawn nothing.
     pub fn are_unanswered(&self) -> bool {
-        usize::from(self.count) < FIRST_BURST && self.misses >= MOST_MISSES / 4
+        (usize::from(self.count) < FIRST_BURST && self.misses >= MOST_MISSES / 4)
+            || (self.count < FLOWS / 2 && self.lost > self.count + 2)
     }
 
     /// How many are sent in this second.
@@ -123,6 +126,7 @@ impl Flows {
     }
 
     fn miss(&mut self, now: Instant) {
+        self.lost = self.lost.saturating_add(1);
         if now > self.missed_at + SPREAD {
             (self.misses, self.missed_at) = (self.misses.saturating_add(1), now);
         }
@@ -149,6 +153,7 @@ impl Listed {
         if !self.pace.is_tiny() || !self.takes_turns() {
             return;
         }
+        self.seek_hidden_hops();
         let is_busy =
             |it: &Station| it.by_expiry || it.places.iter().any(|key| self.places[key].trace.is_some());
         let stations =

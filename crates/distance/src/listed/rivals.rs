@@ -4,21 +4,26 @@
 //! slower cable, by which Linux then sends every reply. A prompt gateway caps both, so only other places are searched.
 //! What is found is only ever a cap.
 
-use rand::Rng;
+use std::time::Duration;
 
-use super::places::{Key, Least, Place};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::places::{Key, Least, Place, Station};
 use super::{Listed, PATIENCE, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
 
 /// So many flows all miss one of two branches once in 4,000 times.
 const FLOWS: u8 = 12;
-/// Probes a second from the whole venue at a hop that its watchers have found flooded.
+/// Probes a second from the whole venue at a hop that is flooded, or short of errors.
 const FLOOD_POOL: usize = 120;
 /// A flood that lets one probe in a hundred through stops this many in a row once in 150 times.
 const MOST_TRIES: u16 = 500;
 /// The router after a rival is asked this often before it is taken to be silent.
 const LOOKS_BEYOND: u8 = 4;
+/// So many places whose last hop is hidden are tried on a new flow each second.
+const HIDDEN_AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Rivals {
@@ -26,16 +31,20 @@ pub(super) struct Rivals {
     pub least: Least<FLOWS>,
     sent: u16,
     heard: u8,
-    /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
-    candidate: Option<(Query, Micros, u8)>,
+    /// A flow that has met a nearer router, that router's reply, and how often the next has been asked.
+    candidate: Option<(Query, Heard, u8)>,
 }
 
 impl Place {
+    /// Whether its gateway answers within `rtt`. One that answers only echoes may have been met by the slower cable too.
+    fn bears_out(&self, rtt: Option<Micros>) -> bool {
+        !self.flows.are_unanswered()
+            && self.cap().zip(rtt).is_some_and(|(gateway, rtt)| gateway <= rtt + Micros::NOISE)
+    }
+
     pub fn seeks_rivals(&self) -> bool {
         let Rivals { sent, heard, candidate, .. } = self.rivals;
-        // A gateway that answers only echoes may have been met by the slower cable too.
-        let is_borne_out = !self.flows.are_unanswered()
-            && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
+        let is_borne_out = self.bears_out(self.standing.credit);
         let is_open =
             self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
         is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
@@ -43,19 +52,56 @@ impl Place {
 }
 
 impl Listed {
+    /// The round trip to the nearest rival of the place's hop. A hop has too few errors for the searches of all the places
+    /// behind it, so what one has found stands for those that have yet to hear enough.
+    pub(super) fn nearest_rival(&self, place: &Place) -> Option<Micros> {
+        let traced = place.way.and_then(|way| way.rtt).map(|hop| hop + place.length());
+        let is_open = self.pace.is_tiny() && place.rivals.heard < FLOWS && !place.bears_out(traced);
+        let station = place.station.filter(|_| is_open);
+        let others = station.iter().flat_map(|it| &self.stations[it].places).map(|key| &self.places[key]);
+        others.chain([place]).filter_map(|it| it.rivals.least.get()).min()
+    }
+
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
-        let is_flooded = self.is_flooded(key) && self.places[&key].hidden.is_none();
+        let Place { rivals, hidden, .. } = &self.places[&key];
+        let is_starved = rivals.sent >= 4 * (u16::from(rivals.heard) + 1);
+        let is_flooded = (is_starved || self.is_flooded(key)) && hidden.is_none();
         let volley = if is_flooded { (FLOOD_POOL / self.pace.members).max(2) as u16 } else { 2 };
         let place = self.place(key);
         let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
         if let Some((query, ..)) = rivals.candidate {
-            return self.look_beyond(key, query);
+            self.look_beyond(key, query);
         }
-        rivals.sent += volley;
+        self.place(key).rivals.sent += volley;
         for nth in 0..volley {
             let query = Query::closed_port(key, self.rng.random()).at(way.depth);
-            self.prober.send_spaced(self.now, nth, query, PATIENCE, Task::Rival(key));
+            // A router that is short of errors gives each to the first probe that comes, so a burst would get no more than one probe does.
+            let wait =
+                Duration::from_secs_f64((f64::from(nth) + self.rng.random::<f64>()) / f64::from(volley));
+            self.prober.send_after(self.now, wait, query, PATIENCE, Task::Rival(key));
+        }
+    }
+
+    /// Once a second. The trace's flow may pass a silent router beside others that answer.
+    pub(super) fn seek_hidden_hops(&mut self) {
+        let hidden = self.places.iter().filter_map(|(&key, it)| Some((key, it.hidden?)));
+        for (key, depth) in hidden.choose_multiple(&mut self.rng, HIDDEN_AT_ONCE) {
+            let (query, wait) = (Query::closed_port(key, self.rng.random()).at(depth), self.rng.random());
+            self.prober.send_after(
+                self.now,
+                Duration::from_secs_f64(wait),
+                query,
+                PATIENCE,
+                Task::Hidden(key),
+            );
+        }
+    }
+
+    pub(super) fn handle_hidden(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let is_current = self.places.get(&key).is_some_and(|it| it.hidden == Some(query.ttl));
+        if let Some(heard) = heard.filter(|it| it.expired() && is_current) {
+            self.resume_trace(key, query, heard);
         }
     }
 
@@ -67,9 +113,13 @@ impl Listed {
         let rivals = &mut place.rivals;
         let Some(heard) = heard else { return };
         rivals.heard = rivals.heard.saturating_add(1);
-        let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
-        if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
-            rivals.candidate = Some((query, heard.rtt, 0));
+        let known =
+            floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1.rtt)).min();
+        // The hop itself needs no look beyond it.
+        if let Some(station) = place.station.filter(|&it| it == heard.from && heard.expired()) {
+            self.handle_station_flow(station, query, Some(heard));
+        } else if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
+            rivals.candidate = Some((query, heard, 0));
             self.look_beyond(key, query);
         }
     }
@@ -86,18 +136,23 @@ impl Listed {
     pub(super) fn handle_beyond_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
         let is_asked = |it: &&mut (Query, _, _)| it.0.to == query.to;
-        let Some((_, rtt, looks)) = place.rivals.candidate.as_mut().filter(is_asked) else { return };
+        let Some((_, Heard { rtt, hops_back, .. }, looks)) = place.rivals.candidate.as_mut().filter(is_asked)
+        else {
+            return;
+        };
         *looks += 1;
         if heard.is_none() && *looks < LOOKS_BEYOND {
             return;
         }
         // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
-        // where the gateway answers at all, silence will do only for as much as a cable may save.
-        let is_a_cable = place.way.and_then(|way| way.rtt).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
+        // where the gateway answers at all, silence will do only for as much as a cable may save. A cable saves no router.
+        let station = place.station.map(|it| &self.stations[&it]);
+        let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - *rtt) * 5 <= hop)
+            && station.and_then(|it| it.hops_back) <= Some(*hops_back);
         if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
             place.rivals.least.sample(*rtt);
         }
         place.rivals.candidate = None;
-        self.review_place(key);
+        place.station.into_iter().for_each(|station| self.review_places(station));
     }
 }

@@ -11,6 +11,7 @@ use super::credit::{Evidence, TOLERANCE, credit};
 use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
+use super::uplink::{MOST_ACCESS, ROUNDING};
 use crate::gauge::RUN_TO_DOUBT;
 use crate::liars::liars_among;
 use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
@@ -33,6 +34,8 @@ const FIRST_SCREENING: Duration = Duration::from_secs(6);
 /// By then watchers have found most routes that were hidden. Colluders can keep their own sites unconfirmed for far longer,
 /// by packing them behind one flooded anchor, so in a large venue as many as may collude no longer hold back `fair`.
 const FIRST_WATCH: Duration = Duration::from_secs(50);
+/// One sender in a few hundred has no luck for a whole lease. After this long its route may rather pass a silent router.
+const LONGEST_FLOOD: Duration = Duration::from_secs(75);
 const SHORTEST_SWEEP: Duration = Duration::from_secs(1);
 /// A node is degraded for this long once routes to this share of its peers have moved.
 const UNSETTLED: (Duration, f64) = (Duration::from_secs(3), 0.01);
@@ -152,7 +155,7 @@ impl Listed {
     fn evidence(&self, place: &Place, station: Option<Micros>) -> Option<Evidence> {
         let way = place.way.filter(|way| way.is_last || place.anchor().is_none());
         let traced = way.and_then(|way| way.rtt).map(|hop| hop - self.detour_of_trace(place, hop));
-        let way = traced.into_iter().chain(place.rivals.least.get()).min().map(|hop| hop + place.length());
+        let way = traced.into_iter().chain(self.nearest_rival(place)).min().map(|hop| hop + place.length());
         let others = place.other_anchors().filter_map(|anchor| {
             Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
         });
@@ -162,15 +165,15 @@ impl Listed {
         }
         let prompt = self.stations[&place.station?].round_trip(&self.census)? - place.facts.slow_hop;
         let station = station?.min(prompt);
+        let is_own = place.anchor().is_none() && place.way.is_some_and(|way| way.depth == crate::Ttl::FIRST);
         // A post's router has none below it, so the next one is above it, and the link between is the post's own.
-        if self.me.is_none()
-            && place.anchor().is_none()
-            && place.way.is_some_and(|way| way.depth == crate::Ttl::FIRST)
-        {
+        if self.me.is_none() && is_own {
             let own_link = self.site.as_ref().and_then(|site| site.last_link).unwrap_or_default();
             return Some(Evidence { router: station, length: Micros::there_and_back(own_link), cap });
         }
         let Some((own, own_link)) = self.turns_early(place) else {
+            // This host's own router may be slow, or loaded by a neighbour.
+            let station = if is_own { station.min(MOST_ACCESS) } else { station };
             // A gateway that is nearer than the roster says may be nearer still, by a queue in this host's own uplink.
             let nearer = place.cap().filter(|&gateway| gateway + NEWS < station + place.length());
             let nearer = nearer.map(|gateway| gateway - self.uplink.queue(self.now));
@@ -183,7 +186,8 @@ impl Listed {
             |upper: Micros, lower: Micros, link: Micros| lower > link && upper <= lower - link + TOLERANCE;
         let is_in_line = is_above(length, own, own_link) || is_above(own, length, link);
         Some(Evidence {
-            router: station - own,
+            // That leaves this host's access link, unless the anchor is slow.
+            router: (station - own).min(MOST_ACCESS + ROUNDING),
             length: if is_in_line { (own - length).abs() } else { own_link + link },
             cap,
         })
@@ -401,6 +405,12 @@ impl Listed {
             (
                 now < self.tally.began + LONGEST_SEARCH && self.seeks_branches(),
                 "it is still looking for the quickest ECMP branches",
+            ),
+            (
+                self.pace.is_tiny()
+                    && now < self.tally.began + LONGEST_FLOOD
+                    && self.places.iter().any(|(&key, it)| it.hidden.is_some() && self.is_flooded(key)),
+                "a flood hides the last hop on the route to a peer",
             ),
             (self.watch.has_grave_audit, "a way is not as the roster says"),
             (

@@ -15,9 +15,9 @@ use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
 /// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
-const MOST_ACCESS: Micros = Micros(700);
+pub(super) const MOST_ACCESS: Micros = Micros(700);
 /// Vouched lengths are rounded down.
-const ROUNDING: Micros = Micros(200);
+pub(super) const ROUNDING: Micros = Micros(200);
 /// Between two checks of a busy sender that has neighbours.
 const VIGILANT_GAP: Duration = Duration::from_millis(40);
 /// Linux makes one error a second for each prober, and traces need some of them.
@@ -288,6 +288,8 @@ impl Uplink {
         {
             (self.other_ways, self.other_way_at) = (self.other_ways + 1, now + self.rest / 2);
             self.follow_ups = self.follow_ups.max((self.other_ways < OTHER_WAYS).into());
+            // Every route may pass a slow hop, and the next router then answers sooner.
+            let depth = depth + u8::from(self.other_ways.is_multiple_of(4));
             probes.push((Query::closed_port(outside, self.other_ways).at(depth), Errand::OtherWay));
         }
         probes
@@ -396,6 +398,7 @@ impl Uplink {
             (self.router, self.is_anchor, self.least) = (Some(heard.from), heard.arrived(), Some(heard.rtt));
             (self.vouched, self.toward, self.by_expiry) = (self.exit.length, Some(query), false);
             self.pinged = None;
+            self.depth = heard.expired().then_some(query.ttl).or(self.depth);
             self.queue.write_off();
             self.demand();
         }

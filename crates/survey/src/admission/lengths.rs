@@ -265,7 +265,7 @@ impl Entrance<'_> {
     pub async fn overshoot(&self, link: Duration, limit: Option<Micros>) -> Option<Micros> {
         let (before, limit, gateway) = (self.before?, limit?, self.way.greet().await?);
         // A signer in the same city may come in by a shorter link than the vouched one.
-        let link = if before.rtt > TOWN { Micros::there_and_back(link) } else { Micros::ZERO };
+        let link = if limit > TOWN { Micros::there_and_back(link) } else { Micros::ZERO };
         if before.hops_back + 1 + u8::from(!self.is_gateways) != gateway.hops_back
             || before.rtt + link <= limit + SLACK
         {
@@ -286,8 +286,14 @@ impl Entrance<'_> {
     }
 
     async fn by_flows(&self, router: Ipv4Addr) -> Vec<Micros> {
-        let flows = (0..2 * FLOWS).map(|flow| self.desk.ask(Query::closed_port(router, flow)));
-        join_all(flows).await.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt).collect()
+        let flows = (0..2 * FLOWS).map(|flow| Query::closed_port(router, flow));
+        let mut replies = join_all(flows.clone().map(|it| self.desk.ask(it))).await;
+        // A flood must not pass a slower cable off as a slow router.
+        let are_few = replies.iter().flatten().count() < FLOWS.into();
+        if are_few && self.desk.insist(Query::closed_port(router, 0)).await.is_some() {
+            replies = join_all(flows.map(|it| self.desk.insist(it))).await;
+        }
+        replies.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt).collect()
     }
 
     /// The most that ECMP branches add on the way to a router. Its replies may all come back by those, whatever the flow.

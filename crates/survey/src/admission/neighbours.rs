@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use evencast_distance::Micros;
 use evencast_distance::probe::Heard;
-use evencast_types::PrefixNote;
+use evencast_types::{Anchor, PrefixNote};
 use ipnet::Ipv4Net;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -217,6 +217,22 @@ fn slow_anchors(seen: &[Seen]) -> FxHashMap<Ipv4Addr, String> {
                     format!("{address} answers {} later than a gateway behind it", one_way(later)),
                 );
             }
+        }
+    }
+    // No route from inside a site passes its anchor. But a gateway past this host's uplink meets any queue that the anchor does.
+    let outside = seen.iter().filter(|it| it.is_where_it_says() && it.before.is_some());
+    let nearest = outside.filter_map(|it| it.round_trip).min();
+    for candidate in seen.iter().filter(|it| it.is_own).flat_map(|it| &it.anchors) {
+        let Anchor { address, length } = candidate.anchor;
+        let later = candidate
+            .round_trip
+            .zip(nearest)
+            .map(|(own, gateway)| own - gateway - Micros::there_and_back(length));
+        if let Some(later) = later.filter(|&it| it > SLACK && candidate.ruling.0 == Contradicted) {
+            slow.insert(
+                address,
+                format!("{address} answers {} later than this host's own site allows", one_way(later)),
+            );
         }
     }
     slow

@@ -24,6 +24,8 @@ pub const MOST_REPEATS: usize = 4;
 pub struct Seen {
     pub review: Review,
     pub anchors: Vec<Candidate>,
+    /// This host is in it.
+    pub is_own: bool,
     /// For each anchor that was found on the way, the hops up to it.
     pub above: Vec<(Ipv4Addr, Vec<Heard>)>,
     /// The last router, by each of its replies.
@@ -56,6 +58,7 @@ pub async fn review(desk: &Desk, Application { hosts, note }: &Application) -> S
         if !prefix.addr().is_loopback()
             && let Some(entrance) = Entrance::find(desk, prefix, note.gateway, &[]).await
         {
+            seen.is_own = true;
             for candidate in &mut seen.anchors {
                 entrance.check_anchor(candidate, entrance.round_trip).await;
             }

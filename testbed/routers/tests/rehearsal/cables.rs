@@ -57,3 +57,41 @@ fn a_sender_whose_route_avoids_a_listed_slow_router_credits_the_whole_distance()
     assert!(errors.iter().all(|it| it.starts_with("late") && it.contains("SlowHop")), "{errors:#?}");
     assert!(errors.is_empty(), "open bug 44.1: {errors:#?}");
 }
+
+/// The hop before it has too few errors for the searches of all the sites behind it.
+#[test]
+fn a_liar_behind_a_busy_border_gains_nothing_by_any_luck() {
+    let mut gains = dice::misses_by_lucks(1007, 20, Mode::Unequal, None, (1..=4).collect());
+    gains.retain(|it| it.contains(": gain"));
+    assert_eq!(gains, [""; 0]);
+}
+
+#[test]
+fn signers_below_a_slow_anchor_pass_it_over_for_every_site() {
+    assert!(errors(31038, 8).iter().all(|it| !it.starts_with("gain")));
+}
+
+#[test]
+fn a_senders_own_slow_router_earns_no_credit() {
+    assert!(errors(31196, 8).iter().all(|it| !it.starts_with("gain")));
+}
+
+#[test]
+fn signers_near_a_slow_router_list_it_for_the_far_site_behind_it() {
+    assert_eq!(errors(31107, 8), [""; 0]);
+}
+
+#[test]
+fn signers_take_no_cable_to_a_flooded_router_for_slowness() {
+    assert_eq!(errors(31016, 8), [""; 0]);
+}
+
+#[test]
+fn a_silent_router_on_the_traced_flow_does_not_hide_those_beside_it() {
+    assert_eq!(errors(31039, 8), [""; 0]);
+}
+
+#[test]
+fn a_slow_hop_on_every_route_out_is_no_queue() {
+    assert!(errors(31004, 20).iter().all(|it| !it.starts_with("late")));
+}

@@ -17,7 +17,7 @@ fn misses_by_any_luck(seed: u64, members: usize, mode: Mode, without: Option<Def
     misses_by_lucks(seed, members, mode, without, (0..if members > 8 { 8 } else { 60 }).collect())
 }
 
-fn misses_by_lucks(
+pub fn misses_by_lucks(
     seed: u64,
     members: usize,
     mode: Mode,
