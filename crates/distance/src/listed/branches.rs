@@ -148,9 +148,11 @@ impl Listed {
         }
     }
 
-    /// Once a second, which is as often as Linux makes an error. A start needs those errors more.
+    /// Once a second, which is as often as Linux makes an error. A start needs those errors more, and so does an audit that
+    /// holds back `fair`.
     pub(super) fn sound_branches(&mut self) {
-        if !self.pace.is_tiny() || !self.takes_turns() {
+        let yields = self.pace.is_tiny() && self.watch.has_grave_audit && self.rng.random_ratio(3, 4);
+        if !self.pace.is_tiny() || !self.takes_turns() || yields {
             return;
         }
         self.seek_hidden_hops();

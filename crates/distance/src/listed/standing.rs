@@ -406,12 +406,7 @@ impl Listed {
                 now < self.tally.began + LONGEST_SEARCH && self.seeks_branches(),
                 "it is still looking for the quickest ECMP branches",
             ),
-            (
-                self.pace.is_tiny()
-                    && now < self.tally.began + LONGEST_FLOOD
-                    && self.places.iter().any(|(&key, it)| it.hidden.is_some() && self.is_flooded(key)),
-                "a flood hides the last hop on the route to a peer",
-            ),
+            (self.awaits_a_leak(), "a flood hides the last hop on the route to a peer"),
             (self.watch.has_grave_audit, "a way is not as the roster says"),
             (
                 self.may_have_unseen_queue(),
@@ -425,6 +420,15 @@ impl Listed {
             true if self.tally.trouble.is_some() => Readiness::Degraded,
             true => Readiness::Fair,
         };
+    }
+
+    /// Whether a flood that leaks hides a hop, for want of which a place seems plainly late.
+    fn awaits_a_leak(&self) -> bool {
+        let is_late =
+            |it: &Place| it.cap().zip(it.standing.credit).is_some_and(|it| it.0 > it.1 + NOTICEABLE);
+        self.pace.is_tiny()
+            && self.now < self.tally.began + LONGEST_FLOOD
+            && self.places.iter().any(|(&key, it)| it.hidden.is_some() && is_late(it) && self.is_flooded(key))
     }
 
     /// With no check of the uplink, all that a neighbour's queue shows is that most ways have grown.

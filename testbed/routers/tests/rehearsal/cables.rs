@@ -37,9 +37,8 @@ fn a_flooded_gateway_that_answers_by_the_slower_cable_does_not_end_the_search_fo
 
 /// The hop before it has tenants, and one sender's probes of their gateways take all its errors.
 #[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable() {
-    assert_eq!(gains(22096), [""; 0], "open bug 5.7");
+    assert_eq!(gains(22096), [""; 0]);
 }
 
 /// The hop before it is flooded in the first, and short of errors in the second.
@@ -91,7 +90,11 @@ fn a_silent_router_on_the_traced_flow_does_not_hide_those_beside_it() {
     assert_eq!(errors(31039, 8), [""; 0]);
 }
 
+/// It answers 4.3 ms late. The link past it still passes for a queue.
 #[test]
 fn a_slow_hop_on_every_route_out_is_no_queue() {
-    assert!(errors(31004, 20).iter().all(|it| !it.starts_with("late")));
+    let world = Recipe { has_equal_ecmp: false, ..drawn(31004, 20) }.draw();
+    let (roster, mut network) = (roster(&world, Mode::Unequal), Network::new(&world, Fortune::default()));
+    let sender = &start(&world, &mut network, &roster, &Take::default()).nodes[2];
+    assert!(sender.uplink_queue() < Duration::from_millis(1), "{:?}", sender.uplink_queue());
 }
