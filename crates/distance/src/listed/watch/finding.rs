@@ -8,7 +8,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
-use super::tally::Shortfall;
+use super::tally::{Seats, Shortfall};
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
 use crate::listed::Listed;
@@ -32,12 +32,16 @@ const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 pub(in crate::listed) struct Finding {
     /// None at a post, and for a place that has no gateway.
     pub(super) lot: Option<Ipv4Addr>,
+    /// None in a small venue.
+    pub(super) wardens: Seats,
     /// This node has had a look of its own since the place's facts last changed.
     pub(super) is_watched: bool,
-    /// Whether most watchers have the route in sight, and whether this node has.
+    /// Whether most watchers or wardens have the route in sight, and whether this node has.
     pub(super) is_seen: bool,
     sight: Sight,
     has_been_confirmed: bool,
+    /// The same, and not by its wardens alone.
+    is_counted: bool,
     pub(super) has_lapsed: bool,
     /// Few places have any.
     faults: Option<Box<Faults>>,
@@ -90,11 +94,13 @@ impl Finding {
         self.faults.as_ref().map_or(Micros::ZERO, |it| it.delay)
     }
 
-    /// This node's own sight of the route is the better one for its own credit, so it comes first.
+    /// A slow ECMP branch can only shrink a figure, so the larger of this node's own and its watchers' counts.
     fn shortfall(&self) -> Option<(Micros, Shown)> {
         let faults = self.faults.as_ref()?;
         let told = faults.told.as_ref().map(|it| (it.nearer, it.evidence));
-        faults.own.map(|it| (it.nearer, it.evidence)).or(told)
+        let both = || faults.own.map(|it| (it.nearer, it.evidence)).into_iter().chain(told);
+        let evidence = both().map(|it| it.1).min_by_key(|it| !matches!(it, Shown::Hop(_)));
+        both().map(|it| it.0).max().zip(evidence)
     }
 
     fn nearer(&self) -> Option<Micros> {
@@ -108,6 +114,11 @@ impl Finding {
     /// Whether watchers hold a shortfall or a delay against it.
     pub fn has_faults(&self) -> bool {
         self.faults.is_some()
+    }
+
+    /// In a large venue, whether its watchers have yet to agree on anything.
+    pub fn is_pending(&self) -> bool {
+        self.wardens != 0 && !self.is_counted
     }
 
     /// Why the place's credit may be wrong.
@@ -141,6 +152,12 @@ impl Listed {
         let router =
             by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
         Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
+    }
+
+    /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
+    /// watchers can tell, since the link delays none of their probes.
+    pub(in crate::listed) fn proven_access(&self) -> Micros {
+        if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
     }
 
     /// A first sample that would lower the credit is soon followed by the second that it needs.
@@ -180,10 +197,14 @@ impl Listed {
         let place_of = |id: NodeId| self.peers.get(id.index())?.place;
         let is_its = |key: Key| self.places[&key].finding.lot == Some(page.lot);
         let is_sound = |word: Word| !matches!(word, Word::Left(Left { evidence: Shown::Hop(hop), .. }) if hop.is_multicast());
-        page.words.retain(|&(id, word)| {
-            (page.first..=page.last).contains(&id) && place_of(id).is_some_and(is_its) && is_sound(word)
-        });
+        let home = Some(&mut self.watch.home).filter(|it| it.lot == Some(page.lot));
+        let is_in_lot = |id| {
+            place_of(id).map_or_else(|| home.as_ref().is_some_and(|it| it.members.contains(&id)), is_its)
+        };
+        page.words
+            .retain(|&(id, word)| (page.first..=page.last).contains(&id) && is_in_lot(id) && is_sound(word));
         let changed = lot.tally.file(seat, &page);
+        home.into_iter().for_each(|home| home.delay = lot.tally.delay(&home.members));
         let mut places = changed
             .as_ref()
             .map_or_else(|| lot.places.clone(), |ids| ids.iter().filter_map(|&id| place_of(id)).collect());
@@ -192,7 +213,7 @@ impl Listed {
         if let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) {
             page.words
                 .iter()
-                .filter(|it| matches!(it.1, Word::Astray(_)))
+                .filter(|it| matches!(it.1, Word::Astray(_) | Word::Split(_)))
                 .for_each(|it| self.heed_accusers(it.0));
             if changed.is_none_or(|it| !it.is_empty()) {
                 self.count_accusations(nth);
@@ -207,11 +228,13 @@ impl Listed {
         let place = &self.places[&key];
         let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
         let members = place.members.clone();
-        let is_seen = tally.is_seen(&members).unwrap_or(place.finding.is_seen);
+        let is_seen = tally.is_seen(&members, place.finding.wardens).unwrap_or(place.finding.is_seen);
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
-        let first = || tally.shortfall_by_a_third(&members).filter(|_| !place.finding.has_been_confirmed);
+        let is_counted = place.finding.is_counted || told.is_some();
+        let first = || tally.shortfall_by_a_third(&members).filter(|_| !is_counted);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
+        self.place(key).finding.is_counted = is_counted;
         members.into_iter().for_each(|id| self.count_accusers(id));
         self.take_count(key, told, delay);
         self.set_sight(key, |finding| finding.is_seen = is_seen);
@@ -234,6 +257,7 @@ impl Listed {
         set(&mut place.finding);
         let is_confirmed = place.finding.is_confirmed();
         place.finding.has_been_confirmed |= is_confirmed;
+        place.finding.is_counted |= place.finding.sight == Sight::Seen;
         if is_confirmed == was_confirmed {
             return;
         }
@@ -288,7 +312,7 @@ impl Listed {
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
         let place = &self.places[&key];
-        let is_starting = !self.has_started || !place.finding.has_been_confirmed;
+        let is_starting = !self.has_started || !place.finding.is_counted;
         let first = place.gateway.get().filter(|_| has_grown && is_starting);
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
