@@ -11,8 +11,8 @@ use rand::seq::IteratorRandom;
 
 use super::places::{Key, Least, Place, Station};
 use super::{Listed, PATIENCE, Task};
-use crate::Micros;
 use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// So many flows all miss one of two branches once in 4,000 times.
 const FLOWS: u8 = 12;
@@ -31,11 +31,16 @@ pub(super) struct Rivals {
     pub least: Least<FLOWS>,
     sent: u16,
     heard: u8,
-    /// A flow that has met a nearer router, that router's reply, and how often the next has been asked.
-    candidate: Option<(Query, Heard, u8)>,
+    /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
+    candidate: Option<(Query, Micros, u8)>,
 }
 
 impl Place {
+    /// The depth of a hop that is hidden, if the credit depends on it.
+    pub fn wanted_hop(&self) -> Option<Ttl> {
+        self.hidden.filter(|_| self.facts.in_line.is_none() && !self.standing.is_beside)
+    }
+
     /// Whether its gateway answers within `rtt`. One that answers only echoes may have been met by the slower cable too.
     fn bears_out(&self, rtt: Option<Micros>) -> bool {
         !self.flows.are_unanswered()
@@ -85,7 +90,7 @@ impl Listed {
 
     /// Once a second. The trace's flow may pass a silent router beside others that answer.
     pub(super) fn seek_hidden_hops(&mut self) {
-        let hidden = self.places.iter().filter_map(|(&key, it)| Some((key, it.hidden?)));
+        let hidden = self.places.iter().filter_map(|(&key, it)| Some((key, it.wanted_hop()?)));
         for (key, depth) in hidden.choose_multiple(&mut self.rng, HIDDEN_AT_ONCE) {
             let (query, wait) = (Query::closed_port(key, self.rng.random()).at(depth), self.rng.random());
             self.prober.send_after(
@@ -113,13 +118,12 @@ impl Listed {
         let rivals = &mut place.rivals;
         let Some(heard) = heard else { return };
         rivals.heard = rivals.heard.saturating_add(1);
-        let known =
-            floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1.rtt)).min();
+        let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
         // The hop itself needs no look beyond it.
         if let Some(station) = place.station.filter(|&it| it == heard.from && heard.expired()) {
             self.handle_station_flow(station, query, Some(heard));
         } else if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
-            rivals.candidate = Some((query, heard, 0));
+            rivals.candidate = Some((query, heard.rtt, 0));
             self.look_beyond(key, query);
         }
     }
@@ -136,8 +140,7 @@ impl Listed {
     pub(super) fn handle_beyond_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
         let is_asked = |it: &&mut (Query, _, _)| it.0.to == query.to;
-        let Some((_, Heard { rtt, hops_back, .. }, looks)) = place.rivals.candidate.as_mut().filter(is_asked)
-        else {
+        let Some((_, rtt, looks)) = place.rivals.candidate.as_mut().filter(is_asked) else {
             return;
         };
         *looks += 1;
@@ -145,10 +148,9 @@ impl Listed {
             return;
         }
         // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
-        // where the gateway answers at all, silence will do only for as much as a cable may save. A cable saves no router.
+        // where the gateway answers at all, silence will do only for as much as a cable may save.
         let station = place.station.map(|it| &self.stations[&it]);
-        let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - *rtt) * 5 <= hop)
-            && station.and_then(|it| it.hops_back) <= Some(*hops_back);
+        let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
         if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
             place.rivals.least.sample(*rtt);
         }

@@ -429,7 +429,10 @@ impl Listed {
             |it: &Place| it.cap().zip(it.standing.credit).is_some_and(|it| it.0 > it.1 + NOTICEABLE);
         self.pace.is_tiny()
             && self.now < self.tally.began + LONGEST_FLOOD
-            && self.places.iter().any(|(&key, it)| it.hidden.is_some() && is_late(it) && self.is_flooded(key))
+            && self
+                .places
+                .iter()
+                .any(|(&key, it)| it.wanted_hop().is_some() && is_late(it) && self.is_flooded(key))
     }
 
     /// With no check of the uplink, all that a neighbour's queue shows is that most ways have grown.
