@@ -12,7 +12,9 @@ install_packages() {
         [git]=git
         [ip]=iproute2
         [nft]=nftables
+        [openssl]=openssl
         [ping]=iputils-ping
+        [prometheus]=prometheus
         [ps]=procps
         [python3]=python3
         [systemd-analyze]=systemd

@@ -22,12 +22,24 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The tape at {{ $labels.instance }} has stopped, or is far behind; `evencast status` says why"
+      - alert: EvencastNoClerkToSpare
+        expr: evencast_clerks_up <= evencast_clerks_needed and evencast_clerks_up < evencast_clerks
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} hears only {{ $value }} clerks, so the tape cannot lose another"
       - alert: EvencastClerkIdle
         expr: evencast_clerk_idle == 1
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "The clerk at {{ $labels.instance }} does not vote; `evencast status` says why"
+      - alert: EvencastArchiveLacksBlocks
+        expr: evencast_archive_missing_blocks > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive at {{ $labels.instance }} lacks blocks; give it a source that still has them"
       - alert: EvencastPostOut
         expr: evencast_post_fit == 0 or evencast_posts_stale == 1
         for: 30s

@@ -84,7 +84,13 @@ impl Venue {
         let mut command = Command::new("nsenter");
         command.args(["--user", "--net", "--mount", "--wd", "--preserve-credentials", "--target"]);
         command.arg(self.namespace.id().to_string()).arg(program);
-        for variable in ["EVENCAST_API", "EVENCAST_CONFIG", "EVENCAST_CREDENTIAL_FILE", "NOTIFY_SOCKET"] {
+        for variable in [
+            "EVENCAST_API",
+            "EVENCAST_CA_FILE",
+            "EVENCAST_CONFIG",
+            "EVENCAST_CREDENTIAL_FILE",
+            "NOTIFY_SOCKET",
+        ] {
             command.env_remove(variable);
         }
         command.stdin(Stdio::null());
@@ -144,8 +150,12 @@ impl Venue {
 
     pub fn stop(&mut self, name: &str, signal: &str) {
         self.signal(name, signal);
-        let status = self.nodes.remove(name).unwrap().wait().unwrap();
+        let status = self.wait_for_exit(name);
         assert_eq!(status.success(), signal != "KILL", "{name} ended with {status}");
+    }
+
+    pub fn wait_for_exit(&mut self, name: &str) -> std::process::ExitStatus {
+        self.nodes.remove(name).unwrap().wait().unwrap()
     }
 
     /// Null while the node does not answer.

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use evencast_client::Message;
-use evencast_types::OrderId;
+use evencast_types::{Conditions, OrderId};
+
+use crate::expiries::Expiries;
 
 /// Every own sequence number below these is accepted, and confirmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -12,40 +14,73 @@ pub struct Watermarks {
     pub confirmed: u64,
 }
 
+/// What a client is told once its order is final.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    Confirmed,
+    ConfirmedOrExpired,
+    /// Nothing. A writer reads its outcomes in the blocks, since another node's copy may be the one that stands.
+    InBlocks,
+}
+
+impl Ending {
+    pub fn of(conditions: &Conditions) -> Self {
+        match conditions {
+            Conditions { writer: Some(_), .. } => Self::InBlocks,
+            Conditions { expires: Some(_), .. } => Self::ConfirmedOrExpired,
+            _ => Self::Confirmed,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Awaited {
+    pub sequence: u64,
+    pub id: OrderId,
+    pub ending: Ending,
+}
+
 /// Both queues are sorted by sequence number.
 #[derive(Default)]
 pub struct Acks {
     /// Submissions that the core has yet to answer.
     pub unanswered: usize,
-    unaccepted: VecDeque<(u64, OrderId)>,
-    unconfirmed: VecDeque<(u64, OrderId)>,
+    unaccepted: VecDeque<Awaited>,
+    unconfirmed: VecDeque<Awaited>,
+    pub expiries: Expiries,
 }
 
 impl Acks {
     pub fn open_orders(&self) -> usize {
-        self.unanswered + self.unaccepted.len() + self.unconfirmed.len()
+        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + self.expiries.waiting()
     }
 
-    pub fn expect(&mut self, id: OrderId, sequence: u64) {
-        insert(&mut self.unaccepted, (sequence, id));
+    pub fn expect(&mut self, order: Awaited) {
+        insert(&mut self.unaccepted, order);
     }
 
     pub fn release(&mut self, marks: Watermarks, mut emit: impl FnMut(Message)) {
-        while let Some((sequence, id)) = self.unaccepted.pop_front_if(|(at, _)| *at < marks.accepted) {
-            emit(Message::Accepted { id, sequence });
-            insert(&mut self.unconfirmed, (sequence, id));
+        while let Some(order) = self.unaccepted.pop_front_if(|it| it.sequence < marks.accepted) {
+            emit(Message::Accepted { id: order.id, sequence: order.sequence });
+            insert(&mut self.unconfirmed, order);
         }
-        while let Some((sequence, id)) = self.unconfirmed.pop_front_if(|(at, _)| *at < marks.confirmed) {
-            emit(Message::Confirmed { id, sequence });
+        while let Some(Awaited { sequence, id, ending }) =
+            self.unconfirmed.pop_front_if(|it| it.sequence < marks.confirmed)
+        {
+            match ending {
+                Ending::Confirmed => emit(Message::Confirmed { id, sequence }),
+                Ending::ConfirmedOrExpired => self.expiries.add(id, sequence),
+                Ending::InBlocks => {}
+            }
         }
     }
 }
 
 /// Only a retry, which has its first attempt's number, goes anywhere but the back.
-fn insert(queue: &mut VecDeque<(u64, OrderId)>, entry: (u64, OrderId)) {
-    if queue.back().is_none_or(|last| last.0 <= entry.0) {
+fn insert(queue: &mut VecDeque<Awaited>, entry: Awaited) {
+    if queue.back().is_none_or(|last| last.sequence <= entry.sequence) {
         queue.push_back(entry);
     } else {
-        queue.insert(queue.partition_point(|other| other.0 <= entry.0), entry);
+        queue.insert(queue.partition_point(|other| other.sequence <= entry.sequence), entry);
     }
 }

@@ -1,5 +1,6 @@
 //! What a connection may use during its turn.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,6 +10,7 @@ use evencast_store::Reader;
 use evencast_types::{Now, Roster};
 use mio::Registry;
 
+use crate::access::Gate;
 use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
@@ -19,7 +21,10 @@ use crate::steps::Steps;
 
 pub struct Context {
     pub tally: Arc<Tally>,
+    pub gate: Arc<Gate>,
     pub log: Reader,
+    pub is_archive: bool,
+    pub rosters_file: PathBuf,
     pub tape: evencast_replica::Reader,
     pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,

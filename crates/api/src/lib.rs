@@ -4,12 +4,13 @@
 //! and writes new orders straight into the sockets of subscribers that are keeping up. When there are many,
 //! a few writer threads share that work.
 
+mod access;
 mod acks;
 mod connection;
 mod context;
 mod counters;
-mod credential;
 mod encoded;
+mod expiries;
 mod feed;
 mod history;
 mod holders;
@@ -29,6 +30,7 @@ mod steady;
 mod steps;
 mod subscription;
 mod tape;
+mod tls;
 mod wire;
 mod writers;
 
@@ -36,8 +38,8 @@ use std::sync::Arc;
 
 use evencast_store::Reader;
 
+pub use access::Access;
 pub use counters::Counters;
-pub use credential::Credential;
 pub use feed::Feed;
 pub use link::{Link, client_health};
 pub use mail::{Errand, Query};
@@ -52,12 +54,31 @@ pub fn start(
     log: Reader,
     wake_core: impl Fn() + Send + 'static,
 ) -> Result<Link, StartError> {
-    let is_open = settings.credential.gate().is_open();
+    serve(settings, Some(log), Box::new(wake_core))
+}
+
+/// As [`start`], for an archive. It has no log, so its clients can read only the tape.
+pub fn start_for_archive(settings: Settings, wake: impl Fn() + Send + 'static) -> Result<Link, StartError> {
+    serve(settings, None, Box::new(wake))
+}
+
+fn serve(
+    settings: Settings,
+    log: Option<Reader>,
+    wake_core: Box<dyn Fn() + Send>,
+) -> Result<Link, StartError> {
+    let (is_archive, log) = (log.is_none(), log.unwrap_or_else(|| Reader::empty(settings.node)));
+    let is_open = settings.access.gate().is_open();
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
     }
+    for endpoint in settings.listen.iter().filter(|endpoint| endpoint.is_in_the_clear()) {
+        tracing::warn!(
+            "clients of {endpoint} send their credentials in the clear; listen on tls:{endpoint} instead"
+        );
+    }
     let clock = Arc::clone(&settings.tape.clock);
-    let server = server::Server::bind(settings, log.clone(), Box::new(wake_core))?;
+    let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;

@@ -152,6 +152,7 @@ impl Driver {
             }
             self.visit_peers(now.mono);
             has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now);
+            self.pieces.core.check_release(now.mono)?;
             self.drain_outputs();
             self.report(now.mono);
             self.pieces.link.flush();
@@ -247,11 +248,11 @@ impl Driver {
 
     fn take_submissions(&mut self, now: Now) -> bool {
         let Pieces { core, link, .. } = &mut self.pieces;
-        link.take_submissions(|id, order, Errand { is_retry, only_asks }| {
+        link.take_submissions(|id, order, Errand { is_retry, only_asks, conditions }| {
             let sequence = match is_retry.then(|| core.recall(id, order)).flatten() {
                 Some(known) => known?,
                 None if only_asks => return Err(Refusal::Expired),
-                None => core.submit(now, id, order)?,
+                None => core.submit_with(now, id, order, &conditions)?,
             };
             self.submitted = self.submitted.max(sequence + 1);
             Ok(sequence.0)

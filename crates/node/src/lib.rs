@@ -14,6 +14,7 @@
 //! | `api` | clients' connections |
 //! | `messages` | standard error |
 
+pub mod archive;
 mod checkers;
 mod chores;
 mod clocks;
@@ -22,6 +23,7 @@ mod dispatch;
 mod driver;
 mod estimates;
 mod gate;
+mod horizon;
 mod links;
 mod logging;
 mod mailbox;

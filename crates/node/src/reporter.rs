@@ -128,6 +128,8 @@ impl Reporter {
         let estimates = || peers().filter_map(|id| core.estimator().one_way(id));
         Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            release: Some(view.core.release()),
+            wire: Some(view.core.wire()),
             venue: roster.name().to_owned(),
             node: me,
             name: roster.member(me).map(|member| member.name.clone()),
@@ -166,6 +168,7 @@ impl Reporter {
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             config_error: view.shared.config_error.load().as_deref().cloned(),
             tape: view.tape.status(core),
+            oldest: **view.shared.oldest.load(),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
             costs: view.dispatch.outgoing().sender.costs(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Ending, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS};
+use crate::{Committee, Ending, Firms, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS, WireSwitch};
 
 /// A member's number. It outlives key rotations, and names the member's stream of orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -144,7 +144,9 @@ pub struct Roster {
     clerks: Vec<NodeId>,
     names_clerks: bool,
     committees: Vec<Committee>,
+    firms: Firms,
     tape: TapeRules,
+    wire: WireSwitch,
     lenders: Vec<NodeId>,
 }
 
@@ -197,7 +199,9 @@ impl Roster {
             clerks: Vec::new(),
             names_clerks: false,
             committees: Vec::new(),
+            firms: Firms::default(),
             tape: TapeRules::default(),
+            wire: WireSwitch::default(),
             lenders: Vec::new(),
             lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
             name,
@@ -259,6 +263,15 @@ impl Roster {
         &self.committees
     }
 
+    #[must_use]
+    pub fn with_firms(self, firms: Firms) -> Self {
+        Self { firms, ..self }
+    }
+
+    pub fn firms(&self) -> &Firms {
+        &self.firms
+    }
+
     /// None for a roster later than this one.
     pub fn committee_of(&self, number: u32) -> Option<&Committee> {
         self.committees.iter().rfind(|it| it.from <= number).filter(|_| number <= self.number())
@@ -267,6 +280,15 @@ impl Roster {
     #[must_use]
     pub fn with_tape(self, tape: TapeRules) -> Self {
         Self { tape, ..self }
+    }
+
+    #[must_use]
+    pub fn with_wire(self, wire: WireSwitch) -> Self {
+        Self { wire, ..self }
+    }
+
+    pub fn wire(&self) -> WireSwitch {
+        self.wire
     }
 
     /// Names these as the venue's lenders, but for any that is no member.

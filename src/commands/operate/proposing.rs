@@ -17,7 +17,7 @@ use super::edits::{Edit, check_date};
 use super::files::VenueFiles;
 use super::list;
 use super::signing::describe;
-use super::text::{plain, print};
+use super::text::{counted, plain, print};
 
 #[derive(clap::Subcommand)]
 pub enum Proposed {
@@ -109,6 +109,11 @@ impl Open {
             self.changes.push(Change::RestartTape { next, parent });
             return Ok((self, format!("the roster's clerks go on from block {next}")));
         }
+        if let Edit::Wire { wire, at_block } = edit {
+            let change = Change::SetWire { wire, from_block: at_block.unwrap_or(0) };
+            let done = format!("the venue {change}");
+            return Ok((self.with_difference(vec![change])?, done));
+        }
         let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
         let draft = scratch.path().join("draft.toml");
         write_draft(&draft, &start)?;
@@ -117,6 +122,14 @@ impl Open {
             let member = VenueEdit::open_draft(&draft)?.find(member).map_err(|it| anyhow!(it.cause))?;
             self.changes.push(Change::ReplaceKey { id: member.id.0, key: (*key).into() });
             return Ok((self, format!("{:?} has only the new key; restart its node with it", member.name)));
+        }
+        if let Edit::Firm { members } = &edit {
+            let draft = VenueEdit::open_draft(&draft)?;
+            let id_of = |name: &String| draft.find(name).map(|it| it.id.0).map_err(|it| anyhow!(it.cause));
+            let ids: Vec<_> = members.iter().map(id_of).collect::<Result<_, _>>()?;
+            let done = format!("firm {} has {}", ids[0], counted(ids.len(), "node"));
+            self.changes.push(Change::SetFirm { ids });
+            return Ok((self, done));
         }
         let done = edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
         Ok((self.with_difference(changes_to(&start, &draft)?)?, done))
@@ -141,6 +154,7 @@ impl Open {
             .chain([
                 in_force.rules().into(),
                 in_force.tape().into(),
+                in_force.wire().into(),
                 Change::SetSigners { signers: self.chain.terms().signers().clone() },
             ])
             .collect();

@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
+use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal, Terms};
+use evencast_config::Scope;
+use evencast_types::NodeId;
+use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
-use crate::acks::Acks;
+use crate::access::Pass;
+use crate::acks::{Acks, Awaited};
 use crate::context::Context;
 use crate::counters::Tally;
-use crate::credential::Gate;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
@@ -62,7 +65,7 @@ enum Input {
 pub struct Connection {
     key: usize,
     stream: Box<dyn Stream>,
-    gate: Gate,
+    pass: Pass,
     wants_body: bool,
     phase: Phase,
     phase_began: Instant,
@@ -88,15 +91,17 @@ pub struct Connection {
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
     tape: Option<crate::tape::Reading>,
+    /// What a writer was last told of the node's firm.
+    firm: Option<NodeId>,
 }
 
 impl Connection {
-    pub fn new(key: usize, mut stream: Box<dyn Stream>, gate: Gate, context: &Context) -> io::Result<Self> {
-        context.registry.register(&mut stream, Token(key), Interest::READABLE)?;
+    pub fn new(key: usize, stream: Box<dyn Stream>, context: &Context) -> io::Result<Self> {
+        context.registry.register(&mut SourceFd(&stream.as_raw_fd()), Token(key), Interest::READABLE)?;
         Ok(Self {
             key,
             stream,
-            gate,
+            pass: context.gate.pass(""),
             wants_body: true,
             phase: Phase::Opening,
             phase_began: context.now,
@@ -115,6 +120,7 @@ impl Connection {
             wanted_start: None,
             subscription: None,
             tape: None,
+            firm: None,
         })
     }
 
@@ -150,7 +156,7 @@ impl Connection {
         }
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
-        self.write(now).is_err() || !is_done || !self.wire.buffers.output.is_empty()
+        self.write(now).is_err() || !is_done || self.has_output()
     }
 
     /// Does a bounded amount of work. True if there is more to do at once.
@@ -166,10 +172,12 @@ impl Connection {
     }
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
-        let has_input = self.take_input(context)?;
+        let mut has_more = self.take_input(context)?;
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
+            let me = context.welcome.node;
+            has_more |= self.acks.expiries.take_turn(me, &context.tape, |message| self.wire.send(&message));
             if self.is_tape_due()
                 && let Some(tape) = &mut self.tape
             {
@@ -184,16 +192,18 @@ impl Connection {
         }
         let was_full = !self.wants_input(context);
         self.write(context.now)?;
-        self.watch_for_room(context)?;
-        if self.phase == Phase::Closing && self.wire.buffers.output.is_empty() {
+        if self.phase == Phase::Closing && !self.has_output() {
             self.stream.end_output();
-            self.enter(Phase::Draining, context.now);
+            if !self.has_output() {
+                self.enter(Phase::Draining, context.now);
+            }
         }
+        self.watch_for_room(context)?;
         let is_drained = self.phase == Phase::Draining && self.input == Input::Ended;
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        Ok(has_input || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+        Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
     }
 
     fn is_tape_due(&self) -> bool {
@@ -215,12 +225,22 @@ impl Connection {
         }
     }
 
-    /// A client that got in by the old credential must show the new one.
-    pub fn handle_new_gate(&mut self, gate: Gate, context: &mut Context) {
-        self.gate = gate;
-        if self.is_streaming() {
-            self.close(CloseReason::Unauthorized, context);
+    /// A client stays only if it would be let in now, to do what it is doing.
+    pub fn handle_new_gate(&mut self, context: &mut Context) {
+        self.pass = context.gate.renew(&self.pass);
+        if let Some(reason) = self.denial().filter(|_| self.is_streaming()) {
+            self.close(reason, context);
         }
+    }
+
+    fn denial(&self) -> Option<CloseReason> {
+        let is_reading = self.is_subscribed() || self.tape.is_some();
+        let is_allowed = if is_reading { self.pass.allows(Scope::Read) } else { self.pass.may_stream() };
+        (!is_allowed).then_some(if self.pass.is_known() {
+            CloseReason::Forbidden
+        } else {
+            CloseReason::Unauthorized
+        })
     }
 
     pub fn handle_health(&mut self, health: Health) {
@@ -250,7 +270,7 @@ impl Connection {
         self.acks.unanswered -= answers.len();
         for answer in answers {
             match answer.outcome {
-                Ok(sequence) => self.acks.expect(answer.id, sequence),
+                Ok(sequence) => self.acks.expect(Awaited { sequence, id: answer.id, ending: answer.ending }),
                 Err(reason) => self.refuse(answer.id, reason, context),
             }
         }
@@ -264,7 +284,8 @@ impl Connection {
             Question::Node(Query::Metrics) => self.respond(http::OK, http::PROMETHEUS, reply, context),
             Question::Node(_) => self.respond(http::OK, http::JSON, reply, context),
             Question::Alive => {
-                let is_well = context.health == Health::GOOD && reply.is_empty();
+                let refusal = context.is_archive.then_some(Refusal::ReadOnly);
+                let is_well = context.health == Health { refusal, ..Health::GOOD } && reply.is_empty();
                 let status = if is_well { http::OK } else { http::UNAVAILABLE };
                 let mut body = serde_json::to_value(context.health).expect("health has a JSON form");
                 body["tape_lag_ms"] =
@@ -290,6 +311,9 @@ impl Connection {
                 self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n", context);
             }
             Phase::Streaming => {
+                if self.firm.is_some() {
+                    self.tell_firm(context);
+                }
                 self.tape.iter().for_each(|it| it.handle_tick(&mut self.wire));
                 let behind_since =
                     self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));
@@ -359,11 +383,16 @@ impl Connection {
         Ok(count > 0)
     }
 
+    fn has_output(&self) -> bool {
+        !self.wire.buffers.output.is_empty() || self.stream.holds_output()
+    }
+
     fn write(&mut self, now: Instant) -> io::Result<()> {
-        let output = &mut self.wire.buffers.output;
-        if output.is_empty() {
+        if !self.has_output() {
+            self.blocked_since = None;
             return Ok(());
         }
+        let output = &mut self.wire.buffers.output;
         match self.stream.write(output) {
             Ok(count) => {
                 output.drain(..count);
@@ -380,11 +409,11 @@ impl Connection {
     /// A Unix socket reports room each time its client reads, so a standing interest in room would wake
     /// this thread once for every hand-over.
     fn watch_for_room(&mut self, context: &Context) -> io::Result<()> {
-        let needs_room = !self.wire.buffers.output.is_empty();
+        let needs_room = self.has_output();
         if needs_room == std::mem::replace(&mut self.awaits_room, needs_room) {
             return Ok(());
         }
         let interest = if needs_room { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-        context.registry.reregister(&mut self.stream, Token(self.key), interest)
+        context.registry.reregister(&mut SourceFd(&self.socket()), Token(self.key), interest)
     }
 }
