@@ -142,8 +142,7 @@ fn a_short_queue_that_keeps_returning_pays_only_at_first() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 39.4")]
 fn a_short_queue_in_an_uplink_draws_no_storm_of_probes() {
     let probes = run(&rare_pulses(), Variant::Honest, |_| ()).0.report.probes_per_s.router_max;
-    assert!(probes <= 350, "open bug 39.4: {probes} a second");
+    assert!(probes <= 350, "{probes} a second");
 }

@@ -53,6 +53,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const REVIEW_GAP: Duration = Duration::from_secs(1);
 /// Where no anchor tells, this share of the venue is taken to have the same second hop.
 const CROWD_SHARE: usize = 10;
+const FLOW_MEMORY: f32 = 8.0;
+/// With no anchor to tell, members this near may have the same second hop.
+const SAME_TOWN: Micros = Micros(4000);
 
 #[derive(Clone, Copy)]
 enum Task {
@@ -82,6 +85,8 @@ struct Peer {
     /// By a post.
     is_followed: bool,
     strikes: u8,
+    /// Its orders of about the last `FLOW_MEMORY` reviews.
+    orders: f32,
     /// Its own last round trip, while its gateway answers nothing. It caps only its own credit.
     own: Option<Micros>,
     /// The same by its node's last answer, which no firewall stops, if that came sooner than its credit.
@@ -240,6 +245,23 @@ impl Listed {
         self.pace.set(self.now, &mut self.sweeps, self.stations.len(), self.places.len());
         let is_vigilant = self.pace.is_busy() && self.tally.has_listed_neighbours() && self.has_started;
         self.uplink.set_vigilant(self.now, is_vigilant);
+    }
+
+    /// Busy senders behind one router share its budget for their checks. Only orders that were really sent count.
+    fn count_busy_fellows(&mut self) {
+        if !self.uplink.is_vigilant {
+            return;
+        }
+        let busy = self.peers.iter().map(|it| it.orders).sum::<f32>() * pace::BUSY_SHARE as f32;
+        let is_near = |place: &Place| match self.exit.anchor {
+            Some(own) => place.facts.anchors.first().is_some_and(|it| it.address == own),
+            None => place.standing.credit.is_some_and(|it| it <= SAME_TOWN),
+        };
+        let is_fellow = |it: &&Peer| {
+            it.orders > busy && (it.is_next_door || it.place.is_some_and(|key| is_near(&self.places[&key])))
+        };
+        self.uplink.fellows = self.peers.iter().filter(is_fellow).count() as u32;
+        self.peers.iter_mut().for_each(|it| it.orders -= it.orders / FLOW_MEMORY);
     }
 
     fn advance(&mut self, now: Instant) {
@@ -469,8 +491,9 @@ impl Estimator for Listed {
 
     fn handle_arrival(&mut self, now: Instant, publisher: NodeId, orders: u16, offset_ns: i64) {
         self.pace.budget.count_arrival(orders);
+        self.peers.get_mut(publisher.index()).into_iter().for_each(|it| it.orders += f32::from(orders));
         // A neighbour's copies cross no uplink, and it could delay them to make its queue seem to point inward.
-        let is_witness = self.tally.has_neighbours() && self.is_outside(publisher);
+        let is_witness = self.is_outside(publisher);
         if let Some(credit) = is_witness.then(|| self.credit_of(publisher)).flatten() {
             let is_queue = self.uplink.queue(now) > Micros::ZERO;
             self.direction.handle_arrival(now, publisher, offset_ns, credit.one_way(), is_queue);
@@ -517,6 +540,8 @@ impl Estimator for Listed {
             self.review_at = self.now + REVIEW_GAP;
             self.pace.budget.tick(self.now);
             self.call_roll();
+            self.find_stand_in();
+            self.count_busy_fellows();
             self.hasten_stragglers();
             self.sound_branches();
             self.direction.review(self.now, self.pace.members);

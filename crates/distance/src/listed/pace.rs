@@ -18,7 +18,7 @@ const NEWCOMER_POOL: f64 = 12.0;
 /// Shared by senders in proportion to their orders, for probes that an alarm brings forward.
 const URGENT_POOL: f64 = 4.0;
 /// A sender with this share of the flow is busy. It times each anchor as often as a sweep allows.
-const BUSY_SHARE: f64 = 0.01;
+pub(super) const BUSY_SHARE: f64 = 0.01;
 /// The most that busy senders get together, if there are dozens.
 const BUSY_POOL: f64 = 40.0;
 /// Probes a second from one node in each sweep.

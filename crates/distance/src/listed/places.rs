@@ -38,6 +38,8 @@ pub(super) struct Facts {
     pub under: Option<(Ipv4Addr, Micros)>,
     /// The way to it does not pass the link that this host checks for a queue.
     pub is_inside: bool,
+    /// It is behind this host's own anchor, and so may be behind its router.
+    pub shares_anchor: bool,
 }
 
 /// The least of the last `N` samples, or of up to twice as many.
@@ -99,6 +101,8 @@ pub(super) struct Place {
     /// When its gateway, or a router that is known to be near it, last answered.
     pub heard_at: Instant,
     pub way: Option<Way>,
+    /// While its gateway has never answered: whether a trace has met any router before it.
+    pub is_past_a_router: Option<bool>,
     /// Where its last trace reached the gateway, whose replies may come back past more routers.
     pub traced_depth: Option<Ttl>,
     /// The silent depth right before the gateway, if that way ends short of it.
@@ -133,7 +137,7 @@ impl Place {
 
     /// Copies to it pass no queue that the uplink's checks meet, or none that is known to lie before it.
     pub fn is_inside(&self) -> bool {
-        self.facts.is_inside || self.standing.is_beside
+        self.facts.is_inside || self.standing.is_beside || self.is_past_a_router == Some(false)
     }
 
     /// The round trip to its gateway, by the quickest branch that has been met.
@@ -262,6 +266,7 @@ impl Listed {
             in_line: in_line.map(|router| Micros::there_and_back(router.length)),
             under: (site.anchors.last().filter(|_| timed_anchors(site, &self.last_routers).next().is_none()))
                 .map(|router| (router.address, Micros::there_and_back(router.length))),
+            shares_anchor: site.anchors.iter().any(|it| Some(it.address) == self.exit.anchor),
             is_inside: in_line.is_some() || routers.any(|router| Some(router) == self.exit.router),
         }
     }
@@ -350,6 +355,7 @@ impl Listed {
             misses: 0,
             heard_at: Instant::ZERO,
             way: None,
+            is_past_a_router: None,
             traced_depth: None,
             hidden: None,
             left_at: None,

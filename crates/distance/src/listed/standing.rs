@@ -435,8 +435,12 @@ impl Listed {
                 .any(|(&key, it)| it.wanted_hop().is_some() && is_late(it) && self.is_flooded(key))
     }
 
-    /// With no check of the uplink, all that a neighbour's queue shows is that most ways have grown.
+    /// With no check of the uplink, all that a neighbour's queue shows is that most ways have grown. A stand-in's route may
+    /// only have grown, too.
     fn may_have_unseen_queue(&self) -> bool {
+        if self.uplink.has_a_stand_in() {
+            return self.uplink.queue(self.now) > NOTICEABLE * 2;
+        }
         if !self.uplink.is_unchecked() || !self.tally.has_listed_neighbours() || self.me.is_none() {
             return false;
         }

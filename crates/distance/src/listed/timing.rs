@@ -349,12 +349,30 @@ impl Listed {
         queue - self.detour.map_or(Micros::ZERO, |it| it.length)
     }
 
-    /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin.
+    /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin. Half of it is
+    /// taken to point outward, unless others' copies show that less does.
     pub(super) fn unmet_queue(&self) -> Micros {
         if self.tally.has_neighbours() || !self.sends_alone() {
             return Micros::ZERO;
         }
-        (self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length)).max(Micros::ZERO)
+        let queue = self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length);
+        queue.clamp(Micros::ZERO, self.direction.outward(self.now) * 2)
+    }
+
+    /// Where no check is answered, the nearest station past the exit shows a neighbour's queue as well.
+    pub(super) fn find_stand_in(&mut self) {
+        if !self.uplink.is_unchecked() || !self.tally.has_listed_neighbours() || self.me.is_none() {
+            return;
+        }
+        let is_outside =
+            |it: &Station| it.places.iter().chain(&it.capped).all(|it| !self.places[it].is_inside());
+        let fit = self
+            .stations
+            .iter()
+            .filter(|(_, it)| it.echoes == Some(true) && it.hops_back > Some(0) && is_outside(it));
+        if let Some((least, router)) = fit.filter_map(|(&key, it)| Some((it.nearest?, key))).min() {
+            self.uplink.stand_in(router, least);
+        }
     }
 
     /// A router past the exit has answered.
@@ -497,8 +515,12 @@ impl Listed {
         (place.depth, place.misses) =
             (Some(place.depth.map_or(heard.place(), |it| it.min(heard.place()))), 0);
         let (station, credit) = (place.station, place.standing.credit);
+        let was_unplaced = place.is_past_a_router.take() == Some(false);
         if is_nearer && place.facts.has_gateway && place.way.is_some_and(|way| way.depth >= heard.place()) {
             self.want_trace(key);
+        }
+        if was_unplaced {
+            self.recount();
         }
         if misses > 0 {
             self.places[&key].members.clone().into_iter().for_each(|id| self.cap_by_node(id, None));

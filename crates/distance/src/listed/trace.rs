@@ -33,10 +33,17 @@ impl Place {
             && self.facts.in_line.is_none()
     }
 
-    /// One with an anchor is traced only if it seems to be behind this host's own router.
+    /// One with an anchor is traced only if it may be behind this host's own router.
     fn needs_tracing(&self) -> bool {
+        let is_unplaced = self.facts.shares_anchor
+            && self.answered_echo.is_none()
+            && self.misses > 1
+            && self.is_past_a_router != Some(true);
         self.facts.has_gateway
-            && (self.anchor().is_none() || self.depth == Some(Ttl::FIRST) || self.standing.is_beside)
+            && (self.anchor().is_none()
+                || self.depth == Some(Ttl::FIRST)
+                || self.standing.is_beside
+                || is_unplaced)
     }
 }
 
@@ -144,7 +151,13 @@ impl Listed {
             && !place.finding.has_shortfall()
             && way.is_none_or(|way| !way.is_last)
             && place.standing.credit.is_some_and(falls_short);
+        // Whoever floods this host's own router can hide behind it, and only a peer that is past it gets the margin.
+        let was_inside = place.is_inside();
+        let tells = place.answered_echo.is_none() && self.prober.hears_routers && !self.hearing.is_deaf();
         let place = self.place(key);
+        if tells {
+            place.is_past_a_router = place.is_past_a_router.max(Some(way.is_some()));
+        }
         // Other probes may have spent a router's errors, so a trace that ends short of a live gateway is tried again.
         let is_short = !is_anchored && !is_beside && trace.reach > Ttl::ZERO && trace.arrives.is_none();
         place.short_traces = place.short_traces.saturating_add(u8::from(is_short));
@@ -154,7 +167,7 @@ impl Listed {
             (place.standing.is_traced || !tries_again, is_beside);
         (place.was_refused, place.traced_depth) = (trace.is_refused, trace.arrives);
         let was_dropped = std::mem::take(&mut place.awaits_a_hop);
-        if is_beside != was_beside {
+        if place.is_inside() != was_inside {
             self.recount();
         }
         if tries_again {

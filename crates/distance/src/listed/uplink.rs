@@ -20,6 +20,8 @@ pub(super) const MOST_ACCESS: Micros = Micros(700);
 pub(super) const ROUNDING: Micros = Micros(200);
 /// Between two checks of a busy sender that has neighbours.
 const VIGILANT_GAP: Duration = Duration::from_millis(40);
+/// So many can check one router at that pace. More share as many checks.
+const MOST_VIGILANT: u32 = 10;
 /// Linux makes one error a second for each prober, and traces need some of them.
 const EXPIRY_GAP: Duration = Duration::from_secs(2);
 /// The checks a second that the senders behind one router share.
@@ -74,6 +76,8 @@ pub struct Uplink {
     /// If it had answered: its least round trip, and the one that was vouched for.
     dead_anchor: Option<(Micros, Option<Micros>)>,
     has_started_over: bool,
+    /// While a farther router stands in for the silent hop past the exit: what was vouched for that hop.
+    stood_in_for: Option<Option<Micros>>,
     access: Option<Micros>,
     least: Option<Micros>,
     queue: Queue,
@@ -95,6 +99,8 @@ pub struct Uplink {
     excess: [Micros; FAINT.0],
     /// This host is busy, and has neighbours.
     pub is_vigilant: bool,
+    /// The other busy senders that may check the same router.
+    pub fellows: u32,
 }
 
 impl Uplink {
@@ -244,7 +250,7 @@ impl Uplink {
     pub fn poll(&mut self, now: Instant, outside: Option<Ipv4Addr>, luck: f64) -> Vec<(Query, Errand)> {
         let gap = match (self.misses < MOST_MISSES, self.follow_ups, self.is_vigilant) {
             (true, 1.., _) => SHORTEST_GAP,
-            (true, _, true) => VIGILANT_GAP,
+            (true, _, true) => VIGILANT_GAP * MOST_VIGILANT.max(self.fellows + 1) / MOST_VIGILANT,
             _ => self.rest,
         };
         self.follow_ups = self.follow_ups.saturating_sub(1);
@@ -282,6 +288,12 @@ impl Uplink {
         };
         self.queue.begin_check(now);
         probes.push((check, Errand::Check(now)));
+        if let Some((outside, depth)) =
+            outside.zip(self.depth).filter(|_| self.stood_in_for.is_some() && now >= self.other_way_at)
+        {
+            self.other_way_at = now + EXPIRY_GAP;
+            probes.push((Query::echo(outside).at(depth), Errand::OtherWay));
+        }
         // The hop that was met first may be slow, or lie past a longer cable or a link to one of the provider's customers.
         let is_due = self.other_ways < OTHER_WAYS || now >= self.other_way_at;
         if let Some((outside, depth)) = outside.zip(self.depth).filter(|_| is_due && self.search().is_some())
@@ -315,6 +327,7 @@ impl Uplink {
             (self.router, self.least, self.vouched) = (self.given_up.take(), Some(least), vouched);
             (self.is_anchor, self.by_expiry, self.pinged, self.misses, self.lone_misses) =
                 (true, false, None, 0, 0);
+            self.stood_in_for = None;
             return false;
         }
         if self.given_up.is_none() {
@@ -365,7 +378,11 @@ impl Uplink {
         self.by_expiry ^= self.router.is_some() && self.misses.is_multiple_of(2);
         self.demand();
         self.lone_misses = self.lone_misses.saturating_add(std::mem::take(&mut self.has_heard_past).into());
-        if let Some(least) = self.least.filter(|_| self.is_anchor && self.is_unchecked()) {
+        if self.stood_in_for.is_some() {
+            if self.misses >= MOST_MISSES {
+                self.return_to_hop();
+            }
+        } else if let Some(least) = self.least.filter(|_| self.is_anchor && self.is_unchecked()) {
             // The roster may state no length for the hop, which is no farther than the anchor. A queue may stand already.
             let to_hop = self.exit.to_hop.filter(|_| !self.exit.is_unstated);
             self.dead_anchor = Some((least, self.vouched));
@@ -380,10 +397,35 @@ impl Uplink {
         None
     }
 
+    /// Checks at a router past the exit whose least round trip has been `least`. Nothing vouches for the route to it, so
+    /// only a rise counts as a queue.
+    pub fn stand_in(&mut self, router: Ipv4Addr, least: Micros) {
+        self.stood_in_for = Some(self.vouched.take());
+        (self.router, self.least, self.is_anchor, self.is_settled) = (Some(router), Some(least), true, true);
+        (self.by_expiry, self.pinged, self.misses, self.lone_misses) = (false, None, 0, 0);
+    }
+
+    pub fn has_a_stand_in(&self) -> bool {
+        self.stood_in_for.is_some()
+    }
+
+    fn return_to_hop(&mut self) {
+        self.vouched = self.stood_in_for.take().flatten();
+        (self.router, self.least, self.is_anchor, self.by_expiry) = (None, None, false, false);
+    }
+
     /// A router past the exit has answered `query`. If it leaves less room for a queue than the one that is asked ever
     /// has, then that one is slow or lies another way. True if this one is now asked in its place.
     pub fn handle_router(&mut self, query: Query, heard: Heard) -> bool {
         self.has_heard_past |= heard.hops_back > 0;
+        if self.stood_in_for.is_some() {
+            if heard.expired() {
+                self.return_to_hop();
+                (self.router, self.toward, self.misses, self.lone_misses) =
+                    (Some(heard.from), Some(query), 0, 0);
+            }
+            return false;
+        }
         let Some(least) = self.least.filter(|_| heard.hops_back > 0 && self.router != Some(heard.from))
         else {
             return false;

@@ -96,6 +96,15 @@ impl Bench {
         }
     }
 
+    /// Puts the far peer's site behind the sender's own router, and lists the sender's anchor for it.
+    pub fn move_next_door(&mut self) {
+        let (members, mut sites) =
+            (self.listed.roster.members().cloned().collect(), self.listed.roster.prefixes().to_vec());
+        (self.way, sites[1].anchors) = (&[], sites[0].anchors.clone());
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        self.listed.set_roster(self.now, Arc::new(roster));
+    }
+
     fn answer(&mut self, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
         let (header, body) = Ipv4Header::from_slice(probe).unwrap();
         let (to, is_echo) = (Ipv4Addr::from(header.destination), header.protocol == IpNumber::ICMP);

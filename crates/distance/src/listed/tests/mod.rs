@@ -374,6 +374,31 @@ fn a_queue_is_seen_though_the_own_anchor_has_fallen_silent() {
 }
 
 #[test]
+fn a_queue_is_seen_at_a_farther_router_while_none_near_the_uplink_answers() {
+    for mut bench in (0..16).map(|seed| beside_mute(&[2, 3], seed % 2 == 0, seed)) {
+        let margin_ms = |it: &Listed| it.margin(NodeId(2)).as_millis();
+        assert_eq!(bench.watch(30, margin_ms), [0]);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        bench.run(5);
+        assert_eq!(bench.watch(60, margin_ms), [28]);
+        bench.flooded = &[];
+        assert_eq!(bench.watch(200, margin_ms), [28]);
+    }
+}
+
+#[test]
+fn a_neighbour_whose_gateway_has_never_answered_is_set_back_by_a_queue() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others: true }, seed);
+        bench.move_next_door();
+        bench.run(120);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        bench.run(5);
+        assert_eq!(bench.watch(60, |it| [1, 2].map(|peer| it.margin(NodeId(peer)).as_millis())), [[0, 28]]);
+    }
+}
+
+#[test]
 fn a_sender_with_a_neighbour_is_degraded_if_its_ways_grow_while_it_cannot_check_its_uplink() {
     for mut bench in (0..16).map(|seed| beside_mute(&[2, 3], seed % 2 == 0, seed)) {
         assert_eq!(bench.watch(10, Listed::readiness), [Readiness::Fair]);
