@@ -7,19 +7,25 @@ use evencast_config::NodeConfig;
 use evencast_netns::in_isolation;
 use evencast_node::status::PeerStatus;
 use evencast_routers::star::{ACCESS, Addresses, LIE, Site, liar, site, star};
-use evencast_routers::{Daemons, Rig};
+use evencast_routers::{Daemons, Rig, overdue_frames};
 
 /// It only ends a test that hangs. Surveys wait out Linux's limit of one reply a second.
 const PATIENCE: Duration = Duration::from_secs(300);
 
+/// Wires that wait for a core are a cut to the venue, so only the time in which they keep up counts. If they never do,
+/// the test runner ends the test.
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let began = Instant::now();
+    let mut waited = Duration::ZERO;
     loop {
+        let (began, overdue) = (Instant::now(), overdue_frames());
         if let Some(found) = attempt() {
             return found;
         }
-        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(waited < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(500));
+        if overdue_frames() == overdue {
+            waited += began.elapsed();
+        }
     }
 }
 

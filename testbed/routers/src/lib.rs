@@ -40,5 +40,5 @@ pub use sounding::{Leak, flood_leak};
 pub use targets::{Target, targets};
 pub use trial::{Facts, Outcome, Trial, try_venue};
 pub use trick::Trick;
-pub use wires::Toll;
+pub use wires::{Toll, overdue_frames};
 pub use world::{Member, PORT, World};

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -26,6 +26,13 @@ use crate::plan::{Flood, MachineId, Plan, Port, Segment};
 
 const OVERDUE_NS: u64 = 50_000_000;
 const LONGEST_SLEEP_NS: u64 = 50_000_000;
+
+static OVERDUE: AtomicU64 = AtomicU64::new(0);
+
+/// How many frames the wires of this process have delivered so late that a daemon may have ignored them.
+pub fn overdue_frames() -> u64 {
+    OVERDUE.load(Ordering::Relaxed)
+}
 
 /// A port, by its segment's place in the plan and its own in the segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,7 +171,10 @@ impl Carrier {
             let Reverse((due_ns, machine, packet)) = self.waiting.pop().expect("one is due");
             let handed_ns = wall_ns();
             self.toll.delivered += 1;
-            self.toll.overdue += u64::from(handed_ns > due_ns + OVERDUE_NS);
+            if handed_ns > due_ns + OVERDUE_NS {
+                self.toll.overdue += 1;
+                OVERDUE.fetch_add(1, Ordering::Relaxed);
+            }
             self.toll.lost += u64::from(!self.inlets[&machine].deliver(&packet, due_ns));
             self.collect(Some(Cause { machine, due_ns, handed_ns }));
             self.carry_all();

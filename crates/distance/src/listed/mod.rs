@@ -496,6 +496,8 @@ impl Estimator for Listed {
         let is_witness = self.is_outside(publisher);
         if let Some(credit) = is_witness.then(|| self.credit_of(publisher)).flatten() {
             let is_queue = self.uplink.queue(now) > Micros::ZERO;
+            // An idle sender's next check may come after these copies are forgotten.
+            self.direction.review(now, self.pace.members);
             self.direction.handle_arrival(now, publisher, offset_ns, credit.one_way(), is_queue);
         }
         if self.alarms.handle_arrival(now, publisher, offset_ns) {
