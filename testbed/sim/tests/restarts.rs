@@ -207,23 +207,6 @@ fn a_queue_into_a_publishers_site_does_not_hold_its_own_subscribers_back() {
 }
 
 #[test]
-fn others_copies_show_a_publisher_that_its_queue_points_inward() {
-    let mut simulation = started_alone(Vouch::All);
-    let others: Vec<_> = simulation.nodes().filter(|&it| it != PUBLISHER).collect();
-    let router = simulation.network().host(PUBLISHER.into()).router;
-    for down_ns in [0, 28_000_000] {
-        simulation.apply(&Action::Network(Change::Queue { router, up_ns: 0, down_ns }));
-        for &other in others.iter().cycle().take(3000) {
-            simulation.submit(other, OrderId(simulation.now_ns().into()), b"buy").unwrap().unwrap();
-            simulation.run_until(simulation.now_ns() + 4_000_000);
-        }
-    }
-    let estimator = simulation.core(PUBLISHER).unwrap().estimator();
-    assert!(estimator.uplink_queue().as_millis() >= 27);
-    assert_eq!((estimator.uplink_lag().as_millis(), estimator.readiness()), (0, Readiness::Fair));
-}
-
-#[test]
 fn own_subscribers_wait_for_an_uplink_that_has_grown_and_their_node_is_not_fair() {
     for vouch in [Vouch::None, Vouch::All] {
         let mut simulation = started_alone(vouch);

@@ -493,11 +493,9 @@ impl Estimator for Listed {
         self.pace.budget.count_arrival(orders);
         self.peers.get_mut(publisher.index()).into_iter().for_each(|it| it.orders += f32::from(orders));
         // A neighbour's copies cross no uplink, and it could delay them to make its queue seem to point inward.
-        let is_witness = self.is_outside(publisher);
+        let is_witness = self.tally.has_neighbours() && self.is_outside(publisher);
         if let Some(credit) = is_witness.then(|| self.credit_of(publisher)).flatten() {
             let is_queue = self.uplink.queue(now) > Micros::ZERO;
-            // An idle sender's next check may come after these copies are forgotten.
-            self.direction.review(now, self.pace.members);
             self.direction.handle_arrival(now, publisher, offset_ns, credit.one_way(), is_queue);
         }
         if self.alarms.handle_arrival(now, publisher, offset_ns) {

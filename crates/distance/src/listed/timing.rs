@@ -349,14 +349,12 @@ impl Listed {
         queue - self.detour.map_or(Micros::ZERO, |it| it.length)
     }
 
-    /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin. Half of it is
-    /// taken to point outward, unless others' copies show that less does.
+    /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin.
     pub(super) fn unmet_queue(&self) -> Micros {
         if self.tally.has_neighbours() || !self.sends_alone() {
             return Micros::ZERO;
         }
-        let queue = self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length);
-        queue.clamp(Micros::ZERO, self.direction.outward(self.now) * 2)
+        (self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length)).max(Micros::ZERO)
     }
 
     /// Where no check is answered, the nearest station past the exit shows a neighbour's queue as well.
