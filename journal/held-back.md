@@ -20,6 +20,13 @@ The last two files say what stops them. This is what stops the watchers, which a
 | A cold start | At 1,000 nodes, two seeds of three were not fair by 150 s. The first build took 50 s |
 | Real routers | The only large run was spoilt by other load. Liars gained 1.1 to 4.5 ms in it, on seed 31038 with 8 members, and 31016 and 31030 with 20. The real-time trials were not run |
 
+## Why the open venue's pair gained
+The liar was credited the same in both runs. Its sender sits below six tiers of spines, and had to meet each hop of a member's route with one of ten flows, among dozens of addresses.
+It failed, and credited 25 of its 59 peers almost nothing. The honest median then lay where few members read, and a few credits that differed between the runs moved it by 6.5 ms.
+
+Once senders remembered their own spines, the three attacks gave a pair 2.8, 0.3 and 0.6 ms. On seeds 22 to 24, which no test holds, `queue-at-border` still gave 6.9, 8.0 and 23 ms, and those were not traced.
+With that mend the watchers passed the 22 real-time trials in three quiet runs. [Seed 1007](scarce-errors.md) had a cause of its own.
+
 ## Wrong guesses
 
 - **That three rewrites could share 32 cores.** The load stayed between 100 and 340. The slowest tests of attacks then took a quarter of an hour, so each author had only a few tries at them.

@@ -25,6 +25,7 @@ A member that a trace has put behind the sender's router now counts as a neighbo
 In the tester's script the member then read 1.3 to 2.5 ms after the others, and was listed as late. The test is `a_neighbour_that_only_a_trace_has_found_is_set_back_by_a_queue`.
 The tester also saw, by reading, that a neighbour's own copies counted as a sign of which way a queue points. They no longer do, and `a_neighbour_cannot_pass_its_queue_off_as_inward_by_delaying_its_own_copies` tests that.
 
-By the code, a neighbour whose gateway has never answered is still not found, and in a large venue one with an anchor is found only once it is traced. Naming one last router for both subnets covers that.
+A neighbour whose gateway had never answered was still not found. Such a site is now traced even if it has the sender's own anchor, and gets no margin while its traces meet no router at all.
+Its credit is left alone, so a mistake costs an honest member nothing until a queue comes. The test is `a_neighbour_whose_gateway_has_never_answered_is_set_back_by_a_queue`, and this was not run on real routers.
 
 A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.

@@ -26,7 +26,10 @@ As first built it was `degraded` whenever it could not check. That failed three 
 
 The fallback as first built caused [35.1](35.1-silent-anchor-makes-a-link-a-queue.md), and missed [35.3](35.3-queue-that-outlives-the-anchor.md).
 
-**With both routers silent the queue still pays.** The next router could be asked, but nothing vouches for the link to it. A long haul there would pass for a queue, and honest neighbours would be late by all of it for good.
-tests/open_bugs/fairness_finds/silent-check-lets-a-neighbours-queue-pay.py shows that form.
+**With both routers silent the queue still paid.** The next router could be asked, but nothing vouches for the link to it. A long haul there would pass for a queue, and honest neighbours would be late by all of it for good.
+
+The sender now checks at the nearest router that it times, and counts only a rise there. It goes on asking the hop every 2 s, so that a flood does not end the check of the vouched length.
+In the tester's script the neighbour then read 1.2 to 3.4 ms after the others, in one run. The test is `a_queue_is_seen_at_a_farther_router_while_none_near_the_uplink_answers`.
+A route to that router that grows passes for a queue, so the sender says `unknown` while it sees one. A queue that has stood since the start still pays, and `a_queue_from_before_the_start_is_seen_past_silent_routers` is expected to fail.
 
 A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.

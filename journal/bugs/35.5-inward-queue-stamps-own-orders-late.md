@@ -20,5 +20,8 @@ This is by reading. `uplink_lag` is half of any queue that stands, whichever way
 
 ## What is left
 
-It is open, and no fix was tried. Only other publishers' copies show which way a queue points, and a sender with no neighbours does not follow them. The fix of 25.1 stays, since it errs late for the publisher's own subscribers where the old bug erred early.
+It is open. Only other publishers' copies show which way a queue points. Commit 26daa968 has a sender with no neighbours follow them, and was taken back.
+Simulated, they explained all but 0.2 ms of a queue of 28 ms at first, and all but 2.6 ms after 12 s, since the sender must allow for the clocks' drift. A queue that stands would be explained no longer after two minutes,
+and each check that was partly unexplained counted in full for a moment, so the wait was 13 ms again. Clocks with a bound would settle it.
+ The fix of 25.1 stays, since it errs late for the publisher's own subscribers where the old bug erred early.
 `a_queue_into_a_publishers_site_does_not_hold_its_own_subscribers_back` in testbed/sim is expected to fail.

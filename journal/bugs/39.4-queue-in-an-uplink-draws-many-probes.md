@@ -1,6 +1,6 @@
 # 39.4: A short queue in an uplink draws over 350 probes a second at one router
 
-A fairness tester, a model, found it in the simulator, and it is open. 8dbe794 has it too.
+A fairness tester, a model, found it in the simulator. 8dbe794 has it too.
 
 ## The promise
 
@@ -22,6 +22,9 @@ Pulses of 100 ms in every second, each of another depth, gave 422 and 500 among 
 The queue is not the cause. The venue of 40 gives 426 a second with no queue, and 421 with it. Nearly every member of so small a venue has 1% of the flow, and each such sender with a neighbour checks its uplink 25 times a second, at the metro router that many of them share. That last step is by reading.
 
 The first guess was that the senders behind the queue all check faster at once. A budget of 100 prompted checks a second between them changed nothing, and was not kept.
-Sharing the checks by flow would mend it, but a sender with 1% of the flow would then check two or three times a second, and see a new queue ten times later. So it stays open.
+Sharing the checks by flow would mend it, but a sender with 1% of the flow would then check two or three times a second, and see a new queue ten times later.
 
-`a_short_queue_in_an_uplink_draws_no_storm_of_probes` in tests/attacks/open_bugs.rs is expected to fail.
+## The fix
+
+A sender counts the busy senders that may check the same router, by the orders that it gets from them. Up to ten check every 40 ms, as before, and more share those 250 checks a second.
+So with 17 of them a new queue is seen 1.7 times later. Colluders count only by really sending 1% of the flow each. The test is `a_short_queue_in_an_uplink_draws_no_storm_of_probes`.

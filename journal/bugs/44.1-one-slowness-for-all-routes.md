@@ -13,3 +13,8 @@ To that sender, a prompt hop before a prompt gateway looks exactly like a slow h
 Signed rosters have no field for that.
 
 `a_sender_whose_route_avoids_a_listed_slow_router_credits_the_whole_distance` in the rehearsal is expected to fail.
+
+## What was tried since
+
+Of six rehearsed venues that were late by a listed slowness, four had no slow router. A flood had hidden the hop's branches from the signers, who now [ask through it](../scarce-errors.md).
+For the true ones, a sender could credit no less than the hop before the one that it times. That was not built, since `slow-anchor` has two slow routers in a row, and would win its whole lie.

@@ -62,3 +62,7 @@ A rule that matches every mark but one is seen by that one.
 Putting all probes and copies on one next hop would end the skew as well. It was not built, because the node would have to notice by itself when that gateway dies, and a mistake there loses every copy.
 So the peers still read apart, by 5.6 ms in one run, and the script stays as an expected failure. The node said `degraded` in that run, and `fair` in the control.
 The test is `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it`.
+
+## A whole secret in 28 bytes
+Two ways were weighed, and neither was built. The UDP length could carry eight more bits, but routers mangle the lengths that they quote, and a length picks the reply's branch.
+A probe could be matched by its checksum until the first wrong guess. A colluder would then forge one reply in 65,536, which is one a day at each router, and a fall counts at once.

@@ -98,3 +98,9 @@ fn a_slow_hop_on_every_route_out_is_no_queue() {
     let sender = &start(&world, &mut network, &roster, &Take::default()).nodes[2];
     assert!(sender.uplink_queue() < Duration::from_millis(1), "{:?}", sender.uplink_queue());
 }
+
+#[test]
+#[should_panic(expected = "open bug 53.1")]
+fn a_route_that_enters_a_border_by_a_longer_link_is_credited_in_full() {
+    assert_eq!(errors(31082, 8), [""; 0], "open bug 53.1");
+}

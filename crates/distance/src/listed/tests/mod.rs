@@ -387,6 +387,16 @@ fn a_queue_is_seen_at_a_farther_router_while_none_near_the_uplink_answers() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 31.7")]
+fn a_queue_from_before_the_start_is_seen_past_silent_routers() {
+    let mut bench = Bench::new(Shape { has_anchors: false, has_others: true }, 0);
+    (bench.way, bench.gateway_answers, bench.flooded, bench.are_policed) = (&[], true, &[2, 3], true);
+    bench.added = |router| if router > 1 { 28_000 } else { 0 };
+    bench.run(90);
+    assert!(bench.listed.margin(NodeId(2)).as_millis() >= 28, "open bug 31.7");
+}
+
+#[test]
 fn a_neighbour_whose_gateway_has_never_answered_is_set_back_by_a_queue() {
     for seed in 0..16 {
         let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others: true }, seed);

@@ -1,0 +1,48 @@
+# A router has one error a second
+
+"Rehearsed" means Linux's rules in virtual time, on the networks that `evencast routers` draws, under the judge of the real runs. All venues here are listed.
+
+## The problem
+In [a spoilt run](unequal-cables.md#on-real-routers) on real routers, liars gained in three venues. The rehearsal showed the same gain in two of them, so load was not the cause.
+Its seed 1007 had come and gone with unrelated changes. A liar gained 1.7 ms there with 17 of 24 sets of dice, and the test had one of the other seven.
+
+I sorted the misses of 800 rehearsed venues, and worked on them: seeds 31001-31600 with 8 members, and 31001-31200 with 20. Other dice alone change about five verdicts.
+
+## What was mended
+ABLATION
+
+Linux gives each prober one error a second from each router. A border router is the hop before some sites and the gateway of others, so one sender's traces, looks, audits and searches all want that error.
+In seed 1007 the search for a quicker cable got none for 20 s. Its probes left in a burst, which wins the next error no more often than one probe does.
+
+| Seed 1007, after this step and those above it | Gains, in the same 24 sets of dice |
+|---|---|
+| Before | 17 |
+| A site takes what another behind the same hop has found, with the other rows' mends | 11 |
+| The probes are spread over the second | 6 |
+| A starved search asks faster, and goes on while it checks a find. A reply from the hop itself needs no check. A gateway that answers few datagrams bears nothing out | 2 |
+| A cable is held against the hop's quickest reply, and not the trace's | 0 |
+
+Without any one of three parts of the fourth step, 2 to 6 sets had a gain. The search now also holds back `fair` for 28 s, and not 22.
+
+## Wrong guesses
+- **That a quicker cable's replies pass no fewer routers.** That kept one earlier router from passing for a rival. But the routes back can have branches of unequal length, and it gave seed 1007 its gain back.
+- **That signers should excuse an anchor's slower cable, as they do a hop's.** More sites kept their anchors, and the count of unfair venues did not move.
+- **That more probes are free.** They starved an audit, and one venue became fair at 33 s. The search now yields to an audit that holds back `fair`.
+
+## What is left
+| Cause | Who pays | Why it stays |
+|---|---|---|
+| A flooded or starved hop behind two or three unequal cables | A liar gains up to 1.3 ms, or an honest member reads early | Twelve replies through a flood take minutes |
+| Slow spines beside a prompt one, all flooded (31110 with 20) | A liar gains 4.6 ms | The same, and the signers had passed over its anchor |
+| A copy's branch goes by its address, so no port finds the quickest | Up to 1.8 ms late | A credit for the slower branch would pay whoever picks the address |
+| A route enters a border with tenants by a longer link than the listed one | Its whole site is late, by up to 25 ms | A tenant's queue draws the same replies. The roster has one length for each site |
+| A slow router or a longer cable past a sender's exit | Its neighbours are late, and it says `degraded` from 2 ms | From inside it is a queue |
+| [One slowness for all routes](bugs/44.1-one-slowness-for-all-routes.md) | Up to 2.5 ms late | |
+
+So a member can still be over 2 ms late while its sender says `fair`. The sender gives a cause, but any liar can draw the same cause, and one liar must not take `fair` from everyone.
+
+| Not built | What it would give |
+|---|---|
+| A TCP SYN to a closed port, in place of a datagram | Linux limits no resets, so every flow to a router would be answered, under a flood too. Real routers often filter it, and the node has no raw TCP socket |
+| One queue for each router's errors | Every search would know its share. A sender cannot tell which addresses are one router's |
+| Watchers tell a sender how late its own gateway answers | A slow hop makes that early, and a queue late, so the two could be told apart |
