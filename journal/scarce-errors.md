@@ -9,7 +9,18 @@ Its seed 1007 had come and gone with unrelated changes. A liar gained 1.7 ms the
 I sorted the misses of 800 rehearsed venues, and worked on them: seeds 31001-31600 with 8 members, and 31001-31200 with 20. Other dice alone change about five verdicts.
 
 ## What was mended
-ABLATION
+| Each by itself, in the 600 venues of 8 | Unfair | A liar gains |
+|---|---|---|
+| Before | 46 | 9 |
+| A sender whose second hop seems to hold a queue also tries the third | 44 | 9 |
+| Its own router, or its own anchor, earns no more than an access link | 45 | 8 |
+| Signers ask a hop for its branches through a flood, hold a near hop to a far site's link, and pass over their own slow anchor for every site | 40 | 8 |
+| A hidden hop is tried on other flows, since the trace's may pass a silent spine | 42 | 8 |
+| `fair` waits up to 75 s for a leak, while a flood leaves a peer plainly late | 45 | 9 |
+| The search for a quicker cable gets its share of errors | 35 | 3 |
+| All | 27 | 2 |
+
+All together took the 200 venues of 20 from 33 unfair to 24, and from 6 with a gain to 5.
 
 Linux gives each prober one error a second from each router. A border router is the hop before some sites and the gateway of others, so one sender's traces, looks, audits and searches all want that error.
 In seed 1007 the search for a quicker cable got none for 20 s. Its probes left in a burst, which wins the next error no more often than one probe does.
@@ -17,15 +28,16 @@ In seed 1007 the search for a quicker cable got none for 20 s. Its probes left i
 | Seed 1007, after this step and those above it | Gains, in the same 24 sets of dice |
 |---|---|
 | Before | 17 |
-| A site takes what another behind the same hop has found, with the other rows' mends | 11 |
+| The other mends above, and the first two wrong guesses below | 11 |
 | The probes are spread over the second | 6 |
 | A starved search asks faster, and goes on while it checks a find. A reply from the hop itself needs no check. A gateway that answers few datagrams bears nothing out | 2 |
 | A cable is held against the hop's quickest reply, and not the trace's | 0 |
 
-Without any one of three parts of the fourth step, 2 to 6 sets had a gain. The search now also holds back `fair` for 28 s, and not 22.
+Without any one of three parts of the fourth step, 2 to 6 sets had a gain. The search now also holds back `fair` for 28 s, and not 22. Of 24 new sets, one has a gain.
 
 ## Wrong guesses
 - **That a quicker cable's replies pass no fewer routers.** That kept one earlier router from passing for a rival. But the routes back can have branches of unequal length, and it gave seed 1007 its gain back.
+- **That a site should take what another behind the same hop has found.** It changed no count in 48 sets of dice, and is gone.
 - **That signers should excuse an anchor's slower cable, as they do a hop's.** More sites kept their anchors, and the count of unfair venues did not move.
 - **That more probes are free.** They starved an audit, and one venue became fair at 33 s. The search now yields to an audit that holds back `fair`.
 
@@ -35,7 +47,7 @@ Without any one of three parts of the fourth step, 2 to 6 sets had a gain. The s
 | A flooded or starved hop behind two or three unequal cables | A liar gains up to 1.3 ms, or an honest member reads early | Twelve replies through a flood take minutes |
 | Slow spines beside a prompt one, all flooded (31110 with 20) | A liar gains 4.6 ms | The same, and the signers had passed over its anchor |
 | A copy's branch goes by its address, so no port finds the quickest | Up to 1.8 ms late | A credit for the slower branch would pay whoever picks the address |
-| A route enters a border with tenants by a longer link than the listed one | Its whole site is late, by up to 25 ms | A tenant's queue draws the same replies. The roster has one length for each site |
+| A route enters a border with tenants [by a longer link](bugs/53.1-longer-link-into-a-border.md) than the listed one | Its whole site is late, by up to 25 ms | A tenant's queue draws the same replies. The roster has one length for each site |
 | A slow router or a longer cable past a sender's exit | Its neighbours are late, and it says `degraded` from 2 ms | From inside it is a queue |
 | [One slowness for all routes](bugs/44.1-one-slowness-for-all-routes.md) | Up to 2.5 ms late | |
 

@@ -16,5 +16,5 @@ Signed rosters have no field for that.
 
 ## What was tried since
 
-Of six rehearsed venues that were late by a listed slowness, four had no slow router. A flood had hidden the hop's branches from the signers, who now [ask through it](../scarce-errors.md).
+Of six rehearsed venues that were late by a listed slowness, four had a flooded hop, whose branches the signers could not see. They now [ask through the flood](../scarce-errors.md), and three of those are fair.
 For the true ones, a sender could credit no less than the hop before the one that it times. That was not built, since `slow-anchor` has two slow routers in a row, and would win its whole lie.

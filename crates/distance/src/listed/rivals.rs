@@ -41,15 +41,11 @@ impl Place {
         self.hidden.filter(|_| self.facts.in_line.is_none() && !self.standing.is_beside)
     }
 
-    /// Whether its gateway answers within `rtt`. One that answers only echoes may have been met by the slower cable too.
-    fn bears_out(&self, rtt: Option<Micros>) -> bool {
-        !self.flows.are_unanswered()
-            && self.cap().zip(rtt).is_some_and(|(gateway, rtt)| gateway <= rtt + Micros::NOISE)
-    }
-
     pub fn seeks_rivals(&self) -> bool {
         let Rivals { sent, heard, candidate, .. } = self.rivals;
-        let is_borne_out = self.bears_out(self.standing.credit);
+        // A gateway that answers only echoes may have been met by the slower cable too.
+        let is_borne_out = !self.flows.are_unanswered()
+            && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
         let is_open =
             self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
         is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
@@ -57,16 +53,6 @@ impl Place {
 }
 
 impl Listed {
-    /// The round trip to the nearest rival of the place's hop. A hop has too few errors for the searches of all the places
-    /// behind it, so what one has found stands for those that have yet to hear enough.
-    pub(super) fn nearest_rival(&self, place: &Place) -> Option<Micros> {
-        let traced = place.way.and_then(|way| way.rtt).map(|hop| hop + place.length());
-        let is_open = self.pace.is_tiny() && place.rivals.heard < FLOWS && !place.bears_out(traced);
-        let station = place.station.filter(|_| is_open);
-        let others = station.iter().flat_map(|it| &self.stations[it].places).map(|key| &self.places[key]);
-        others.chain([place]).filter_map(|it| it.rivals.least.get()).min()
-    }
-
     /// Once a second, in place of a datagram to the place's station.
     pub(super) fn seek_rivals(&mut self, key: Key) {
         let Place { rivals, hidden, .. } = &self.places[&key];
@@ -155,6 +141,6 @@ impl Listed {
             place.rivals.least.sample(*rtt);
         }
         place.rivals.candidate = None;
-        place.station.into_iter().for_each(|station| self.review_places(station));
+        self.review_place(key);
     }
 }

@@ -155,7 +155,7 @@ impl Listed {
     fn evidence(&self, place: &Place, station: Option<Micros>) -> Option<Evidence> {
         let way = place.way.filter(|way| way.is_last || place.anchor().is_none());
         let traced = way.and_then(|way| way.rtt).map(|hop| hop - self.detour_of_trace(place, hop));
-        let way = traced.into_iter().chain(self.nearest_rival(place)).min().map(|hop| hop + place.length());
+        let way = traced.into_iter().chain(place.rivals.least.get()).min().map(|hop| hop + place.length());
         let others = place.other_anchors().filter_map(|anchor| {
             Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
         });
