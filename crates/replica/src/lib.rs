@@ -16,6 +16,8 @@ mod proof;
 mod reach;
 mod replica;
 mod roll_call;
+mod second_copy;
+mod skip;
 mod transfer;
 mod vault;
 mod venue_time;
