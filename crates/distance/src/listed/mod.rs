@@ -249,7 +249,7 @@ impl Listed {
 
     /// Busy senders behind one router share its budget for their checks. Only orders that were really sent count.
     fn count_busy_fellows(&mut self) {
-        if !self.uplink.is_vigilant {
+        if !self.pace.is_busy() {
             return;
         }
         let busy = self.peers.iter().map(|it| it.orders).sum::<f32>() * pace::BUSY_SHARE as f32;
