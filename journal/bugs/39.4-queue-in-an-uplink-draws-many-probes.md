@@ -27,4 +27,6 @@ Sharing the checks by flow would mend it, but a sender with 1% of the flow would
 ## The fix
 
 A sender counts the busy senders that may check the same router, by the orders that it gets from them. Up to ten check every 40 ms, as before, and more share those 250 checks a second.
-So with 17 of them a new queue is seen 1.7 times later. Colluders count only by really sending 1% of the flow each. The test is `a_short_queue_in_an_uplink_draws_no_storm_of_probes`.
+So with 17 of them a new queue is seen 1.7 times later. A first form counted those with 1% of the last eight seconds' flow, and left 423 a second,
+since 19 took themselves for busy where it counted 14. It now counts from a quarter of that share, so colluders must really send as much each to slow the checks.
+The test is `a_short_queue_in_an_uplink_draws_no_storm_of_probes`.

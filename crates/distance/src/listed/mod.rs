@@ -252,7 +252,9 @@ impl Listed {
         if !self.pace.is_busy() {
             return;
         }
-        let busy = self.peers.iter().map(|it| it.orders).sum::<f32>() * pace::BUSY_SHARE as f32;
+        // A sender takes itself to be busy after one second with twice that share.
+        let busy =
+            self.peers.iter().map(|it| it.orders).sum::<f32>() * pace::BUSY_SHARE as f32 * 2.0 / FLOW_MEMORY;
         let is_near = |place: &Place| match self.exit.anchor {
             Some(own) => place.facts.anchors.first().is_some_and(|it| it.address == own),
             None => place.standing.credit.is_some_and(|it| it <= SAME_TOWN),
