@@ -1,0 +1,98 @@
+"""What is right, where the product is known to be wrong. Each number names a file in journal/bugs."""
+
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+from venue import PATIENCE_S, spare_address
+
+from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+
+ARCHIVE = 9
+
+
+def open_bug(number):
+    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason=f"open bug {number}")
+
+
+def require(holds, otherwise):
+    if not holds:
+        pytest.fail(otherwise)
+
+
+def times_counted(venue, data):
+    with Publisher(venue.unix(0)) as publisher:
+        publisher.wait_ready(PATIENCE_S)
+        publisher.publish(b"end")
+    counted = []
+    with Tape(venue.unix(0), start=0) as tape:
+        for block in tape:
+            counted += [order.data for order in block.orders if not order.void]
+            if b"end" in counted:
+                break
+    return counted.count(data)
+
+
+def archive_of(venue, node):
+    address = spare_address()
+    (venue.directory / "archive.toml").write_text(
+        'version = 1\nvenue_file = "venue.toml"\ndata_dir = "archive"\n'
+        f'[[source]]\napi = "{venue.tcp(node)}"\n[api]\nlisten = ["{address}"]\n'
+    )
+    venue.launch(ARCHIVE, "archive", "archive")
+    return address
+
+
+@open_bug("60.1")
+def test_settling_a_writers_unknown_order_does_not_double_it(venue):
+    with Writer("maker", venue.unix(0), lease_s=60, silence_limit_s=PATIENCE_S) as writer:
+        venue.processes[0].send_signal(signal.SIGSTOP)
+        with pytest.raises(OutcomeUnknown) as unknown:
+            writer.publish(b"buy", timeout_s=1)
+        venue.processes[0].send_signal(signal.SIGCONT)
+        writer.publish(b"later")
+    with Publisher(venue.unix(0)) as publisher, suppress(EvencastError):
+        publisher.publish(b"buy", retry_of=unknown.value.id, timeout_s=10)
+    require(times_counted(venue, b"buy") <= 1, "the order counts twice")
+
+
+@open_bug("60.1")
+def test_a_writers_order_under_one_id_counts_once(venue):
+    with Writer("maker", venue.unix(0), lease_s=60) as writer:
+        writer.publish(b"buy", id=7)
+        with suppress(EvencastError):
+            writer.publish(b"buy", id=7)
+    require(times_counted(venue, b"buy") == 1, "the order counts twice")
+
+
+@open_bug("60.2")
+def test_orders_gives_a_confirmed_order_that_its_node_fetched_after_the_expiry(venue):
+    venue.kill(3)
+    with Publisher(venue.unix(0)) as publisher:
+        publisher.publish(b"quote", expires_in_s=5)
+        publisher.publish(b"plain")
+    time.sleep(5)
+    venue.start(3)
+    with Subscriber(venue.unix(3), start="beginning") as subscriber:
+        require(next(subscriber.orders()).data == b"quote", "a confirmed order is skipped")
+
+
+@open_bug("60.4")
+def test_a_reader_leaves_an_archive_that_has_lost_its_source(venue):
+    archive = archive_of(venue, 0)
+    venue.kill(0)
+    with Tape(venue.unix(1)) as tape:
+        start = tape.cursor + 4
+    with Tape([archive, venue.tcp(1)], start=start) as tape:
+        deadline = time.monotonic() + 15
+        while not isinstance(tape.receive(1), Block):
+            require(time.monotonic() < deadline, "it waits at the archive")
+
+
+@open_bug("60.5")
+def test_a_publisher_passes_over_an_archive_among_its_endpoints(venue):
+    sequence = None
+    with Publisher([archive_of(venue, 0), venue.tcp(1)]) as publisher, suppress(EvencastError):
+        sequence = publisher.publish(b"buy")
+    require(sequence, "it stays at the archive")

@@ -1,0 +1,16 @@
+# 60.3: A publisher with several endpoints stalls for 30 s, and then cannot settle its order
+
+A tester, a model, found it at e6427c91 on real daemons, working from the manual. No order is lost or doubled.
+
+**How it shows.**
+
+```python
+publisher = Publisher([a, b])
+first = publisher.submit(b"one")
+venue.kill(0)  # the node at `a`
+publisher.publish(b"two", timeout_s=10)  # NotSent, though `b` is healthy
+```
+
+The manual says that a client moves when its node is down. A busy publisher always has an order in doubt, and stays until that order's timeout is over, which is 30 s by default.
+
+Once it has moved and `a` is back, `publisher.publish(b"one", retry_of=first.id)` answers unknown at once, without asking `a`. Likewise `evencast publish --api a,b --retry ID` asks only `a`, and answers unknown for an order that `b` has confirmed.
