@@ -13,10 +13,8 @@ clean = load(sys.argv[1])
 before = Verdict(clean)
 TAPE, STREAM, TRADER, FAULTS = "tape-library-1", "reader-replay-1", "trader-wire-1", "faults"
 # The breaches concern this trader's last confirmed order, and its block.
-ID = [
-    it[3] for it in clean[TRADER] if it[1] == "send" and (1, it[3]) in before[True].taped and it[5] == "new"
-][-1]
-SEQUENCE, NUMBER, _ = before[True].taped[1, ID][0]
+ID = [it[3] for it in clean[TRADER] if it[1] == "send" and (1, it[3]) in before.taped and it[5] == "new"][-1]
+SEQUENCE, NUMBER, _ = before.taped[1, ID][0]
 
 
 def edit(prefix, kind, change, test=lambda _: True):
@@ -56,14 +54,14 @@ def on_tape(change):
 
 
 def go_on_apart(record):
-    t = before[True].rows("together")[0][0] - 0.5
-    row = [t, "block", 0, "", "", (t + before[True].rows("wall")[0][2]) * 1e9, 0, "none"]
+    t = before.rows("together")[0][0] - 0.5
+    row = [t, "block", 0, "", "", (t + before.rows("wall")[0][2]) * 1e9, 0, "none"]
     return {it: [*record[it], [t, "orders", "none", []], row] for it in (TAPE, "tape-library-2")}
 
 
 def react(record):
     """An order that is on time was read before any order was made."""
-    order = [it for block in before[True].tape.values() for it in block.orders if not it[6]][-1]
+    order = [it for block in before.tape.values() for it in block.orders if not it[6]][-1]
     return {"reader-wire-0": [[1, "order", *order[:5]]]}
 
 
