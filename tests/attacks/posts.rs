@@ -1,9 +1,11 @@
 //! Whole venues with posts: what they buy, and how little can be won from them.
 
+use evencast_colluders::cast;
 use evencast_distance::Readiness;
 use evencast_measure::Variant;
 use evencast_measure::report::Posts;
-use evencast_types::NodeId;
+use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
+use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::{options, run, twins};
@@ -144,6 +146,34 @@ fn a_fleet_that_seemed_dense_only_while_it_searched_caps_no_long_leg() {
     let options = RunOptions { profile: ProfileName::Clean, posts: 4, attack: None, ..listed("") };
     let head_start_us = run(&options, Variant::Honest, |_| ()).0.report.posts.unwrap().head_start_us;
     assert!(head_start_us.p90 < Some(1000.0), "{head_start_us:?}");
+}
+
+#[test]
+fn nor_does_such_a_fleet_if_the_roster_lists_none_of_its_posts() {
+    let options = RunOptions { profile: ProfileName::Clean, posts: 4, attack: None, ..listed("") };
+    let (mut venue, coalition) = cast(&options, Variant::Honest).unwrap();
+    for post in &venue.posts {
+        let prefix = venue.network.subnet_of(post.host).prefix;
+        venue.admitted.insert(prefix.addr(), PrefixNote::on(prefix));
+    }
+    let mut config = Config::new(&venue);
+    config.costs.stalls.clear();
+    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    simulation.warm_up(300, |_, _| ());
+    let head_start_us = simulation.play(false, TICK_NS, |_, _| ()).report.posts.unwrap().head_start_us;
+    assert!(head_start_us.p90 < Some(1000.0), "{head_start_us:?}");
+}
+
+#[test]
+fn a_neighbours_queue_at_the_posts_of_a_sparse_fleet_makes_nobody_late_and_pays_nothing() {
+    let options = RunOptions { posts: 2, ..listed("post-seat:form=queue-at-post:lie=30ms") };
+    let report = twins(&options, |_| ());
+    let Posts { gain_us, harm_us, .. } = report.posts.unwrap();
+    assert!(gain_us.as_ref().unwrap().best_colluder <= 250.0, "{gain_us:?}");
+    assert!(harm_us.is_some_and(|us| us <= 500.0), "{harm_us:?}");
+    let fleets = report.extra["fleets"].as_object().unwrap().values();
+    let posts = fleets.flat_map(|fleet| fleet["posts"].as_array().unwrap());
+    assert_eq!(posts.filter(|post| post["is_set_aside"] == true && post["peers"] == 0).count(), 2);
 }
 
 #[test]

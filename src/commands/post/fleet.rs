@@ -146,7 +146,10 @@ impl Args {
         let lines: Vec<_> = error.chain(describe(fleet)).collect();
         print(&if self.json { serde_json::to_string(fleet)? } else { lines.join("\n") })?;
         let is_well = status.posts_error.is_none()
-            && fleet.posts.iter().all(|it| it.standing == Fitness::Fit && it.queue_us == 0)
+            && fleet
+                .posts
+                .iter()
+                .all(|it| it.standing == Fitness::Fit && it.queue_us == 0 && !it.is_set_aside)
             && fleet.lenders.iter().all(|it| it.state != Lending::Withholds)
             && (fleet.lenders.is_empty() || fleet.is_borrowing || fleet.lenders_stand_by);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -253,7 +256,9 @@ fn row(post: &PostStatus) -> [String; 9] {
     [
         post.name.clone(),
         post.address.to_string(),
-        if post.joining && post.standing == Fitness::Fit {
+        if let Some(neighbour) = post.neighbour.as_ref().filter(|_| post.is_set_aside) {
+            format!("unused, since {} shares its router", plain(neighbour))
+        } else if post.joining && post.standing == Fitness::Fit {
             "joining".into()
         } else if post.standing == Fitness::Fit && post.queue_us > 0 {
             format!("behind a queue of {}", millis(post.queue_us.into()))

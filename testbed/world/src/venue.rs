@@ -56,7 +56,7 @@ pub struct Venue {
     /// Facts that the roster holds in place of the model's, since they have gone stale or were never true.
     pub misstated: Vec<PrefixNote>,
     /// What admission left of each subnet's facts, by its first address.
-    pub(crate) admitted: BTreeMap<Ipv4Addr, PrefixNote>,
+    pub admitted: BTreeMap<Ipv4Addr, PrefixNote>,
     pub(crate) options: RunOptions,
     /// Each attack that the scenario names, and where.
     pub(crate) attacks: Vec<(String, String)>,

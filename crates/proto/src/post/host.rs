@@ -14,6 +14,7 @@ use super::clock::{ClockState, ClockWatch};
 use super::handshake::{is_handshake, owner_of};
 use super::service::Service;
 use super::siblings::is_hail;
+use super::siting::neighbours;
 use super::unsealed::is_note;
 use super::{PostNumber, ServiceStatus};
 use crate::context::Context;
@@ -88,6 +89,14 @@ impl<S: Suite> Post<S> {
         let mut planner = Planner::new(self.costs, self.route, self.rng.random());
         planner.is_post = true;
         self.services.push(Service::new((&self.secret, self.address), context, estimator(), planner));
+        self.find_neighbour();
+    }
+
+    /// A member behind this host's last router could hold a queue in its link. Its owners would not.
+    fn find_neighbour(&mut self) {
+        let is_owner = |id: &NodeId| self.services.iter().any(|service| service.context.me == *id);
+        let neighbour = neighbours(&self.roster, *self.address.ip()).find(|id| !is_owner(id));
+        self.services.iter_mut().for_each(|service| service.neighbour = neighbour);
     }
 
     /// Whether copies leave later than they were booked for, which only the driver can see. The owners are told.
@@ -105,6 +114,7 @@ impl<S: Suite> Post<S> {
             .iter_mut()
             .for_each(|service| service.set_roster(now.mono, &self.secret, Arc::clone(&roster)));
         self.roster = roster;
+        self.find_neighbour();
     }
 
     /// The time source's bound on the wall clock's error. The post sends that much late, or with none nothing.

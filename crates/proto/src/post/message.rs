@@ -54,6 +54,8 @@ pub(crate) struct Pulse {
     pub clock: ClockState,
     /// The queue that it sees in its own link.
     pub queue_us: u32,
+    /// A member that owns no part of it, and that the roster puts behind its last router.
+    pub neighbour: Option<NodeId>,
     /// It has lately sent batches late, for want of time, of link or of cores.
     pub is_late: bool,
     /// It has lately had to leave out borrowers' shares.

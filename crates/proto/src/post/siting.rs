@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use evencast_types::{NodeId, PrefixNote};
+use evencast_types::{NodeId, PrefixNote, Roster};
 use serde::{Deserialize, Serialize};
 
 /// How far apart two sites are is judged from this many of the hosts that are nearest to one of them.
@@ -22,6 +22,15 @@ const NO_POST_US: u32 = 200_000;
 /// A site goes by its outermost listed router. Subnets that share it are served alike from outside.
 pub fn site_name(note: &PrefixNote) -> Option<Ipv4Addr> {
     note.anchors.last().map(|anchor| anchor.address).or(note.last_router).or(note.gateway)
+}
+
+/// The members that the roster puts behind the same last router as `address`.
+pub fn neighbours(roster: &Roster, address: Ipv4Addr) -> impl Iterator<Item = NodeId> {
+    let own = roster.site_at(address).filter(|own| own.gateway.is_some());
+    let is_shared = |(own, site): (&PrefixNote, &PrefixNote)| {
+        own.prefix == site.prefix || (own.last_router.is_some() && own.last_router == site.last_router)
+    };
+    roster.ids().iter().copied().filter(move |&id| own.zip(roster.site(id)).is_some_and(is_shared))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,6 +55,12 @@ pub struct PostStatus {
     pub standing: Fitness,
     /// It was added while its owner ran, and has yet to time the peers that may be near it.
     pub joining: bool,
+    /// Another member behind its last router, who could hold a queue in its link.
+    #[serde(default)]
+    pub neighbour: Option<String>,
+    /// For that reason it serves nobody, until the fleet is dense.
+    #[serde(default)]
+    pub is_set_aside: bool,
     /// In seconds since the Unix epoch.
     pub expires_s: u64,
     pub clock: ClockState,

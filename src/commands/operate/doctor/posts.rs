@@ -194,6 +194,13 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         Grade::Failure
             .seen(format!("the link of the post {:?} holds a queue of {} us", post.name, post.queue_us))
             .fix("give the post a last router with no other tenant")
+    } else if let Some((post, other)) = fleet.posts.iter().find_map(|it| Some((it, it.neighbour.as_ref()?))) {
+        if post.is_set_aside { Grade::Failure } else { Grade::Warning }
+            .seen(format!(
+                "{other:?} shares the router of the post {:?}, and could queue its link",
+                post.name
+            ))
+            .fix("give the post a last router with no other tenant")
     } else if !fleet.clock.is_tight() {
         judge_clock(fleet.clock)
     } else if fleet.late_for_a_clock > 0 {

@@ -1,5 +1,6 @@
 //! The owner's side of posts: its channels to them, and every batch's way there.
 
+mod density;
 mod detours;
 mod feeding;
 mod grants;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, Now};
+use evencast_types::{Instant, NodeId, Now};
 use rand::Rng;
 
 use super::Delegation;
@@ -50,6 +50,8 @@ pub(super) struct Outpost<S: Suite> {
     pub is_joining: bool,
     /// Set once it has tried every peer that may be near it.
     pub joins_at: Instant,
+    /// A member behind its last router, by its latest pulse.
+    pub neighbour: Option<NodeId>,
     /// How many peers it serves.
     pub peers: usize,
     pub pulse: Option<Pulse>,
@@ -73,7 +75,7 @@ pub(super) struct Outpost<S: Suite> {
     /// Of its pulses.
     returns: Timings,
     added: Instant,
-    distance_us: Option<u32>,
+    pub distance_us: Option<u32>,
     /// None if the post's key is no key.
     pair: Option<Pair>,
     call: Option<Call<S>>,
@@ -97,6 +99,7 @@ impl<S: Suite> Outpost<S> {
             standing: Fitness::Silent,
             is_joining,
             joins_at: Instant::NEVER,
+            neighbour: None,
             peers: 0,
             pulse: None,
             detour: None,
@@ -118,15 +121,21 @@ impl<S: Suite> Outpost<S> {
         }
     }
 
-    pub fn prospect(&self) -> Prospect {
-        let Self { number, is_joining, distance_us, .. } = *self;
+    /// A neighbour can queue its link at will. In a sparse fleet the next host is far away, and its leg would have to be
+    /// either credited, which could pay, or not, which makes a whole region late. So such a post is never relied on there.
+    pub fn is_set_aside(&self, is_dense: bool) -> bool {
+        self.neighbour.is_some() && !is_dense
+    }
+
+    pub fn prospect(&self, is_dense: bool) -> Prospect {
+        let Self { number, distance_us, .. } = *self;
         let is_linked = !matches!(self.standing, Fitness::Silent | Fitness::Expired);
         let queue_us = self.queue().map_or(0, micros);
         Prospect {
             number,
             is_linked,
             is_fit: self.standing == Fitness::Fit,
-            is_joining,
+            counts: !self.is_joining && !self.is_set_aside(is_dense),
             distance_us,
             queue_us,
         }
@@ -230,6 +239,7 @@ impl<S: Suite> Outpost<S> {
             self.returns.forget();
         }
         self.returns.add(arrived, pulse.sent);
+        self.neighbour = pulse.neighbour;
         (self.pulse, self.call_at, self.call) = (Some(pulse), arrived.mono + CALL_EVERY, None);
         let Some((there_ns, back_ns)) = pulse.quickest_ns.zip(self.returns.shortest_ns()) else { return };
         if there_ns <= self.calm.0.saturating_add(CALM_WITHIN_NS) || arrived.mono >= self.calm.1 {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
-use super::outpost::Outpost;
 use super::search::{Nearest, Search, Terms};
 use super::ward::{Placing, Ward};
 use super::{Fleet, TICK};
@@ -15,13 +14,9 @@ use crate::crypto::Suite;
 use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::message::{Duty, Leg, Serve};
-use crate::post::siting::site_name;
 use crate::post::status::is_many;
 
 const LAP: Duration = Duration::from_secs(1);
-/// A fleet becomes dense above the second share of peers with a host near them, and stays so above the
-/// first. Colluders are too few to span the two.
-const DENSE_PERCENT: (usize, usize) = (64, 80);
 /// The owner's figure falls short if its session takes twice as long, and this much more.
 const SHORTFALL_US: u32 = 10_000;
 const REVIEWS_PER_TURN: usize = 48;
@@ -44,19 +39,10 @@ impl<S: Suite> Fleet<S> {
         };
         (self.is_searching, self.is_sounding) =
             (holds_for_many(Search::is_under_way), holds_for_many(Search::is_sounding));
-        let least_percent =
-            if self.is_dense && self.may_stay_dense(context) { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
-        let placed = || self.wards.iter().filter(|ward| ward.is_timed);
-        self.is_dense = self.posts.iter().any(|post| !post.is_joining)
-            && placed().filter(|ward| ward.placing.is_near).count() * 100 > placed().count() * least_percent;
-        let is_served = |ward: &&Ward| {
-            ward.placing.server.map_or(ward.own_us.is_some(), |post| ward.search.is_timed_by(post))
-        };
-        self.serves_most = self.is_dense
-            && placed().filter(is_served).count() * 100 > context.peer_count() * DENSE_PERCENT.1;
+        self.judge_density(context);
         let mut has_joined = false;
         for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Fitness::Fit) {
-            let prospect = post.prospect();
+            let prospect = post.prospect(self.is_dense);
             let awaits = |ward: &Ward| {
                 ward.is_timed
                     && ward.search.awaits(&prospect, &self.geometry, ward.bearing_us(), ward.placing.leg_us)
@@ -72,25 +58,8 @@ impl<S: Suite> Fleet<S> {
         }
     }
 
-    /// Until the search ends, any peer may have a post near it, and so every fleet starts out dense. That has to be borne
-    /// out once, if the roster says which peers sit beside a post however far they make themselves seem.
-    fn may_stay_dense(&mut self, context: &Context) -> bool {
-        let site_of =
-            |post: &Outpost<S>| context.roster.site_at(*post.delegation.address.ip()).and_then(site_name);
-        let Some(sites) = self.posts.iter().map(site_of).collect::<Option<Vec<_>>>() else { return true };
-        let is_near = |&(ward, id): &(&Ward, u16)| {
-            let is_measured = ward.placing.server.is_some_and(|post| ward.search.is_timed_by(post))
-                && !ward.placing.is_stand_in;
-            (is_measured && ward.placing.is_near)
-                || context.roster.site(NodeId(id)).and_then(site_name).is_some_and(|it| sites.contains(&it))
-        };
-        let near = || self.wards.iter().zip(0..).filter(|it| it.0.is_timed).filter(is_near).count();
-        self.was_dense = self.was_dense || near() * 100 > context.peer_count() * DENSE_PERCENT.1;
-        self.was_dense || self.is_searching
-    }
-
     pub(super) fn review_some(&mut self, now: Instant, context: &mut Context, estimator: &dyn Estimator) {
-        let prospects: Vec<_> = self.posts.iter().map(|post| post.prospect()).collect();
+        let prospects: Vec<_> = self.posts.iter().map(|post| post.prospect(self.is_dense)).collect();
         let patience = Duration::try_from_secs_f64(PATIENCE.0 / self.probes_per_s).unwrap_or_default();
         let roster = context.roster.clone();
         let (plan, geometry) = (std::mem::take(&mut self.plan), std::mem::take(&mut self.geometry));
@@ -146,8 +115,7 @@ impl<S: Suite> Fleet<S> {
             return ward.place(terms, peer, own, &mut self.rng);
         }
         let placing = ward.place_beside(terms, neighbours, &mut self.rng);
-        let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
-        if has_fleet { placing } else { Placing { most_credit_us: u32::MAX, ..placing } }
+        if terms.has_fleet() { placing } else { Placing { most_credit_us: u32::MAX, ..placing } }
     }
 
     /// The posts of most of those who name the same locality as `peer`, and are about as far from here.
@@ -193,7 +161,7 @@ impl<S: Suite> Fleet<S> {
                 // Both have timed the same router, and what lies behind it is in both ways.
                 Some(own_us) => leg_us.saturating_add(own_way_us.saturating_sub(own_us)),
                 // No way is taken to be longer than the one through the owner.
-                None => own_way_us.saturating_add(post.prospect().distance_us?),
+                None => own_way_us.saturating_add(post.distance_us?),
             })
         };
         let way_us = ward.search.echo_us(post.number).or_else(without_echo_us)?;

@@ -58,13 +58,20 @@ pub(super) struct Terms<'a> {
     pub is_dense: bool,
 }
 
+impl Terms<'_> {
+    pub fn has_fleet(&self) -> bool {
+        self.posts.iter().any(|post| post.counts)
+    }
+}
+
 /// What the search knows of a post.
 #[derive(Clone, Copy)]
 pub(super) struct Prospect {
     pub number: PostNumber,
     pub is_linked: bool,
     pub is_fit: bool,
-    pub is_joining: bool,
+    /// One that does not count only times peers. It serves none, and makes no other host a stand-in.
+    pub counts: bool,
     /// Half the round trip from the owner.
     pub distance_us: Option<u32>,
     /// Its peers are this late, so another post may serve them better.
@@ -257,7 +264,7 @@ impl Search {
         self.send_scouts(terms, worth_trying.iter().copied());
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
-        let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| !post.is_joining);
+        let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| post.counts);
         let by_echo = |(us, post): (u32, &Prospect)| us.max(self.sighting(post.number).echo_us.unwrap_or(0));
         Found {
             ready,

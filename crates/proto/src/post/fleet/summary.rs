@@ -21,12 +21,13 @@ impl<S: Suite> Fleet<S> {
     /// A post that is out is no fault while a spare stands beside it.
     pub(super) fn finds_fault(&self, now: Instant) -> bool {
         let has_spare = |out: &Outpost<S>| {
-            let fit = self.posts.iter().filter(|post| post.standing == Fitness::Fit);
+            let fit =
+                self.posts.iter().filter(|it| it.standing == Fitness::Fit && !it.is_set_aside(self.is_dense));
             fit.filter_map(|post| self.geometry.between_us(post.number, out.number)).any(|us| us <= METRO_US)
         };
         let is_at_fault = |post: &Outpost<S>| match post.serves() {
             true => post.has_loose_clock() || post.queue().is_some() || post.sends_late(),
-            false => post.is_out(now) && !has_spare(post),
+            false => (post.is_out(now) || post.is_set_aside(self.is_dense)) && !has_spare(post),
         };
         self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
     }
@@ -71,6 +72,8 @@ impl<S: Suite> Fleet<S> {
                 address: post.delegation.address,
                 standing: post.standing,
                 joining: post.is_joining,
+                neighbour: post.neighbour.and_then(|id| Some(context.roster.member(id)?.name.clone())),
+                is_set_aside: post.is_set_aside(self.is_dense),
                 expires_s: post.delegation.expires.as_nanos() / 1_000_000_000,
                 clock: post.pulse.map(|pulse| pulse.clock).unwrap_or_default(),
                 clock_moved_us: post.moved_ns / 1000,

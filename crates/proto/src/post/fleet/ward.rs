@@ -80,6 +80,11 @@ impl Ward {
         self.own_us.filter(|_| !self.falls_short)
     }
 
+    /// Whether its server has timed it.
+    pub fn is_measured(&self) -> bool {
+        self.placing.server.map_or(self.own_us.is_some(), |post| self.search.is_timed_by(post))
+    }
+
     /// Serves a peer whose distance the posts can time.
     pub fn place(
         &mut self,
@@ -105,7 +110,7 @@ impl Ward {
         let is_unweighed = server.map_or(own.is_none(), |post| !self.search.is_timed_by(post));
 
         let note = terms.roster.note_on(peer).filter(|note| note.pinned);
-        let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
+        let has_fleet = terms.has_fleet();
         let listed_us =
             if note.is_none() && has_fleet { micros(terms.plan.unlisted_credit) } else { u32::MAX };
         let last_link_us = note.and_then(|note| note.last_link).map_or(0, micros);
@@ -150,7 +155,7 @@ impl Ward {
     /// Introduces the `ready` posts to the peer, and returns the best that it hears.
     fn choose(&mut self, terms: &Terms<'_>, ready: Nearest, rng: &mut impl Rng) -> Option<PostNumber> {
         let may_serve =
-            |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && !it.is_joining);
+            |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && it.counts);
         let candidates = ready.iter().copied().chain(self.placing.server.filter(|_| !ready.is_empty()));
         let server = { candidates }.find(|&post| may_serve(post) && self.grants.is_heard(post));
         self.grants.retain(terms.now, |post| ready.contains(&post) || Some(post) == server);

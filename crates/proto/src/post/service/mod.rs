@@ -100,6 +100,7 @@ pub(super) struct Service<S: Suite> {
     punctuality: Punctuality,
     /// Copies leave this host later than they were booked for.
     pub is_host_late: bool,
+    pub neighbour: Option<NodeId>,
     pulse_at: Instant,
     pulses: usize,
     desk: Desk,
@@ -149,6 +150,7 @@ impl<S: Suite> Service<S> {
             held: None,
             punctuality: Punctuality::default(),
             is_host_late: false,
+            neighbour: None,
             pulse_at: Instant::NEVER,
             pulses: 0,
             desk: Desk::default(),
@@ -352,6 +354,7 @@ impl<S: Suite> Service<S> {
             held_us: self.held.map(micros),
             clock,
             queue_us,
+            neighbour: self.neighbour,
             is_late,
             is_crowded: self.desk.is_crowded(now.mono),
         });
