@@ -7,6 +7,7 @@ mod commands;
 mod doctor;
 mod evidence;
 mod files;
+mod fleet_file;
 mod founding;
 mod hosts;
 mod keys;

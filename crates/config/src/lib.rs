@@ -3,6 +3,7 @@
 mod access;
 mod edit;
 mod file;
+mod fleet;
 mod in_force;
 mod key;
 mod lock;
@@ -19,6 +20,7 @@ mod written;
 
 pub use edit::VenueEdit;
 pub use file::{FileError, beside, replace};
+pub use fleet::{NewPosts, read_fleet, write_fleet_entry};
 pub use in_force::{
     check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_founding,
     kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
@@ -28,7 +30,7 @@ pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
 pub use posts::{
-    add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders, trust_venue_lenders,
+    add_posts, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders, trust_venue_lenders,
 };
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};

@@ -45,34 +45,37 @@ struct WrittenPost {
 
 impl WrittenPost {
     fn check(&self, earlier: &[Delegation]) -> Result<Delegation, String> {
-        let Self { name, address, .. } = self;
-        let key: PublicKey = self
-            .key
-            .parse()
-            .ok()
-            .filter(is_usable)
-            .ok_or("key must be the 64 hex digits that the post printed")?;
         let date = self.expires.to_string().parse::<Date>().ok().filter(|_| self.expires.time.is_none());
         let expires = date.and_then(|date| {
             u64::try_from(date.to_zoned(TimeZone::UTC).ok()?.timestamp().as_nanosecond()).ok()
         });
         let expires = expires.ok_or("expires must be a date from 1970 to 2500, such as 2027-04-01")?;
-        if name.is_empty() || name.contains(char::is_control) {
-            return Err("a post needs a name, on one line".into());
-        }
-        if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() {
-            return Err(format!("nothing can be sent to {address}"));
-        }
-        if let Some(other) =
-            earlier.iter().find(|it| it.name == *name || it.key == key || it.address == *address)
-        {
-            return Err(format!("the post {:?} has the same name, key or address", other.name));
-        }
-        if earlier.len() == MOST_POSTS {
-            return Err(format!("a node can have at most {MOST_POSTS} posts"));
-        }
-        Ok(Delegation { name: name.clone(), key, address: *address, expires: WallTime::from_nanos(expires) })
+        checked_post(&self.name, self.address, &self.key, WallTime::from_nanos(expires), earlier)
     }
+}
+
+pub(crate) fn checked_post(
+    name: &str,
+    address: SocketAddrV4,
+    key: &str,
+    expires: WallTime,
+    earlier: &[Delegation],
+) -> Result<Delegation, String> {
+    let key: PublicKey =
+        key.parse().ok().filter(is_usable).ok_or("key must be the 64 hex digits that the post printed")?;
+    if name.is_empty() || name.contains(char::is_control) {
+        return Err("a post needs a name, on one line".into());
+    }
+    if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() {
+        return Err(format!("nothing can be sent to {address}"));
+    }
+    if let Some(other) = earlier.iter().find(|it| it.name == name || it.key == key || it.address == address) {
+        return Err(format!("the post {:?} has the same name, key or address", other.name));
+    }
+    if earlier.len() == MOST_POSTS {
+        return Err(format!("a node can have at most {MOST_POSTS} posts"));
+    }
+    Ok(Delegation { name: name.into(), key, address, expires })
 }
 
 fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
@@ -139,15 +142,17 @@ fn expiry(time: WallTime) -> toml_edit::Item {
     value(day_of(time).to_string().parse::<toml_edit::Datetime>().expect("a date is TOML's too"))
 }
 
-/// Adds a post, which is delegated to until the start of the day that holds its expiry.
-pub fn add_post(path: &Path, post: &Delegation) -> Result<(), FileError> {
+/// Adds all the posts or none. Each is delegated to until the start of the day that holds its expiry.
+pub fn add_posts(path: &Path, new: &[Delegation]) -> Result<(), FileError> {
     edit(path, |posts| {
-        let mut table = Table::new();
-        table["name"] = value(&post.name);
-        table["address"] = value(post.address.to_string());
-        table["key"] = value(post.key.to_string());
-        table["expires"] = expiry(post.expires);
-        posts.push(table);
+        for post in new {
+            let mut table = Table::new();
+            table["name"] = value(&post.name);
+            table["address"] = value(post.address.to_string());
+            table["key"] = value(post.key.to_string());
+            table["expires"] = expiry(post.expires);
+            posts.push(table);
+        }
         Ok(())
     })
 }

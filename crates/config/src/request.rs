@@ -30,7 +30,7 @@ struct Written {
 /// No signature covers these, since they are filled in later. The signers answer for them.
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Answers {
+pub(crate) struct Answers {
     subnet: Option<Spanned<Ipv4Net>>,
     gateway: Option<Ipv4Addr>,
     last_link_us: Option<Spanned<u32>>,
@@ -46,17 +46,30 @@ pub fn write_join_request(
     applicant: &Applicant,
     application: Application,
 ) -> Result<(), FileError> {
-    let host = applicant.address.ip();
-    let subnet = applicant.subnet.map_or("ADDRESS/LENGTH".into(), |it| it.to_string());
-    let gateway = applicant.gateway.map_or("ADDRESS".into(), |it| it.to_string());
     let signed = signed_part(Some(application), None);
     let text = format!(
         "# A request to join a venue. Fill in the answers at the end, and send the file to the signers.
 # The part under [join] is signed, so it must stay as it is.
 {signed}
-# Ask the provider of {host} these questions. For each answer, correct the value and delete the # before it.
+{}",
+        questions("provider", *applicant.address.ip(), applicant.subnet, applicant.gateway)
+    );
+    file::write_new(path, &text)
+}
+
+/// A `table` for the provider's answers, with what the host itself knows filled in.
+pub(crate) fn questions(
+    table: &str,
+    host: Ipv4Addr,
+    subnet: Option<Ipv4Net>,
+    gateway: Option<Ipv4Addr>,
+) -> String {
+    let subnet = subnet.map_or("ADDRESS/LENGTH".into(), |it| it.to_string());
+    let gateway = gateway.map_or("ADDRESS".into(), |it| it.to_string());
+    format!(
+        "# Ask the provider of {host} these questions. For each answer, correct the value and delete the # before it.
 # A length is one way, at 5 us for a kilometre of fibre. Round it down.
-[provider]
+[{table}]
 
 # Which subnet holds {host}? It must be one subnet on a router of yours, and not a block that is routed to a host.
 # subnet = \"{subnet}\"
@@ -75,8 +88,7 @@ pub fn write_join_request(
 # On which day did the provider answer?
 # answered = YYYY-MM-DD
 "
-    );
-    file::write_new(path, &text)
+    )
 }
 
 pub fn write_rekey_request(path: &Path, rotation: Rotation) -> Result<(), FileError> {
@@ -118,7 +130,7 @@ impl Requests {
             source.check_version(&version)?;
             match (join.map(Application::open), rekey) {
                 (Some(Some(applicant)), None) => {
-                    let answers = provider.check(source, &applicant)?;
+                    let answers = provider.check(source, *applicant.address.ip())?;
                     all.joinings.push(Joining { path: path.clone(), applicant, answers });
                 }
                 (Some(None), None) => {
@@ -307,18 +319,14 @@ fn disagree<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
 }
 
 impl Joining {
-    /// The provider's answers, and the host's own word where there is none.
     fn claims(&self) -> Site {
-        let subnet = self.answers.subnet.or(self.applicant.subnet);
-        let own = self.applicant.gateway.filter(|it| subnet.is_some_and(|subnet| subnet.contains(it)));
-        Site { subnet, gateway: self.answers.gateway.or(own), ..self.answers.clone() }
+        self.answers.or_own_word(self.applicant.subnet, self.applicant.gateway)
     }
 }
 
 impl Answers {
-    fn check(self, source: Source, applicant: &Applicant) -> Result<Site, FileError> {
-        let host = applicant.address.ip();
-        if let Some(subnet) = self.subnet.as_ref().filter(|it| !it.get_ref().contains(host)) {
+    pub fn check(self, source: Source, host: Ipv4Addr) -> Result<Site, FileError> {
+        if let Some(subnet) = self.subnet.as_ref().filter(|it| !it.get_ref().contains(&host)) {
             return Err(source.error(subnet.span(), format!("{host} is not in {}", subnet.get_ref())));
         }
         let micros = |us: u32| Duration::from_micros(us.into());

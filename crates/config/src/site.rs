@@ -31,6 +31,13 @@ impl Site {
         }
     }
 
+    /// The provider's answers, and the host's own word where there is none.
+    pub(crate) fn or_own_word(&self, subnet: Option<Ipv4Net>, gateway: Option<Ipv4Addr>) -> Self {
+        let subnet = self.subnet.or(subnet);
+        let own = gateway.filter(|it| subnet.is_some_and(|subnet| subnet.contains(it)));
+        Self { subnet, gateway: self.gateway.or(own), ..self.clone() }
+    }
+
     pub fn added_to(&self, mut note: PrefixNote) -> PrefixNote {
         note.pinned |= self.subnet.is_some();
         note.gateway = self.gateway.or(note.gateway);

@@ -4,7 +4,7 @@ pub mod doctor;
 mod edits;
 mod fairness;
 pub mod files;
-mod join;
+pub mod join;
 mod list;
 mod peers;
 mod proposing;

@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_config::{
-    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, exported_from, lock_directory_of,
-    read_venue_file, write_draft,
+    Asked, FileError, NewPosts, Proposal, Requests, VenueEdit, check_terms, exported_from, lock_directory_of,
+    read_fleet, read_venue_file, write_draft,
 };
 use evencast_roster::{Amendment, Chain, Change, Signers, Terms};
-use evencast_types::{Member, PrefixNote};
+use evencast_types::{Member, PrefixNote, Roster};
 use serde_json::{Value, json};
 
 use super::edits::{Edit, check_date};
@@ -29,6 +30,14 @@ pub enum Proposed {
         #[arg(long, value_name = "COUNT")]
         threshold: Option<u8>,
         /// Do not probe for the anchors and routers that the requests leave out
+        #[arg(long)]
+        no_probes: bool,
+    },
+    /// List the sites of all the posts in a fleet file. A subnet that is listed already keeps its facts
+    Posts {
+        /// The entries that `evencast post init` wrote, one after another
+        file: PathBuf,
+        /// Do not probe for the anchors and routers that the entries leave out
         #[arg(long)]
         no_probes: bool,
     },
@@ -58,6 +67,9 @@ impl Proposed {
                     None => found(&files.venue, &requests)?,
                 };
                 Open::read(chain, out)?.with_requests(&requests, threshold, !no_probes)?
+            }
+            Self::Posts { file, no_probes } => {
+                Open::read(files.required_chain_for(out)?, out)?.with_posts(&file, !no_probes)?
             }
             Self::Founding => {
                 let chain = files.chain()?;
@@ -183,6 +195,23 @@ impl Open {
         Ok(self)
     }
 
+    fn with_posts(self, file: &Path, probes: bool) -> anyhow::Result<Self> {
+        let (NewPosts { posts, sites }, roster) = (read_fleet(file)?, self.terms()?.roster());
+        let mut new = Vec::new();
+        for (post, site) in posts.iter().zip(sites) {
+            let name = &post.name;
+            if let Some(listed) = roster.site_at(*post.address.ip()) {
+                print(&plain(&format!("the post {name:?} is in {}, which keeps its facts", listed.prefix)))?;
+                continue;
+            }
+            let no_subnet = || {
+                format!("the post {name:?} has no subnet; ask its provider, and put it under [post.provider]")
+            };
+            new.push((post.address, site.with_context(no_subnet).context(file.display().to_string())?));
+        }
+        self.with_difference(listings(new, &roster, probes)?)
+    }
+
     fn with_requests(
         mut self,
         requests: &Requests,
@@ -191,14 +220,9 @@ impl Open {
     ) -> anyhow::Result<Self> {
         let start = self.terms()?;
         requests.check_none_is_spent(&self.chain, &start.roster())?;
-        let Asked { changes, mut sites } = requests.asked_of(&start.roster())?;
+        let Asked { changes, sites } = requests.asked_of(&start.roster())?;
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
-        if probes {
-            for line in super::review::complete(&mut sites, &start.roster())? {
-                print(&line)?;
-            }
-        }
-        self.changes.extend(changes.into_iter().chain(sites.iter().map(|(_, note)| note.into())));
+        self.changes.extend(changes.into_iter().chain(listings(sites, &start.roster(), probes)?));
 
         let mut keys = start.signers().keys.clone();
         for (name, key) in requests.signers() {
@@ -243,6 +267,21 @@ impl Open {
         print(&parts.join("\n"))?;
         Ok(())
     }
+}
+
+/// The changes that list these hosts' sites. With `probes`, it first looks for the facts that they leave out.
+fn listings(
+    mut sites: Vec<(SocketAddrV4, PrefixNote)>,
+    roster: &Roster,
+    probes: bool,
+) -> anyhow::Result<Vec<Change>> {
+    if probes {
+        for line in super::review::complete(&mut sites, roster)? {
+            print(&line)?;
+        }
+    }
+    let notes: BTreeMap<_, _> = sites.iter().map(|(_, note)| (note.prefix, note)).collect();
+    Ok(notes.into_values().map(Change::from).collect())
 }
 
 /// Whether `later` brings back a fact that `earlier` has taken away, or gives one that it has changed the value that it `was`.

@@ -1,12 +1,13 @@
 //! `evencast posts`.
 
 use std::net::SocketAddrV4;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_config::{
-    NodeConfig, add_post, checked_name, day_of, lend_posts, renew_posts, revoke_post, set_lenders,
-    trust_venue_lenders,
+    NodeConfig, add_posts, checked_name, day_of, lend_posts, read_fleet, read_posts, renew_posts,
+    revoke_post, set_lenders, trust_venue_lenders,
 };
 use evencast_proto::post::{
     Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
@@ -25,6 +26,7 @@ Examples:
   evencast posts
   evencast posts plan 24
   evencast posts add tokyo 192.0.2.9:7400 KEY
+  evencast posts import fleet.toml
   evencast posts renew
   evencast posts revoke tokyo
   evencast posts lend
@@ -57,6 +59,13 @@ enum Action {
         address: SocketAddrV4,
         /// As `evencast post init` printed it
         key: PublicKey,
+        #[command(flatten)]
+        term: Term,
+    },
+    /// Add every post of a fleet file that this node does not have yet
+    Import {
+        /// The entries that `evencast post init` wrote, one after another
+        file: PathBuf,
         #[command(flatten)]
         term: Term,
     },
@@ -112,9 +121,10 @@ impl Args {
         let file = |node: &ConfigArg| NodeConfig::read(&node.config).map(|config| config.posts_file());
         let done = match self.action {
             Some(Action::Add { name, address, key, term }) => {
-                add_post(&file(&term.node)?, &Delegation { name, key, address, expires: term.end() })?;
+                add_posts(&file(&term.node)?, &[Delegation { name, key, address, expires: term.end() }])?;
                 format!("added, until {}", day_of(term.end()))
             }
+            Some(Action::Import { file: fleet, term }) => import(&fleet, &file(&term.node)?, term.end())?,
             Some(Action::Renew { name, term }) => {
                 renew_posts(&file(&term.node)?, name.as_deref(), term.end())?;
                 format!("renewed, until {} at least", day_of(term.end()))
@@ -154,6 +164,17 @@ impl Args {
             && (fleet.lenders.is_empty() || fleet.is_borrowing || fleet.lenders_stand_by);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn import(fleet: &Path, posts_file: &Path, expires: WallTime) -> anyhow::Result<String> {
+    let (old, mut new) = (read_posts(posts_file)?.posts, read_fleet(fleet)?.posts);
+    new.retain(|new| !old.iter().any(|old| (old.key, old.address) == (new.key, new.address)));
+    if new.is_empty() {
+        return Ok("this node has all those posts already".into());
+    }
+    new.iter_mut().for_each(|post| post.expires = expires);
+    add_posts(posts_file, &new)?;
+    Ok(format!("added {}, until {}", counted(new.len(), "post"), day_of(expires)))
 }
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {

@@ -5,9 +5,10 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use evencast_config::{PostConfig, generate_key, read_key, read_newest_venue, write_key};
+use evencast_config::{PostConfig, generate_key, read_key, read_newest_venue, write_fleet_entry, write_key};
 
 use crate::commands::operate::doctor;
+use crate::commands::operate::join::Place;
 use crate::commands::operate::text::print;
 
 const HELP: &str = "\
@@ -37,7 +38,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a post's config and key, and print the command that its owners must run
+    /// Write a post's config, its key and its entry for a fleet file, and print the command that its owners must run
     Init(Init),
     /// Check the config, and the files that it names
     Validate,
@@ -102,10 +103,13 @@ impl Init {
             write_key(&key_file, &generate_key())?;
         }
         let key = read_key(&key_file)?.public();
+        let (Place { subnet, gateway, .. }, entry) =
+            (Place::read(Some(*self.address.ip()))?, file.with_extension("entry"));
+        write_fleet_entry(&entry, (self.address, key), subnet, gateway)?;
         config.write(file)?;
-        let (file, address) = (file.display(), self.address);
+        let (file, entry, address) = (file.display(), entry.display(), self.address);
         print(&format!(
-            "wrote {file}. On each owner's host, run:\n  evencast posts add NAME {address} {key}"
+            "wrote {file}, and {entry} for a fleet file. To add this post alone, run on each owner's host:\n  evencast posts add NAME {address} {key}"
         ))?;
         Ok(())
     }

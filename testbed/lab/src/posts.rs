@@ -3,7 +3,7 @@
 use std::fs;
 
 use evencast_config::{
-    PostConfig, add_post, lend_posts, revoke_post, set_lenders, trust_venue_lenders, write_key,
+    PostConfig, add_posts, lend_posts, revoke_post, set_lenders, trust_venue_lenders, write_key,
 };
 use evencast_netns as sys;
 use evencast_types::NodeId;
@@ -48,7 +48,7 @@ impl Files {
         if !plan.lenders.is_empty() {
             set_lenders(&file, &plan.lenders)?;
         }
-        Ok(plan.posts.iter().try_for_each(|post| add_post(&file, post))?)
+        Ok(add_posts(&file, &plan.posts)?)
     }
 }
 
@@ -61,7 +61,7 @@ impl Lab {
             PostFault::Revoke(true) => revoke_post(&file, &seat.name)?,
             PostFault::Revoke(false) => {
                 let plan = self.venue().fleet_of(seat.owner, &[]);
-                plan.posts.iter().filter(|it| it.name == seat.name).try_for_each(|it| add_post(&file, it))?;
+                add_posts(&file, &Vec::from_iter(plan.posts.into_iter().filter(|it| it.name == seat.name)))?;
             }
             _ if !self.hosted.has(host) => {}
             PostFault::Kill => self.member(host).kill(),
