@@ -22,7 +22,7 @@ fn sixty_posts_take_one_file_and_one_roster_and_the_file_can_grow() {
     let venue = Venue::new(&["a", "b"]);
     venue.ok("venue found");
     let mut fleet = String::new();
-    for (number, posts) in [(1, 0..60), (2, 60..62)] {
+    for (number, posts) in [(2, 0..60), (3, 60..62)] {
         fleet.extend(posts.clone().map(|post| entry(&venue, post)));
         fs::write(venue.path("fleet.toml"), &fleet).unwrap();
         venue.ok("venue propose posts fleet.toml --no-probes");
