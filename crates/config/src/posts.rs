@@ -87,7 +87,7 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
         plan.unlisted_credit = Duration::from_micros(us.into());
     }
     if let Some(us) = source.within(&written.dense_credit_us, "dense_credit_us", 0..=1_000_000)? {
-        plan.dense_credit = Duration::from_micros(us.into());
+        plan.dense_credit = Some(Duration::from_micros(us.into()));
     }
     for post in &written.post {
         plan.posts.push(post.get_ref().check(&plan.posts).map_err(|cause| source.error(post.span(), cause))?);

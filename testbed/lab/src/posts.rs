@@ -33,11 +33,10 @@ impl Files {
     pub fn write_fleet(&self, venue: &Venue, owner: NodeId) -> anyhow::Result<()> {
         let (plan, file) = (venue.fleet_of(owner, &[]), self.posts(owner));
         if !plan.posts.is_empty() {
-            let [unlisted, dense] = [plan.unlisted_credit, plan.dense_credit].map(|it| it.as_micros());
-            fs::write(
-                &file,
-                format!("version = 1\nunlisted_credit_us = {unlisted}\ndense_credit_us = {dense}\n"),
-            )?;
+            let mut text =
+                format!("version = 1\nunlisted_credit_us = {}\n", plan.unlisted_credit.as_micros());
+            text.extend(plan.dense_credit.map(|it| format!("dense_credit_us = {}\n", it.as_micros())));
+            fs::write(&file, text)?;
         }
         if plan.lends {
             lend_posts(&file, true)?;

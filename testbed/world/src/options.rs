@@ -91,7 +91,7 @@ pub struct RunOptions {
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]
     pub unlisted_credit: Option<f64>,
-    /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: 1.5]
+    /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: the signed lengths, or else 1.5]
     #[arg(long, value_name = "MS")]
     pub dense_credit: Option<f64>,
     /// The clocks of posts, owners and borrowers are off by anything up to this, which their time sources admit

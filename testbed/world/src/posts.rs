@@ -87,13 +87,9 @@ impl Venue {
             lenders: lenders.iter().filter(|_| borrows).map(|it| self.names[it.index()].clone()).collect(),
             ..FleetPlan::default()
         };
-        let given = |ms: Option<f64>, usual| ms.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3));
-        let unlisted_credit = given(self.options.unlisted_credit, plan.unlisted_credit);
-        FleetPlan {
-            unlisted_credit,
-            dense_credit: given(self.options.dense_credit, plan.dense_credit),
-            ..plan
-        }
+        let given = |ms: Option<f64>| ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
+        let unlisted_credit = given(self.options.unlisted_credit).unwrap_or(plan.unlisted_credit);
+        FleetPlan { unlisted_credit, dense_credit: given(self.options.dense_credit), ..plan }
     }
 
     /// The bound that every time source gives, if the options make clocks poor.

@@ -37,8 +37,7 @@ impl<S: Suite> Fleet<S> {
         let site = |id| context.roster.site(id).and_then(site_name);
         let placed = || self.wards.iter().zip((0..).map(NodeId)).filter(|(ward, _)| ward.is_timed);
         let is_shown = |ward: &Ward| ward.is_measured() && ward.placing.is_near && !ward.placing.is_stand_in;
-        let posts =
-            self.posts.iter().filter_map(|post| context.roster.site_at(*post.delegation.address.ip()));
+        let posts = self.posts.iter().filter_map(|post| post.site.as_ref());
         let shown = placed().filter(|(ward, _)| is_shown(ward)).filter_map(|(_, id)| site(id));
         let sites: FxHashSet<Ipv4Addr> = posts.filter_map(site_name).chain(shown).collect();
         placed()

@@ -76,8 +76,9 @@ pub struct FleetPlan {
     /// it can win with a router of its own.
     pub unlisted_credit: Duration,
     /// The most that a fleet with a host near most peers credits anyone, beyond a short length that the venue
-    /// vouches for. No lie, false fact or seat wins more than the two together.
-    pub dense_credit: Duration,
+    /// vouches for. No lie, false fact or seat wins more than the two together. With none, a leg between two listed
+    /// sites is credited only the lengths that the roster has for its two ends.
+    pub dense_credit: Option<Duration>,
     pub fallback: Fallback,
     /// Any member may borrow these posts, and this node's own host.
     pub lends: bool,
@@ -92,7 +93,7 @@ impl Default for FleetPlan {
         Self {
             posts: Vec::new(),
             unlisted_credit: Duration::from_millis(2),
-            dense_credit: Duration::from_micros(1500),
+            dense_credit: None,
             fallback: Fallback::Late,
             lends: false,
             lenders: Vec::new(),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, PrefixNote};
 use rand::Rng;
 
 use super::Delegation;
 use super::search::Prospect;
+use super::ward::inside_us;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::channel::Channel;
@@ -50,6 +51,8 @@ pub(super) struct Outpost<S: Suite> {
     pub is_joining: bool,
     /// Set once it has tried every peer that may be near it.
     pub joins_at: Instant,
+    /// What the roster says of its subnet, as of the last lap.
+    pub site: Option<PrefixNote>,
     /// A member behind its last router, by its latest pulse.
     pub neighbour: Option<NodeId>,
     /// How many peers it serves.
@@ -99,6 +102,7 @@ impl<S: Suite> Outpost<S> {
             standing: Fitness::Silent,
             is_joining,
             joins_at: Instant::NEVER,
+            site: None,
             neighbour: None,
             peers: 0,
             pulse: None,
@@ -137,6 +141,7 @@ impl<S: Suite> Outpost<S> {
             is_fit: self.standing == Fitness::Fit,
             counts: !self.is_joining && !self.is_set_aside(is_dense),
             distance_us,
+            inside_us: self.site.as_ref().map(inside_us),
             queue_us,
         }
     }

@@ -74,6 +74,8 @@ pub(super) struct Prospect {
     pub counts: bool,
     /// Half the round trip from the owner.
     pub distance_us: Option<u32>,
+    /// The signed length from its subnet to its site's entrance, if it is listed.
+    pub inside_us: Option<u32>,
     /// Its peers are this late, so another post may serve them better.
     pub queue_us: u32,
 }

@@ -5,7 +5,7 @@
 //! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
 //! make it later.
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, PrefixNote};
 use rand::Rng;
 use smallvec::SmallVec;
 
@@ -26,9 +26,30 @@ const SAFE_CREDIT_US: u32 = 1000;
 const LATE_US: u32 = 1000;
 /// A vouched length raises no cap above the dense one and this much, since a false length would do so as well.
 const MOST_VOUCHED_US: u32 = 1000;
+/// A dense fleet credits this much beyond that length, where a leg is not signed.
+const DENSE_CREDIT_US: u32 = 1500;
+/// A signed leg has this much more, for its server's access link and the rounding of the lengths.
+const ACCESS_US: u32 = 350;
+
+fn dense_credit_us(plan: &FleetPlan) -> u32 {
+    plan.dense_credit.map_or(DENSE_CREDIT_US, micros)
+}
 
 pub(super) fn longest_credit_us(plan: &FleetPlan) -> u32 {
-    micros(plan.dense_credit).saturating_add(MOST_VOUCHED_US)
+    dense_credit_us(plan).saturating_add(MOST_VOUCHED_US)
+}
+
+/// The signed one-way length from a site's entrance to the subnet.
+pub(super) fn inside_us(note: &PrefixNote) -> u32 {
+    note.last_link.max(note.anchors.last().map(|anchor| anchor.length)).map_or(0, micros)
+}
+
+/// Every route between two sites crosses the inside of both. No probe can show how much of the rest lies on the way
+/// there, so that earns nothing, and no choice of seat or of post makes a peer early.
+fn signed_leg_us(terms: &Terms<'_>, server: Option<PostNumber>, peer: NodeId) -> Option<u32> {
+    let own_us = terms.posts.iter().find(|post| Some(post.number) == server)?.inside_us?;
+    let site = terms.roster.site(peer).filter(|site| site.pinned && terms.plan.dense_credit.is_none())?;
+    Some(ACCESS_US + own_us + inside_us(site))
 }
 
 /// Why a peer is credited less than its server has timed.
@@ -114,19 +135,17 @@ impl Ward {
         let listed_us =
             if note.is_none() && has_fleet { micros(terms.plan.unlisted_credit) } else { u32::MAX };
         let last_link_us = note.and_then(|note| note.last_link).map_or(0, micros);
-        let inside_us = note.and_then(|note| note.anchors.last()).map_or(0, |anchor| micros(anchor.length));
-        let vouched_us = last_link_us.max(inside_us);
+        let vouched_us = note.map_or(0, inside_us);
         let with_vouched = |us: u32| us.saturating_add(vouched_us).min(longest_credit_us(terms.plan).max(us));
         let safe_us = with_vouched(SAFE_CREDIT_US);
         let is_lopsided = terms.is_dense
             && server.map_or(own.is_some_and(|own| own.is_lopsided), |post| self.search.is_lopsided(post));
         let is_in_doubt = (is_stand_in || is_lopsided || (is_unweighed && has_fleet))
             && terms.plan.fallback == Fallback::Late;
-        let reach_us = match terms.is_dense && terms.plan.fallback == Fallback::Late {
-            true => with_vouched(micros(terms.plan.dense_credit)),
-            false => u32::MAX,
-        };
-        let most_credit_us = listed_us.min(if is_in_doubt { safe_us } else { reach_us });
+        let is_capped = terms.is_dense && terms.plan.fallback == Fallback::Late;
+        let reach_us = if is_capped { with_vouched(dense_credit_us(terms.plan)) } else { u32::MAX };
+        let signed_us = signed_leg_us(terms, server, peer).filter(|_| is_capped).unwrap_or(u32::MAX);
+        let most_credit_us = listed_us.min(signed_us).min(if is_in_doubt { safe_us } else { reach_us });
         let is_short = |most_us: u32| leg_us > most_us.saturating_add(LATE_US);
         let is_unreached = leg_us > own_rank_us
             || self.ready.first().is_some_and(|&best| {
