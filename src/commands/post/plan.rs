@@ -1,7 +1,7 @@
 //! `evencast posts plan`.
 
 use anyhow::ensure;
-use evencast_proto::post::siting::{Reach, Site, SiteReport, Siting, Step};
+use evencast_proto::post::siting::{Reach, Site, SiteReport, Siting, Step, surplus};
 use serde_json::json;
 
 use crate::commands::operate::fetch;
@@ -10,7 +10,7 @@ use crate::commands::trade::NodeArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many posts the fleet is to have, with those that stand already
+    /// How many posts the fleet is to have, with those that stand already. If more stand, it says which to give up
     #[arg(value_name = "K", value_parser = clap::value_parser!(u8).range(1..=127))]
     size: u8,
     /// Print the plan as JSON
@@ -32,11 +32,22 @@ impl Args {
         let steps = siting.plan(usize::from(self.size).saturating_sub(report.posts), |site| {
             report.taken.contains(&site.router)
         });
-        print(&if self.json { as_json(&report, now, &steps) } else { self.describe(&report, now, &steps) })?;
+        let spare = surplus(&report.sites, self.size.into(), report.credit_us);
+        print(&if self.json {
+            as_json(&report, now, &steps, &spare)
+        } else {
+            self.describe(&report, now, &steps, &spare)
+        })?;
         Ok(())
     }
 
-    fn describe(&self, report: &SiteReport, now: Option<Reach>, steps: &[Step]) -> String {
+    fn describe(
+        &self,
+        report: &SiteReport,
+        now: Option<Reach>,
+        steps: &[Step],
+        spare: &[(usize, Reach)],
+    ) -> String {
         let reach = |it: Reach| [it.late_members.to_string(), millis(it.p99_leg_us.into())];
         let standing = now.map(|now| {
             let [late, leg] = reach(now);
@@ -50,6 +61,15 @@ impl Args {
         let heading =
             ["POSTS", "AT THE SITE OF", "BESIDE", "MEMBERS", "STILL LATE", "LEG, P99"].map(String::from);
         let mut lines = vec![table([heading].into_iter().chain(standing).chain(rows)), String::new()];
+        if !spare.is_empty() {
+            let rows = spare.iter().map(|&(post, left)| {
+                let [late, leg] = reach(left);
+                [plain(&report.post_names[post]), late, leg]
+            });
+            lines.push(table(
+                [["GIVE UP", "THEN LATE", "LEG, P99"].map(String::from)].into_iter().chain(rows),
+            ));
+        }
         if report.posts + steps.len() < self.size.into() {
             lines.push("No further post would shorten any leg.".into());
         }
@@ -71,11 +91,15 @@ impl Args {
     }
 }
 
-fn as_json(report: &SiteReport, now: Option<Reach>, steps: &[Step]) -> String {
+fn as_json(report: &SiteReport, now: Option<Reach>, steps: &[Step], spare: &[(usize, Reach)]) -> String {
     let post = |step: &Step| {
         let Site { router, members, .. } = &report.sites[step.site];
         json!({ "router": router, "beside": report.names[step.site], "members": members, "reach": step.reach })
     };
-    json!({ "posts": report.posts, "reach": now, "next": steps.iter().map(post).collect::<Vec<_>>() })
-        .to_string()
+    let next: Vec<_> = steps.iter().map(post).collect();
+    let spare: Vec<_> = spare
+        .iter()
+        .map(|&(post, reach)| json!({ "name": report.post_names[post], "reach": reach }))
+        .collect();
+    json!({ "posts": report.posts, "reach": now, "next": next, "give_up": spare }).to_string()
 }

@@ -75,6 +75,10 @@ pub struct RunOptions {
     /// Give each of the five busiest honest publishers up to this many posts, at the sites that `evencast posts plan` would choose
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     pub posts: u8,
+    /// Each fleet first tries this many posts, and gives up those that `evencast posts plan K` names
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=127))]
+    #[serde(default)]
+    pub tried_posts: u8,
     /// Give each fleet a second post at this many of its sites, the largest first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,

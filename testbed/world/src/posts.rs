@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_netmodel::{Change, CityId, HostId, RouterId};
 use evencast_proto::crypto::SecretKey;
-use evencast_proto::post::siting::{Site, Siting, site_name};
+use evencast_proto::post::siting::{Site, Siting, site_name, surplus};
 use evencast_proto::post::{Delegation, FleetPlan};
 use evencast_types::{NodeId, WallTime};
 use rand::Rng;
@@ -167,10 +167,14 @@ impl Venue {
             let sites = Site::all(members.iter().copied(), hosts.len(), |host, id| {
                 Some(timings_us[host][id.index()])
             });
-            let round = Siting::round(taken.len()).min(usize::from(self.options.posts) - taken.len());
+            let round = Siting::round(taken.len())
+                .min(usize::from(self.options.posts.max(self.options.tried_posts)) - taken.len());
             let steps = Siting::new(&sites, 0).plan(round, |site| taken.contains(&site.router));
             if steps.is_empty() {
-                return entrances;
+                let spare = surplus(&sites, self.options.posts.into(), 0);
+                let kept =
+                    entrances.into_iter().zip(0..).filter(|(_, post)| spare.iter().all(|it| it.0 != *post));
+                return kept.map(|(entrance, _)| entrance).collect();
             }
             for site in steps.iter().map(|step| &sites[step.site]) {
                 let entrance = network.site_entrance(site.members[0].into());

@@ -48,6 +48,8 @@ pub struct SiteReport {
     /// One member's name for each site.
     pub names: Vec<String>,
     pub posts: usize,
+    /// In the order of each site's legs.
+    pub post_names: Vec<String>,
     /// The sites at which the roster lists those posts.
     pub taken: Vec<Ipv4Addr>,
     /// The longest leg that the fleet credits once it is dense.
@@ -152,7 +154,6 @@ impl<'a> Siting<'a> {
         let mut steps = Vec::new();
         while steps.len() < count {
             let gain = |guesses: &[u32]| -> u64 {
-                let square = |us: u32| u64::from(us).pow(2);
                 self.legs()
                     .map(|(site, us, members)| (square(us) - square(us.min(guesses[site]))) * members as u64)
                     .sum()
@@ -183,6 +184,31 @@ impl<'a> Siting<'a> {
     }
 }
 
+/// The posts to give up so that `kept` are left, by their places in the fleet, each with how the rest would serve. Unlike a
+/// plan this needs no guess, so a fleet does best if it tries more posts than it keeps.
+pub fn surplus(sites: &[Site], kept: usize, credit_us: u32) -> Vec<(usize, Reach)> {
+    let (mut sites, mut given_up) = (sites.to_vec(), Vec::new());
+    let mut hosts = Vec::from_iter(1..sites.first().map_or(0, |site| site.legs_us.len()));
+    while hosts.len() > kept {
+        let mut losses = vec![0; hosts.len()];
+        for site in &sites {
+            let legs =
+                hosts.iter().enumerate().filter_map(|(place, &host)| Some((site.legs_us[host]?, place)));
+            let Some((best_us, best)) = legs.clone().min() else { continue };
+            let next_us = legs.filter(|it| it.1 != best).map(|it| it.0).min().unwrap_or(NO_POST_US);
+            losses[best] += square(next_us).saturating_sub(square(best_us)) * site.members.len() as u64;
+        }
+        let host = hosts.remove((0..hosts.len()).min_by_key(|&place| losses[place]).expect("some are left"));
+        sites.iter_mut().for_each(|site| site.legs_us[host] = site.legs_us[host].map(|_| NO_POST_US));
+        given_up.push((host - 1, Siting::new(&sites, credit_us).reach()));
+    }
+    given_up
+}
+
+fn square(us: u32) -> u64 {
+    u64::from(us).pow(2)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -210,6 +236,18 @@ mod tests {
         assert_eq!(siting.reach(), Reach { late_members: 18, p99_leg_us: 100_300 });
         let late: Vec<_> = siting.plan(4, |_| false).iter().map(|step| step.reach.late_members).collect();
         assert_eq!(late, [15, 10, 1, 0]);
+    }
+
+    #[test]
+    fn of_two_posts_that_stand_in_for_each_other_only_one_is_given_up() {
+        // The posts stand at the first four sites, and one of them has not timed the rest.
+        let site = |(place, &(ms, count)): (usize, &(u32, u16))| {
+            let leg = |post: usize| (post != 3 || place == 3).then(|| SITES[post].0.abs_diff(ms) * 1000);
+            let legs_us = [None].into_iter().chain((0..4).map(leg)).collect();
+            Site { router: Ipv4Addr::from(ms), members: (0..count).map(NodeId).collect(), legs_us }
+        };
+        let given_up = surplus(&Vec::from_iter(SITES.iter().enumerate().map(site)), 2, 1500);
+        assert!(given_up.iter().map(|(post, reach)| (*post, reach.late_members)).eq([(2, 4), (3, 9)]));
     }
 
     #[test]

@@ -40,6 +40,7 @@ impl<S: Suite> Fleet<S> {
             names: sites.iter().map(name).collect(),
             sites,
             posts: self.posts.len(),
+            post_names: self.posts.iter().map(|post| post.delegation.name.clone()).collect(),
             taken: posts_sites.filter_map(site_name).collect(),
             credit_us: longest_credit_us(&self.plan),
         }
