@@ -89,7 +89,7 @@ enum Action {
         #[command(flatten)]
         node: ConfigArg,
     },
-    /// Split each key among these members' posts. Most of them together could read early
+    /// Split each key among these members' posts. Half of them together could read early
     Borrow {
         /// Their names in the venue file. With none, this node stops borrowing
         lenders: Vec<String>,

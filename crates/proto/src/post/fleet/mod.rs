@@ -82,7 +82,7 @@ pub struct FleetPlan {
     pub fallback: Fallback,
     /// Any member may borrow these posts, and this node's own host.
     pub lends: bool,
-    /// The members among whose posts this node splits its keys. Most of them together could read early.
+    /// The members among whose posts this node splits its keys. Half of them together could read early.
     pub lenders: Vec<String>,
     /// In place of those, it takes whichever lenders the roster names.
     pub trusts_venue: bool,

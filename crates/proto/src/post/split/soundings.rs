@@ -13,7 +13,7 @@ use evencast_types::{Instant, Now, WallTime};
 use rand::Rng;
 use smallvec::SmallVec;
 
-use super::{MOST_LENDERS, needed};
+use super::MOST_LENDERS;
 use crate::post::MOST_QUEUE;
 use crate::post::clock::span_of;
 use crate::post::way_out::Peak;
@@ -88,7 +88,7 @@ impl Soundings {
         let number = rng.random();
         self.due = now.mono + rng.random_range(GAP);
         let answered =
-            self.volleys.get(VOLLEYS_KEPT / 4).into_iter().flat_map(|it| it.rises.windows(needed(lenders)));
+            self.volleys.get(VOLLEYS_KEPT / 4).into_iter().flat_map(|it| it.rises.windows(most_of(lenders)));
         if let Some(spread) = answered.map(|alike| alike[alike.len() - 1] - alike[0]).min() {
             let count = JITTER_VOLLEYS.min(self.jitter.1 + 1);
             self.jitter = ((self.jitter.0 * (count - 1) + spread.min(MOST_QUEUE)) / count, count);
@@ -133,8 +133,12 @@ impl Soundings {
         let volley = self.volley(number)?;
         volley.rises.push(rise(volley.left[place].take()?));
         volley.rises.sort_unstable();
-        shared_queue(&volley.rises, needed(lenders), least + jitter * LEAST_QUEUE.1)
+        shared_queue(&volley.rises, most_of(lenders), least + jitter * LEAST_QUEUE.1)
     }
+}
+
+fn most_of(lenders: usize) -> usize {
+    lenders / 2 + 1
 }
 
 /// The longest delay that `most` of these sorted rises have in common.
