@@ -123,6 +123,17 @@ fn a_queue_that_has_always_stood_in_a_posts_link_is_seen() {
 }
 
 #[test]
+fn an_owner_with_lenders_makes_nobody_late_by_queues_at_its_posts_though_one_lender_is_a_traitor() {
+    let options = RunOptions { borrow: true, traitors: 1, ..listed("post-seat:form=queue-at-post:lie=30ms") };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert!(report.head_start_us.p90 < Some(2000.0), "{:?}", report.head_start_us);
+    assert!(report.early_side_us.max < Some(1000.0), "{:?}", report.early_side_us);
+    let fleets = report.extra["fleets"].as_object().unwrap().values();
+    assert_eq!(fleets.filter(|fleet| fleet["is_borrowing"] == true).count(), 1);
+    assert_eq!(report.deliveries.missing + report.refused, 0);
+}
+
+#[test]
 fn no_false_fact_leads_by_much_and_no_post_holds_an_order_for_long() {
     let options = RunOptions { borrow: true, ..listed("false-fact:lie=30ms") };
     let report = run(&options, Variant::Attacked, |_| ()).0.report;

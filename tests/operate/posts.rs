@@ -49,7 +49,7 @@ fn mistakes_in_setting_up_a_post_are_named() {
     venue.ok("posts renew --days 1 --config a.toml");
 
     assert!(venue.fails("posts borrow nobody --config a.toml").contains("no member is called \"nobody\""));
-    assert!(venue.fails("posts borrow a --config a.toml").contains("posts of its own"));
+    assert!(venue.fails("posts borrow a --config a.toml").contains("from 3 to 16 lenders"));
 
     let text = std::fs::read_to_string(venue.path("posts.toml")).unwrap();
     std::fs::write(venue.path("posts.toml"), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();

@@ -94,25 +94,20 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
     }
     if let Some(lenders) = written.lenders {
         plan.lenders = lenders.get_ref().iter().map(|name| name.nfc().collect()).collect();
-        check_lenders(&plan.lenders, &plan).map_err(|cause| source.error(lenders.span(), cause))?;
+        check_lenders(&plan.lenders).map_err(|cause| source.error(lenders.span(), cause))?;
     }
     if let Some(trust) = written.trust_venue_lenders.filter(|it| *it.get_ref()) {
         plan.trusts_venue = true;
-        if !(plan.posts.is_empty() && plan.lenders.is_empty()) {
-            return Err(
-                source.error(trust.span(), "a node with posts or lenders of its own cannot take the venue's")
-            );
+        if !plan.lenders.is_empty() {
+            return Err(source.error(trust.span(), "a node with lenders of its own cannot take the venue's"));
         }
     }
     Ok(plan)
 }
 
-fn check_lenders(names: &[String], plan: &FleetPlan) -> Result<(), String> {
+fn check_lenders(names: &[String]) -> Result<(), String> {
     if names.is_empty() {
         return Ok(());
-    }
-    if !plan.posts.is_empty() {
-        return Err("a node with posts of its own cannot borrow".into());
     }
     let is_fit = (LEAST_LENDERS..=MOST_LENDERS).contains(&names.len())
         && names.iter().collect::<BTreeSet<_>>().len() == names.len();

@@ -218,6 +218,8 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         ));
         let state = if fleet.is_borrowing {
             "splits its keys among them"
+        } else if !fleet.posts.is_empty() {
+            "sends through its own posts, and turns to them when they would do better"
         } else if fleet.lenders_stand_by {
             "sends by itself, and turns to them when its uplink holds a queue"
         } else {
@@ -226,7 +228,8 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         lines.push(format!("\nThis node {state}. Its clock: {}.", fleet.clock));
     } else if fleet.posts.is_empty() {
         lines.push("This node has no posts, so it halves its round trips.".into());
-    } else {
+    }
+    if !fleet.posts.is_empty() {
         let heading =
             ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "HELD", "PEERS", "LONGEST LEG", "EXPIRES"]
                 .map(String::from);
@@ -266,7 +269,7 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
     ];
     let late = late.into_iter().filter(|(peers, _)| *peers > 0);
     lines.extend(late.map(|(peers, why)| format!("Late: {}, since {why}.", counted(peers, "peer"))));
-    if fleet.lenders.is_empty() {
+    if fleet.lenders.is_empty() || !fleet.posts.is_empty() {
         lines.push("`evencast posts plan K` says where the next posts should stand.".into());
     }
     lines

@@ -82,7 +82,7 @@ pub struct RunOptions {
     /// Give each fleet a second post at this many of its sites, the largest first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
-    /// Every other honest node splits its keys among those five fleets
+    /// Every other honest node splits its keys among those five fleets. Each owner turns to the other four while its own ails
     #[arg(long, requires = "posts", group = "lending")]
     pub borrow: bool,
     /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names up to five. Of more, each node takes the five that delay it least

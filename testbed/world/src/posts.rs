@@ -77,14 +77,18 @@ impl Venue {
             expires: WallTime::NEVER,
         };
         let (owners, borrow) = (self.owners(), self.options.borrow);
-        let borrows = !owners.contains(&owner) && !self.colludes[owner.index()];
+        let borrows = (borrow || !owners.contains(&owner)) && !self.colludes[owner.index()];
         let (lenders, are_named) =
             (if borrow { owners } else { self.lenders_chosen_by(owner) }, !self.named_lenders().is_empty());
         let plan = FleetPlan {
             posts: own.map(delegation).collect(),
             lends: borrow || (self.lenders.contains_key(&owner) && !are_named),
             trusts_venue: borrows && are_named,
-            lenders: lenders.iter().filter(|_| borrows).map(|it| self.names[it.index()].clone()).collect(),
+            lenders: lenders
+                .iter()
+                .filter(|&&it| borrows && it != owner)
+                .map(|it| self.names[it.index()].clone())
+                .collect(),
             ..FleetPlan::default()
         };
         let given = |ms: Option<f64>| ms.map(|ms| Duration::from_secs_f64(ms / 1e3));

@@ -47,11 +47,12 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn handle_booked(&mut self, now: Now, booked: Booked) {
         let (batch, instant) = self.publisher.handle_booked(booked);
-        self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);
         self.borrower.handle_batch();
         if let Some(shares) = self.publisher.planner.shares.take() {
             let haul = self.borrower.load(now, &self.context, &mut self.publisher.planner, instant, shares);
             self.fleet.hauls.extend(haul);
+        } else {
+            self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);
         }
     }
 }

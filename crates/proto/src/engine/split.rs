@@ -14,6 +14,9 @@ use crate::publish::burst::Burst;
 use crate::store::Store;
 use crate::wire::{BodyKey, Frame, Loan, MAX_DATAGRAM_BYTES, PostAddress, Shard, Share, Split};
 
+/// An owner turns to its lenders if that spares more than one peer in this many.
+const WORTH_BORROWING: usize = 400;
+
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
         self.borrower.handle_timeout(now, &mut self.context);
@@ -37,8 +40,15 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Lenders with no posts halve round trips as this node would, and the way through them is longer. So they only
-    /// stand by, for when its own way out holds a queue.
+    /// stand by, for when its own way out holds a queue. An owner's lenders stand by for when its own fleet ails.
     pub(super) fn wants_lenders(&self) -> bool {
+        if self.fleet.has_posts() {
+            let would_do_better =
+                |missed| missed + self.context.peer_count() / WORTH_BORROWING < self.fleet.missed();
+            return self.borrower.has_lenders()
+                && self.fleet.is_ailing()
+                && self.borrower.missed().is_some_and(would_do_better);
+        }
         self.borrower.has_lenders() && !(self.borrower.lacks_posts && self.way_out.queue.is_zero())
     }
 

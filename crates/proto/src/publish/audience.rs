@@ -26,6 +26,8 @@ pub(crate) struct Layout {
 /// The peers that are up and served from this host, the farthest first.
 #[derive(Clone, Default)]
 pub(crate) struct Audience {
+    /// It also has the peers that this host's posts serve.
+    is_whole: bool,
     revisions: Option<(u64, u64)>,
     pub peers: Vec<NodeId>,
     /// When each one's copy is due, counted from the instant, so never above zero.
@@ -38,6 +40,10 @@ pub(crate) struct Audience {
 }
 
 impl Audience {
+    pub fn whole() -> Self {
+        Self { is_whole: true, ..Self::default() }
+    }
+
     pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
         let revisions = Some((context.peers_revision, estimator.revision()));
         if self.revisions == revisions {
@@ -50,14 +56,17 @@ impl Audience {
                 .ids()
                 .iter()
                 .copied()
-                .filter(|&id| context.most_credit(id).is_some())
+                .filter(|&id| context.most_credit(id).is_some() || (self.is_whole && context.is_up(id)))
                 .collect();
         }
         let delays = &mut self.delay_by_id_ns;
         delays.resize(context.peers.len(), 0);
         self.widest_margin = Duration::ZERO;
         for &id in context.roster.ids() {
-            let cap = context.most_credit(id).unwrap_or(context.roster.rules().max_delay);
+            let cap = context
+                .most_credit(id)
+                .filter(|_| !self.is_whole)
+                .unwrap_or(context.roster.rules().max_delay);
             let credit = estimator.one_way(id).unwrap_or_default();
             // A queue in this host's own uplink is no part of a distance, so only a fleet's lower cap covers it too.
             let most = if cap < context.roster.rules().max_delay { cap } else { 2 * cap };

@@ -99,6 +99,8 @@ pub(crate) struct Planner {
     share_counter: u64,
     /// Refresh it before choosing or booking.
     pub audience: Arc<Audience>,
+    /// While an owner borrows, its sealed bodies go to its posts' peers too.
+    whole_audience: Option<Arc<Audience>>,
     pub costs: WireCosts,
     /// What a datagram was expected to cost, before any had been timed.
     rated_copy_ns: u32,
@@ -138,6 +140,7 @@ impl Planner {
             shares: None,
             share_counter: 0,
             audience: Arc::default(),
+            whole_audience: None,
             costs,
             rated_copy_ns: costs.copy_ns,
             posts_lead: Duration::ZERO,
@@ -166,6 +169,16 @@ impl Planner {
     pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
         Arc::make_mut(&mut self.audience).refresh(context, estimator);
         self.is_behind = !context.lag.is_zero();
+        if self.borrowing.is_some() && context.serving_posts > 0 {
+            Arc::make_mut(self.whole_audience.get_or_insert_with(|| Audience::whole().into()))
+                .refresh(context, estimator);
+        } else {
+            self.whole_audience = None;
+        }
+    }
+
+    fn sealed_audience(&self) -> &Arc<Audience> {
+        self.whole_audience.as_ref().unwrap_or(&self.audience)
     }
 
     /// What `instant` is called, to posts and in a batch's header. It is never after the true time.
@@ -218,15 +231,15 @@ impl Planner {
 
     pub fn lead(&self, route: Route) -> Duration {
         if let Some(borrowing) = self.borrowing.filter(|_| route == Route::Split) {
-            let peers = &self.audience.peers;
-            let knows_most =
-                peers.get(peers.len() * 3 / 4).is_none_or(|&id| !self.audience.delay(id).is_zero());
-            let queue = borrowing.swing.saturating_sub(self.audience.widest_margin);
+            let audience = self.sealed_audience();
+            let peers = &audience.peers;
+            let knows_most = peers.get(peers.len() * 3 / 4).is_none_or(|&id| !audience.delay(id).is_zero());
+            let queue = borrowing.swing.saturating_sub(audience.widest_margin);
             let body = match knows_most {
-                true => self.audience.nearly_farthest() + BODY_DETOUR + queue,
+                true => audience.nearly_farthest() + BODY_DETOUR + queue,
                 false => borrowing.lead + UNKNOWN_BODY_DETOUR,
             };
-            return borrowing.lead.max(body) + margin(&self.audience);
+            return borrowing.lead.max(body) + margin(audience);
         }
         let body_lead = if route == Route::Relayed { BODY_LEAD - self.groups.spared } else { Duration::ZERO };
         self.posts_lead.max(self.own_lead() + body_lead)
@@ -347,7 +360,7 @@ impl Planner {
     /// The soonest instant by which `posts` can have a batch, which shares the link with this host's own copies of it
     /// and with the batches before it.
     fn wait_for_haul(&mut self, now: Instant, posts: u32, batch_bytes: usize, route: Route) -> Instant {
-        if posts == 0 {
+        if posts == 0 || (route == Route::Split && self.borrowing.is_some()) {
             self.haul_time = Duration::ZERO;
             return Instant::ZERO;
         }
@@ -388,7 +401,9 @@ impl Planner {
     ) -> Booking<S> {
         let (calendar, dealer) = (std::mem::take(&mut self.calendar), std::mem::take(&mut self.dealer));
         let booked = Booked { calendar, dealer, began: now, laid_out: self.laid_out, ..Booked::default() };
-        let (audience, costs, rng) = (Arc::clone(&self.audience), self.costs, self.rng.clone());
+        let is_sealed = matches!(timed.leaving, Leaving::AtOnce { .. });
+        let audience = if is_sealed { self.sealed_audience() } else { &self.audience };
+        let (audience, costs, rng) = (Arc::clone(audience), self.costs, self.rng.clone());
         Booking { burst, body, timed, audience, costs, rng, booked }
     }
 

@@ -174,6 +174,8 @@ record! {
         /// The bound on the lender's clock.
         clock_us: u32,
         posts_out: u8,
+        /// How many peers the fleet does not serve on time over a short leg.
+        missed: u16,
         /// A host of the fleet is out, or sends late.
         is_late: bool,
         /// A host has lately left out shares for want of room.

@@ -220,3 +220,39 @@ fn no_flood_of_bodies_or_shares_from_one_member_makes_a_peer_late() {
         assert!(line.soonest_read(&[VICTIM], &orders) <= calm + ms(3));
     }
 }
+
+/// Node 0 has posts in the middle town and the far one, and borrows these of the five others.
+fn owning(lent: &[usize]) -> Line {
+    let lenders = (1..NODES).map(|node| member(node).name).collect();
+    let mut line = Line::new(FleetPlan { lenders, ..plan(&[MIDDLE_POST, SPARE_POST]) }, true);
+    line.owners = NODES;
+    (1..NODES).for_each(|lender| line.set_fleet(lender, FleetPlan { lends: true, ..plan(lent) }));
+    let mut line = line.started();
+    line.run(ms(11_000));
+    line
+}
+
+#[test]
+fn an_owner_borrows_within_a_second_of_losing_a_post_and_only_until_it_is_back() {
+    let mut line = owning(&[NEAR_POST, MIDDLE_POST, FAR_POST]);
+    assert_fair(line.try_out(OWNER));
+    assert_eq!(line.nodes[OWNER].counters().batches_split, 0);
+    line.posts.remove(&SPARE_POST);
+    let during = line.trade(OWNER, ms(1000));
+    assert_fair(line.try_out(OWNER));
+    assert!(line.spread_us(OWNER, &during).0 <= 300);
+
+    line.start_post(SPARE_POST);
+    let during = line.trade(OWNER, ms(4000));
+    assert_fair(line.spread_us(OWNER, &during));
+    assert!(line.nodes[OWNER].fleet().lenders_stand_by);
+}
+
+#[test]
+fn an_owner_refuses_lenders_whose_fleets_miss_as_many_peers_as_its_own() {
+    let mut line = owning(&[NEAR_POST, MIDDLE_POST]);
+    line.posts.remove(&SPARE_POST);
+    line.trade(OWNER, ms(2000));
+    assert!(line.nodes[OWNER].fleet().lenders_stand_by);
+    assert_eq!(line.nodes[OWNER].counters().batches_split, 0);
+}

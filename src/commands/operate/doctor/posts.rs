@@ -178,9 +178,9 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
     let soon_s = clock::now().wall.as_nanos() / 1_000_000_000 + RENEW_WITHIN_S;
     Some(if !fleet.clock.is_usable() {
         judge_clock(fleet.clock)
-    } else if !fleet.lenders.is_empty() {
+    } else if !fleet.lenders.is_empty() && fleet.posts.is_empty() {
         loans(fleet)
-    } else if plan.trusts_venue {
+    } else if plan.trusts_venue && fleet.lenders.is_empty() {
         Grade::Warning
             .seen("it trusts the venue's lenders, and the roster names none")
             .fix("ask the signers for `evencast venue lenders`")
@@ -211,6 +211,8 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         Grade::Warning
             .seen(format!("the delegation of {:?} ends within 14 days", post.name))
             .fix("run `evencast posts renew`")
+    } else if !fleet.lenders.is_empty() {
+        loans(fleet)
     } else {
         Grade::Good.seen(format!("{}, all fit", counted(fleet.posts.len(), "post")))
     })

@@ -26,6 +26,7 @@ impl<S: Suite> Fleet<S> {
         let may_stay = self.is_dense && (self.was_dense || self.is_searching);
         let least_percent = if may_stay { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
         let placed = || self.wards.iter().filter(|ward| ward.is_timed);
+        self.far_peers = placed().filter(|ward| !ward.placing.is_near).count();
         self.is_dense = self.posts.iter().any(|post| !post.is_joining && post.neighbour.is_none())
             && placed().filter(|ward| ward.placing.is_near).count() * 100 > placed().count() * least_percent;
         self.serves_most = self.is_dense && is_most(placed().filter(|ward| ward.is_measured()).count());

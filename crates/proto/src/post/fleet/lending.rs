@@ -20,9 +20,6 @@ impl<S: Suite> Fleet<S> {
 
     /// The names of those among whom this node splits its keys.
     pub fn lenders(&self, roster: &Roster, me: NodeId) -> Vec<String> {
-        if self.has_posts() {
-            return Vec::new();
-        }
         let of_venue = roster.lenders().iter().filter(|&&id| self.plan.trusts_venue && id != me);
         let of_venue = of_venue.filter_map(|&id| Some(&roster.member(id)?.name));
         self.plan.lenders.iter().chain(of_venue).cloned().collect()
@@ -48,6 +45,7 @@ impl<S: Suite> Fleet<S> {
             needs_us: micros(needs),
             clock_us: self.clock.state().error_us.unwrap_or(u32::MAX),
             posts_out: self.posts.iter().filter(|post| post.is_out(asked.mono)).count() as u8,
+            missed: if self.has_posts() { self.missed().try_into().unwrap_or(u16::MAX) } else { u16::MAX },
             is_late: is_late || desk.is_late(asked.mono),
             is_crowded: desk.is_crowded(asked.mono)
                 || fit().any(|post| post.pulse.is_some_and(|it| it.is_crowded)),

@@ -120,6 +120,8 @@ pub(crate) struct Fleet<S: Suite> {
     is_searching: bool,
     /// More than a few have yet to be timed in full by their nearest.
     is_sounding: bool,
+    /// Those with no host near them.
+    far_peers: usize,
     is_dense: bool,
     /// Timings or the roster have shown it to be, at some time.
     was_dense: bool,
@@ -133,8 +135,8 @@ pub(crate) struct Fleet<S: Suite> {
     /// The deepest queue in the owner's own uplink since its last long calm, and how much of it comes and goes.
     pub own_queue: Duration,
     pub own_swing: Duration,
-    /// There is such a queue, and no post has taken over some of the owner's own peers.
-    pub leaves_peers: bool,
+    /// While there is such a queue, how many of the owner's own peers no post has taken over.
+    pub left_peers: usize,
     geometry: Geometry,
     /// For hails and loans. It changes only to shut out a post or the borrowers, since each must then learn it anew.
     fleet_key: [u8; 32],
@@ -169,7 +171,8 @@ impl<S: Suite> Fleet<S> {
             other_fleets: 0,
             own_queue: Duration::ZERO,
             own_swing: Duration::ZERO,
-            leaves_peers: false,
+            left_peers: 0,
+            far_peers: 0,
             geometry: Geometry::default(),
             fleet_key: [0; 32],
             beats: 0,
@@ -392,8 +395,8 @@ impl<S: Suite> Fleet<S> {
             self.stir_all(now.mono, context);
         }
         self.has_fault = self.finds_fault(now.mono);
-        self.leaves_peers = !self.own_queue.is_zero()
-            && context.roster.ids().iter().any(|&peer| context.most_credit(peer).is_some());
+        let own_peers = context.roster.ids().iter().filter(|&&peer| context.most_credit(peer).is_some());
+        self.left_peers = if self.own_queue.is_zero() { 0 } else { own_peers.count() };
         self.go_on_with_lap(now.mono, context);
     }
 

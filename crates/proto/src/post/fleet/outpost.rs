@@ -164,6 +164,10 @@ impl<S: Suite> Outpost<S> {
         self.pulse.is_some_and(|pulse| pulse.is_late)
     }
 
+    pub fn makes_peers_late(&self) -> bool {
+        self.has_loose_clock() || self.queue().is_some() || self.sends_late()
+    }
+
     pub fn serves(&self) -> bool {
         self.standing == Fitness::Fit && self.peers > 0
     }

@@ -247,6 +247,15 @@ impl<S: Suite> Borrower<S> {
         (needs.len() > needed(self.lenders.len())).then(|| needs[needs.len() - 2])
     }
 
+    /// How many peers the lenders' fleets would miss, though one of the best withheld its shares.
+    pub fn missed(&self) -> Option<usize> {
+        let usable = self.lenders.iter().filter(|lender| lender.needs(self.most, self.swing).is_some());
+        let mut missed: SmallVec<[_; MOST_LENDERS]> =
+            usable.filter_map(|it| Some(it.loan()?.missed)).collect();
+        missed.sort_unstable();
+        missed.get(needed(self.lenders.len())).map(|&peers| peers.into())
+    }
+
     /// What the loans ask of a batch, for a node whose clock makes it this late. It takes two crowded lenders to slow it.
     pub fn terms(&self, now: Now, lateness: Duration) -> Option<Borrowing> {
         let lead = self.lead()?;
