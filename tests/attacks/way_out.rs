@@ -32,6 +32,21 @@ fn no_queue_at_a_sender_that_has_lenders_leaves_a_head_start_after_a_second() {
 }
 
 #[test]
+fn a_publisher_takes_the_nearest_of_many_lenders_and_so_adds_little_delay() {
+    let options = RunOptions {
+        nodes: 100,
+        lenders: 40,
+        seconds: 4.0,
+        ..with_lenders("queue-at-sender:form=flicker-out")
+    };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert!(report.extra["counters"]["batches_split"].as_u64() > Some(100));
+    let head_start_us = report.settled_head_start_us;
+    assert!(head_start_us.p99.is_some_and(|us| us <= MOST_HEAD_START_US), "{head_start_us:?}");
+    assert!(report.counts, "{:?}", report.added_delay_us);
+}
+
+#[test]
 fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
     let options = RunOptions { traitors: 1, ..with_lenders("queue-at-sender:form=flicker-out") };
     let head_start_us = run(&options, Variant::Attacked, |_| ()).0.report.settled_head_start_us;

@@ -10,7 +10,7 @@ use evencast_roster::{
     typed_date,
 };
 use evencast_types::{
-    Date, Departure, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules,
+    Date, Departure, MOST_VENUE_LENDERS, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules,
 };
 use hex::FromHex;
 use ipnet::Ipv4Net;
@@ -244,8 +244,8 @@ impl WrittenVenue {
             if roster.member(id).is_none() {
                 return Err(source.error(lender.span(), format!("the lender {id} is no member")));
             }
-            if lenders.contains(&id) || lenders.len() == MOST_LENDERS {
-                let cause = format!("a venue has up to {MOST_LENDERS} lenders, each named once");
+            if lenders.contains(&id) || lenders.len() == MOST_VENUE_LENDERS {
+                let cause = format!("a venue has up to {MOST_VENUE_LENDERS} lenders, each named once");
                 return Err(source.error(lender.span(), cause));
             }
             lenders.push(id);

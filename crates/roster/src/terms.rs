@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
-    Departure, Ending, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Replacement,
-    Roster, Rules, TapeEnd, TapeRules,
+    Departure, Ending, KeyEnd, KeySpan, MOST_VENUE_LENDERS, Member, NodeId, PrefixNote, PublicKey,
+    Replacement, Roster, Rules, TapeEnd, TapeRules,
 };
 use ipnet::Ipv4Net;
 
@@ -378,8 +378,8 @@ impl Terms {
             Change::SetLenders { ids } => {
                 ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
                 self.lenders = ids.iter().map(|&id| NodeId(id)).collect();
-                if self.lenders.len() != ids.len() || ids.len() > MOST_LENDERS {
-                    return Err(format!("a venue has up to {MOST_LENDERS} lenders, each named once"));
+                if self.lenders.len() != ids.len() || ids.len() > MOST_VENUE_LENDERS {
+                    return Err(format!("a venue has up to {MOST_VENUE_LENDERS} lenders, each named once"));
                 }
             }
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {

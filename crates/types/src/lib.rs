@@ -11,7 +11,7 @@ mod time;
 
 pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules, USUAL_CLERKS};
 pub use key_span::{Ending, KeyEnd, KeySpan};
-pub use lenders::{LEAST_LENDERS, MOST_LENDERS};
+pub use lenders::{LEAST_LENDERS, MOST_LENDERS, MOST_VENUE_LENDERS};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
 pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use sequence::Sequence;

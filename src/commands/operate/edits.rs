@@ -97,7 +97,7 @@ pub enum Edit {
     },
     /// Name the members that time the orders of any publisher that trusts them, while its uplink holds a queue
     Lenders {
-        /// Names or ids: five of different firms, each on a link with no other tenant. With none, the venue has no lenders
+        /// Names or ids: five of different firms near each publisher, each on a link with no other tenant. With none, the venue has no lenders
         members: Vec<String>,
     },
     /// Name the signers. Each must then sign, and from then on every change needs enough of their signatures

@@ -10,7 +10,7 @@ use evencast_config::{
     revoke_post, set_lenders, trust_venue_lenders,
 };
 use evencast_proto::post::{
-    Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
+    CHOSEN_LENDERS, Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
 };
 use evencast_sys::host::clock;
 use evencast_types::{PublicKey, WallTime};
@@ -93,7 +93,7 @@ enum Action {
     Borrow {
         /// Their names in the venue file. With none, this node stops borrowing
         lenders: Vec<String>,
-        /// Trust whichever lenders the roster names, now or later
+        /// Trust whichever lenders the roster names, now or later, and use the nearest five
         #[arg(long, conflicts_with = "lenders")]
         from_venue: bool,
         #[command(flatten)]
@@ -196,8 +196,8 @@ fn borrow_from_venue(config: &NodeConfig) -> anyhow::Result<String> {
     anyhow::ensure!(count > 0, "the roster names no lenders; `evencast venue lenders` names them");
     trust_venue_lenders(&config.posts_file())?;
     Ok(format!(
-        "borrowing; any {} of the venue's {count} lenders together could read early",
-        needed_lenders(count)
+        "borrowing from the nearest; any {} of the venue's {count} lenders together could read early",
+        needed_lenders(count.min(CHOSEN_LENDERS))
     ))
 }
 
@@ -221,7 +221,7 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         } else if !fleet.posts.is_empty() {
             "sends through its own posts, and turns to them when they would do better"
         } else if fleet.lenders_stand_by {
-            "sends by itself, and turns to them when its uplink holds a queue"
+            "sends by itself, and turns to them when a queue in its uplink would do more harm"
         } else {
             "cannot borrow, so it halves its round trips"
         };

@@ -26,7 +26,7 @@ impl Seat {
         let others = busiest_publishers(venue).into_iter().map(|(_, publisher)| publisher);
         let honest = [venue.busiest()].into_iter().chain(others).filter(|it| !venue.colludes[it.index()]);
         // A lender has rented its link for itself.
-        let routers = honest.filter(|it| !venue.lenders.contains_key(it)).map(|it| router_of(it.into()));
+        let routers = honest.filter(|it| !venue.lenders.contains(it)).map(|it| router_of(it.into()));
         // A city's core router has no tenants, so with no sites it sits as the first form does.
         let border_above = |router| {
             let edge = network.edge_above(router);

@@ -57,6 +57,8 @@ pub struct Plan {
     pub keep_leads: bool,
     /// Each owner's posts, by the ids under which [`Truth`] knows their hosts.
     pub fleets: BTreeMap<NodeId, Vec<NodeId>>,
+    /// Every honest publisher can send through lenders, and so may add as much delay as an owner.
+    pub has_lenders: bool,
 }
 
 /// What only the model knows.

@@ -91,6 +91,7 @@ impl Plan {
             phases: venue.phases.iter().map(phase).collect(),
             expected_orders: venue.orders.len() as u64,
             keep_leads,
+            has_lenders: venue.has_lenders(),
             fleets: venue.owners().into_iter().map(|owner| (owner, fleet(owner))).collect(),
         }
     }

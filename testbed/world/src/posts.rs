@@ -56,9 +56,14 @@ impl Venue {
         owners
     }
 
+    /// With posts or without.
+    pub fn has_lenders(&self) -> bool {
+        self.options.borrow || !self.lenders.is_empty()
+    }
+
     /// The lenders that side with the colluders.
     pub fn traitors(&self) -> Vec<NodeId> {
-        self.lenders.keys().copied().chain(self.owners()).take(self.options.traitors).collect()
+        self.lenders.iter().copied().chain(self.owners()).take(self.options.traitors).collect()
     }
 
     /// Anyone who knows the seed has this key, so it is for tests only.
@@ -78,15 +83,13 @@ impl Venue {
         };
         let (owners, borrow) = (self.owners(), self.options.borrow);
         let borrows = (borrow || !owners.contains(&owner)) && !self.colludes[owner.index()];
-        let (lenders, are_named) =
-            (if borrow { owners } else { self.lenders_chosen_by(owner) }, !self.named_lenders().is_empty());
         let plan = FleetPlan {
             posts: own.map(delegation).collect(),
-            lends: borrow || (self.lenders.contains_key(&owner) && !are_named),
-            trusts_venue: borrows && are_named,
-            lenders: lenders
+            lends: borrow,
+            trusts_venue: borrows && !self.lenders.is_empty(),
+            lenders: owners
                 .iter()
-                .filter(|&&it| borrows && it != owner)
+                .filter(|&&it| borrow && borrows && it != owner)
                 .map(|it| self.names[it.index()].clone())
                 .collect(),
             ..FleetPlan::default()
@@ -104,7 +107,7 @@ impl Venue {
     /// How far ahead the wall clock of a post, an owner or a borrower runs. None for any other host.
     pub fn kept_clock_error_ns(&self, host: HostId) -> Option<i64> {
         let is_of_fleet = |post: &PostSeat| post.host == host || HostId::from(post.owner) == host;
-        (self.options.borrow || !self.lenders.is_empty() || self.posts.iter().any(is_of_fleet)).then(|| {
+        (self.has_lenders() || self.posts.iter().any(is_of_fleet)).then(|| {
             let mut rng = rng_for(self.seed, &format!("clock {}", host.0));
             let (radius, angle) = (1.0 - rng.random::<f64>(), std::f64::consts::TAU * rng.random::<f64>());
             if let Some(bound) = self.clock_bound() {

@@ -48,8 +48,8 @@ pub struct Venue {
     pub phases: Vec<Phase>,
     /// Each owner's together.
     pub posts: Vec<PostSeat>,
-    /// Those that lend their own hosts, each with the delay to its farthest peer.
-    pub lenders: BTreeMap<NodeId, u64>,
+    /// Those that lend their own hosts, in order of id.
+    pub lenders: Vec<NodeId>,
     pub duration_ns: u64,
     pub seed: u64,
     pub rules: Rules,
@@ -125,7 +125,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
-            lenders: BTreeMap::new(),
+            lenders: Vec::new(),
             duration_ns: nanos(options.seconds),
             seed,
             rules: Rules::default(),
@@ -156,7 +156,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
-            lenders: BTreeMap::new(),
+            lenders: Vec::new(),
             seed: options.seed,
             rules: Rules::default(),
             misstated: Vec::new(),
@@ -223,7 +223,7 @@ impl Venue {
         Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
             .with_tape(TapeRules { auction, ..TapeRules::default() })
-            .with_lenders(&self.named_lenders())
+            .with_lenders(&self.lenders)
     }
 
     /// Fails with the scenario's line if `check` refuses an attack that it names.

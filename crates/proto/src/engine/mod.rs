@@ -225,9 +225,9 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Passes the roster on to the estimator too.
     pub fn set_roster(&mut self, now: Now, roster: Arc<Roster>) {
         self.estimator.set_roster(now.mono, Arc::clone(&roster));
-        self.borrower.set_lenders(now.mono, &self.fleet.lenders(&roster, self.context.me));
         let old = std::mem::replace(&mut self.context.roster, roster);
         self.follow_roster(now.mono, Some(&old));
+        self.borrower.choose(now.mono, &self.context);
     }
 
     fn follow_roster(&mut self, now: Instant, old: Option<&Roster>) {

@@ -15,8 +15,8 @@ use crate::wire::{Datagram, Frame};
 impl<S: Suite, L: Store> Core<S, L> {
     /// Replaces this node's posts.
     pub fn set_fleet(&mut self, now: Now, plan: FleetPlan) {
+        self.borrower.set_plan(now.mono, &self.context, &plan);
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
-        self.borrower.set_lenders(now.mono, &self.fleet.lenders(&self.context.roster, self.context.me));
     }
 
     /// The time source's bound on the wall clock's error. Without one, no post serves.

@@ -49,7 +49,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 && self.fleet.is_ailing()
                 && self.borrower.missed().is_some_and(would_do_better);
         }
-        self.borrower.has_lenders() && !(self.borrower.lacks_posts && self.way_out.queue.is_zero())
+        self.borrower.has_lenders() && (!self.borrower.lacks_posts || self.way_out.is_worse_than_halves())
     }
 
     pub(super) fn lends(&self) -> bool {
@@ -96,6 +96,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             sounded,
             self.fleet.has_posts(),
         );
+        self.way_out.observe_spread(now, self.spread());
         (self.fleet.own_queue, self.fleet.own_swing) = (self.way_out.queue, self.way_out.swing);
         self.borrower.set_swing(now, self.way_out.swing);
     }

@@ -56,7 +56,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             },
             times_through_a_queue: !is_borrowing
                 && match self.fleet.has_posts() {
-                    true => self.way_out.queue > MOST_QUEUE && self.fleet.leaves_peers,
+                    true => self.way_out.queue > MOST_QUEUE && self.fleet.left_peers > 0,
                     false => self.way_out.is_unfair,
                 },
             posts_fall_short: !is_borrowing && self.fleet.is_degraded(&self.context),

@@ -31,7 +31,7 @@ pub use clock::{ClockState, MOST_CLOCK_ERROR, TIGHT_CLOCK_ERROR};
 pub use fleet::{Delegation, Fallback, FleetPlan};
 pub use handshake::is_call;
 pub use host::{Post, PostOutput, PostSetup};
-pub use split::{LEAST_LENDERS, MOST_LENDERS, needed as needed_lenders};
+pub use split::{CHOSEN_LENDERS, LEAST_LENDERS, MOST_LENDERS, needed as needed_lenders};
 pub use status::{Fitness, FleetStatus, LenderStatus, Lending, PostCounters, PostStatus, ServiceStatus};
 
 use std::time::Duration;

@@ -9,6 +9,7 @@ use evencast_distance::Estimator;
 use evencast_types::{Instant, Roster};
 
 use super::MOST_QUEUE;
+use crate::fairness::Spread;
 use crate::fairness::shortfall::WITHHELD_AFTER;
 
 /// A queue is remembered for this long at least. Each new one pays for under a second, so for under 1% of the time.
@@ -48,15 +49,30 @@ pub(crate) struct WayOut {
     pub swing: Duration,
     /// The copies that this host timed now would not land together, or would not if a neighbour so chose.
     pub is_unfair: bool,
+    /// How far apart members have lately read its orders, where no queue of its own explains that.
+    skews: Peak<Duration>,
+    skew: Duration,
     /// Whether a neighbour is set back, at this revision of the estimates.
     has_margin: Option<(u64, bool)>,
 }
 
 impl WayOut {
     pub fn new() -> Self {
-        let (queue, swing, is_unfair, has_margin) = Default::default();
-        let [swings, sounded] = [CALM, SOUNDED_LASTS].map(Peak::new);
-        Self { swings, sounded, queue, swing, is_unfair, has_margin }
+        let (queue, swing, is_unfair, skew, has_margin) = Default::default();
+        let [swings, sounded, skews] = [CALM, SOUNDED_LASTS, CALM].map(Peak::new);
+        Self { swings, sounded, queue, swing, is_unfair, skews, skew, has_margin }
+    }
+
+    pub fn observe_spread(&mut self, now: Instant, spread: Spread) {
+        let proven = Duration::from_micros(spread.proven_us.unwrap_or(0).into());
+        let is_skew = spread.is_uneven && proven > self.queue * 2;
+        self.skew = self.skews.add(now, if is_skew { proven } else { Duration::ZERO });
+    }
+
+    /// Whether lenders that halve their round trips would do better. On lopsided routes their shares land far apart, and one
+    /// traitor among them wins more than a shallow queue does.
+    pub fn is_worse_than_halves(&self) -> bool {
+        self.queue * 2 > self.skew
     }
 
     /// `sounded` is a queue that the ways to its lenders have just shown.

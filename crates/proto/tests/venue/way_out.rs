@@ -87,3 +87,16 @@ fn a_lender_that_the_roster_no_longer_names_gets_no_share() {
     assert!(is_borrowing(&line) && !line.nodes[5].fleet().lends);
     assert_eq!(line.nodes[OWNER].fleet().lenders.len(), 3);
 }
+
+#[test]
+fn on_lopsided_routes_a_shallow_pulse_is_not_worth_the_lenders() {
+    let mut line = trusting();
+    line.trade(OWNER, ms(18_000));
+    assert!(line.nodes[OWNER].spread().is_uneven);
+    line.slow_way_out = ms(3);
+    line.run(ms(500));
+    assert!(line.nodes[OWNER].fleet().uplink_queue_us > 0 && !is_borrowing(&line));
+    assert!(line.nodes[OWNER].reasons().any(|reason| reason == Reason::Uplink));
+    pulse(&mut line);
+    assert!(is_borrowing(&line));
+}

@@ -1,8 +1,8 @@
-//! Whom a node borrows from, and what it tells a member that would borrow from it.
+//! What a node tells a member that would borrow from it.
 
 use std::time::Duration;
 
-use evencast_types::{NodeId, Now, Roster};
+use evencast_types::{NodeId, Now};
 
 use super::Fleet;
 use super::outpost::Outpost;
@@ -16,13 +16,6 @@ use crate::wire::{Frame, Loan, PostAddress};
 impl<S: Suite> Fleet<S> {
     pub fn lends(&self) -> bool {
         self.plan.lends
-    }
-
-    /// The names of those among whom this node splits its keys.
-    pub fn lenders(&self, roster: &Roster, me: NodeId) -> Vec<String> {
-        let of_venue = roster.lenders().iter().filter(|&&id| self.plan.trusts_venue && id != me);
-        let of_venue = of_venue.filter_map(|&id| Some(&roster.member(id)?.name));
-        self.plan.lenders.iter().chain(of_venue).cloned().collect()
     }
 
     /// The owner's own `desk` `needs` so long before a tick.

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::audit::Audit;
 use super::lender::{Lender, MOST_UNANSWERED, bounds};
+use super::nearest::Nearest;
 use super::soundings::Soundings;
 use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
@@ -20,19 +21,23 @@ use crate::crypto::Suite;
 use crate::post::clock::{micros, span_of};
 use crate::post::drift::own_gain_ns;
 use crate::post::feed::{self, Feeding};
-use crate::post::{LenderStatus, Lending};
+use crate::post::{FleetPlan, LenderStatus, Lending};
 use crate::publish::burst::{self, Burst, Payload};
 use crate::publish::planner::{Borrowing, Planner};
 use crate::wire::{Frame, Lane, Loan, PostAddress};
 
 /// Lenders are asked this often while there are orders or one has just fallen silent, and otherwise.
 const ASK_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+const CHOOSE_EVERY: Duration = Duration::from_secs(2);
 const HAIL_GAP: Duration = Duration::from_millis(1);
 /// After a batch's instant, the shares of a lender that sends at all have come by then.
 const AUDIT_AFTER: Duration = Duration::from_millis(150);
 
 pub(crate) struct Borrower<S: Suite> {
     lenders: Vec<Lender<S>>,
+    /// Only if it trusts the venue's lenders.
+    nearest: Option<Nearest>,
+    choose_at: Instant,
     asked: Now,
     ask_at: Instant,
     hail_at: Instant,
@@ -64,6 +69,8 @@ impl<S: Suite> Borrower<S> {
         let counter = rng.random::<u64>() >> 1;
         Self {
             lenders,
+            nearest: None,
+            choose_at: Instant::NEVER,
             asked,
             ask_at,
             hail_at: Instant::NEVER,
@@ -81,7 +88,23 @@ impl<S: Suite> Borrower<S> {
         }
     }
 
-    pub fn set_lenders(&mut self, now: Instant, names: &[String]) {
+    pub fn set_plan(&mut self, now: Instant, context: &Context, plan: &FleetPlan) {
+        self.nearest = plan.trusts_venue.then(|| self.nearest.take().unwrap_or_default());
+        self.choose(now, context);
+        if !plan.trusts_venue {
+            self.set_lenders(now, &plan.lenders);
+        }
+    }
+
+    /// Takes the nearest of the venue's lenders, if it trusts them.
+    pub fn choose(&mut self, now: Instant, context: &Context) {
+        let Some(nearest) = &mut self.nearest else { return self.choose_at = Instant::NEVER };
+        let names = nearest.choose(context);
+        self.set_lenders(now, &names);
+        self.choose_at = now + CHOOSE_EVERY;
+    }
+
+    fn set_lenders(&mut self, now: Instant, names: &[String]) {
         if self.lenders.iter().map(|lender| &lender.name).eq(names) {
             return;
         }
@@ -105,6 +128,7 @@ impl<S: Suite> Borrower<S> {
             .first_key_value()
             .map_or(Instant::NEVER, |(&(at, ..), _)| at)
             .min(self.ask_at)
+            .min(self.choose_at)
             .min(self.hail_at)
             .min(self.soundings.due)
     }
@@ -113,6 +137,9 @@ impl<S: Suite> Borrower<S> {
         while let Some(entry) = self.later.first_entry().filter(|entry| entry.key().0 <= now.mono) {
             let (to, frames) = entry.remove();
             context.send_frames([to], &frames);
+        }
+        if now.mono >= self.choose_at {
+            self.choose(now.mono, context);
         }
         if now.mono >= self.soundings.due {
             self.sound(now);

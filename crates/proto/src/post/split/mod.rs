@@ -9,6 +9,7 @@ pub(crate) mod borrower;
 pub(crate) mod desk;
 pub(crate) mod gather;
 mod lender;
+mod nearest;
 pub(crate) mod shamir;
 mod soundings;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 pub use evencast_types::{LEAST_LENDERS, MOST_LENDERS};
 use evencast_types::{NodeId, WallTime};
 
+pub use self::nearest::CHOSEN_LENDERS;
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
 
