@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{ValueEnum, value_parser};
-use evencast_routers::{Facts, Layout, Leak, Outcome, Recipe, Trial, Trick, flood_leak, try_venue};
+use evencast_routers::{
+    Facts, Layout, Leak, MOST_POSTED_HEAD_START_US, Outcome, Recipe, Trial, Trick, flood_leak, try_posts,
+    try_venue,
+};
 
 use crate::commands::operate::text::print;
 
@@ -25,6 +28,14 @@ pub enum Command {
     /// Start venues on networks drawn from seeds, and judge who reads when
     #[command(after_help = EXAMPLES)]
     Run(RunArgs),
+    /// Make every long haul lopsided, give three members a fleet of posts, and hold their orders to 2 ms
+    Posts {
+        #[command(flatten)]
+        worlds: Worlds,
+        /// Write every figure here
+        #[arg(long)]
+        json: Option<PathBuf>,
+    },
     /// Print the networks that seeds draw
     Show(Worlds),
     /// Measure how many honest probes a flooded router answers
@@ -102,6 +113,7 @@ impl Command {
         let isolate = || evencast_netns::isolate().context("cannot make a user namespace");
         match self {
             Self::Run(args) => return isolate().and_then(|()| args.run()),
+            Self::Posts { worlds, json } => return isolate().and_then(|()| run_posts(&worlds, json)),
             Self::Show(worlds) => {
                 let worlds: Vec<_> =
                     worlds.recipes()?.iter().map(|it| format!("seed {}: {}", it.seed, it.draw())).collect();
@@ -178,6 +190,35 @@ impl RunArgs {
         println!("{fair} of {tried} venues were fair");
         Ok(if fair == tried { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn run_posts(worlds: &Worlds, json: Option<PathBuf>) -> anyhow::Result<ExitCode> {
+    let (daemon, recipes, mut outcomes) = (std::env::current_exe()?, worlds.recipes()?, Vec::new());
+    println!(
+        "Head starts are in us. `usual` is the median of the worst owner, and `direct` that of a member with no posts."
+    );
+    println!("  seed posts   usual     p99  direct  liars");
+    for recipe in &recipes {
+        match try_posts(recipe, &daemon) {
+            Ok(it) => {
+                let liars = it.tricks.iter().map(Trick::to_string).collect::<Vec<_>>().join(" ");
+                let (own, direct_us) = (it.through_posts, it.direct.usual_us);
+                println!(
+                    "{:6} {:5} {:7} {:7} {direct_us:7}  {liars}",
+                    it.seed, it.posts, own.usual_us, own.p99_us
+                );
+                outcomes.push(it);
+            }
+            Err(error) => println!("{:6} error: {error:#}", recipe.seed),
+        }
+    }
+    if let Some(path) = json {
+        std::fs::write(&path, serde_json::to_vec(&outcomes)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let fair = outcomes.iter().filter(|it| it.through_posts.usual_us <= MOST_POSTED_HEAD_START_US).count();
+    println!("{fair} of {} venues were fair", recipes.len());
+    Ok(if fair == recipes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn name(value: &impl ValueEnum) -> String {

@@ -186,11 +186,11 @@ fn answers(world: &World, suggestions: &Value) -> Vec<PrefixNote> {
     answers
 }
 
-fn health(daemons: &Daemons, id: usize) -> Value {
+pub(crate) fn health(daemons: &Daemons, id: usize) -> Value {
     daemons.page(id, "/status").map_or(Value::Null, |mut status| status["health"].take())
 }
 
-fn takes_orders(health: &Value) -> bool {
+pub(crate) fn takes_orders(health: &Value) -> bool {
     health.get("refusal").is_some_and(Value::is_null)
 }
 
@@ -222,7 +222,7 @@ fn start(
     Ok([started, None])
 }
 
-fn publish(daemons: &Daemons, publishers: &[usize], orders: usize) -> anyhow::Result<()> {
+pub(crate) fn publish(daemons: &Daemons, publishers: &[usize], orders: usize) -> anyhow::Result<()> {
     let (mut traders, rate) = (Vec::new(), ORDERS_PER_S.div_ceil(publishers.len().max(1)).to_string());
     for &id in publishers {
         let mut trader = daemons.spawn(id, &["publish", "--rate", &rate, "--timeout", "10"])?;
@@ -237,7 +237,7 @@ fn publish(daemons: &Daemons, publishers: &[usize], orders: usize) -> anyhow::Re
     Ok(())
 }
 
-fn readings(daemons: &Daemons, reader: usize) -> Vec<Reading> {
+pub(crate) fn readings(daemons: &Daemons, reader: usize) -> Vec<Reading> {
     let printed = daemons.output(reader, &["subscribe", "--from", "beginning", "--until-live", "--json"]);
     let reading = |line: &str| {
         let order: Value = serde_json::from_str(line).ok()?;

@@ -1,7 +1,8 @@
-//! Draws a world from a seed. Every link has one delay both ways, so any error is the estimator's.
+//! Draws a world from a seed. Unless it has a fleet, every link has one delay both ways, so any error is the estimator's.
 
 mod cities;
 mod false_facts;
+mod fleet;
 mod liars;
 mod pressure;
 mod providers;
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
+use crate::post::PostHost;
 use crate::trick::Trick;
 use crate::world::World;
 use cities::City;
@@ -58,6 +60,18 @@ impl Recipe {
     pub const MEMBERS: RangeInclusive<i64> = 4..=60;
 
     pub fn draw(&self) -> World {
+        self.draw_and(|_| ()).0.world
+    }
+
+    /// The same world with lopsided long hauls, and a fleet of posts. A post that a liar sits beside is one more.
+    pub(crate) fn draw_with_fleet(&self) -> (World, Vec<PostHost>) {
+        let (mut draw, mut posts) = self.draw_and(Draw::seat_fleet);
+        draw.skew_long_hauls();
+        posts.extend(draw.world.post.map(|post| post.seat()));
+        (draw.world, posts)
+    }
+
+    fn draw_and<T>(&self, seat_more: impl FnOnce(&mut Draw) -> T) -> (Draw, T) {
         let mut lots = ChaCha8Rng::seed_from_u64(self.seed ^ (self.members as u64) << 48);
         let drawn = match lots.random_range(0..10) {
             0 => Layout::OneLan,
@@ -90,10 +104,11 @@ impl Recipe {
         if !self.has_equal_ecmp {
             draw.add_slower_branches(self.seed);
         }
+        let more = seat_more(&mut draw);
         draw.add_neighbours_and_facts();
         draw.pass_false_facts();
         draw.world.members.shuffle(&mut draw.lots);
-        draw.world
+        (draw, more)
     }
 }
 
