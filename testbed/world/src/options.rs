@@ -85,7 +85,7 @@ pub struct RunOptions {
     /// Every other honest node splits its keys among those five fleets. Each owner turns to the other four while its own ails
     #[arg(long, requires = "posts", group = "lending")]
     pub borrow: bool,
-    /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names them, and each node takes the nearest five
+    /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names them, and each node takes the nearest five. If there are more, they go in fives to the cities nearest to the flow
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "borrow", group = "lending")]
     #[serde(default)]
     pub lenders: usize,
