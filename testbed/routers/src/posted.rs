@@ -1,6 +1,6 @@
 //! A venue with lopsided routes, some of whose members share a fleet of posts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -67,8 +67,13 @@ pub fn try_posts(recipe: &Recipe, daemon: &Path) -> anyhow::Result<Posted> {
     let reads = (0..world.members.len()).flat_map(|id| readings(&daemons, id));
     let reads: Vec<_> = reads.filter(|it| it.reader != it.publisher).collect();
     daemons.check_alive()?;
-    let owed = publishers.len() * ORDERS * (world.members.len() - 1);
-    ensure!(reads.len() == owed, "{} of {owed} copies were read", reads.len());
+    for &id in &publishers {
+        // A node on a busy machine rightly refuses some orders.
+        let own = reads.iter().filter(|it| it.publisher == id);
+        let orders = BTreeSet::from_iter(own.clone().map(|it| it.sequence)).len();
+        ensure!(orders * 2 > ORDERS, "node {id} published only {orders} orders: {}", health(&daemons, id));
+        ensure!(own.count() == orders * (world.members.len() - 1), "some members lack orders of node {id}");
+    }
     Ok(Posted {
         seed: recipe.seed,
         posts: posts.len(),

@@ -47,7 +47,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             let would_do_better =
                 |missed| missed + self.context.peer_count() / WORTH_BORROWING < self.fleet.missed();
             return self.borrower.has_lenders()
-                && self.fleet.is_ailing()
+                && self.fleet.is_ailing
                 && self.borrower.missed().is_some_and(would_do_better);
         }
         self.borrower.has_lenders() && (!self.borrower.lacks_posts || self.way_out.is_worse_than_halves())

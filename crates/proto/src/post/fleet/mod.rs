@@ -45,6 +45,8 @@ const BUSY_TICK: Duration = Duration::from_millis(1);
 const LENT_SHARE: f64 = 0.6;
 /// Probes a second at one router, shared by all the venue's fleets for as long as they place their peers.
 const NEW_FLEETS_POOL: f64 = 8.0;
+/// A post that is back has taken its peers again by then.
+const RECOVERY: Duration = Duration::from_secs(30);
 /// A peer's word that its copies do not come is about an earlier server, until this long after a change.
 const UNSERVED_GRACE: Duration = Duration::from_millis(600);
 
@@ -129,6 +131,9 @@ pub(crate) struct Fleet<S: Suite> {
     pub serves_most: bool,
     /// A host is out, or makes its peers late by its clock, a queue or its own slowness.
     has_fault: bool,
+    /// Some host has lately not done its part.
+    pub is_ailing: bool,
+    ails_until: Instant,
     probes_per_s: f64,
     /// The other members that have told this node of a fleet.
     pub other_fleets: usize,
@@ -167,6 +172,8 @@ impl<S: Suite> Fleet<S> {
             was_dense: false,
             serves_most: false,
             has_fault: false,
+            is_ailing: false,
+            ails_until: Instant::ZERO,
             probes_per_s: 0.0,
             other_fleets: 0,
             own_queue: Duration::ZERO,
@@ -397,6 +404,10 @@ impl<S: Suite> Fleet<S> {
         self.has_fault = self.finds_fault(now.mono);
         let own_peers = context.roster.ids().iter().filter(|&&peer| context.most_credit(peer).is_some());
         self.left_peers = if self.own_queue.is_zero() { 0 } else { own_peers.count() };
+        if self.finds_ailment() {
+            self.ails_until = now.mono + RECOVERY;
+        }
+        self.is_ailing = now.mono < self.ails_until;
         self.go_on_with_lap(now.mono, context);
     }
 

@@ -33,7 +33,7 @@ impl<S: Suite> Fleet<S> {
     }
 
     /// Some host does not do its part. The owner sees that by itself, so no member can feign it.
-    pub fn is_ailing(&self) -> bool {
+    pub(super) fn finds_ailment(&self) -> bool {
         let ails =
             |post: &Outpost<S>| !post.is_joining && (post.standing != Fitness::Fit || post.queue().is_some());
         self.has_fault || self.left_peers > 0 || self.posts.iter().any(ails)
@@ -44,7 +44,8 @@ impl<S: Suite> Fleet<S> {
         let late = |causes: &[Lateness]| causes.iter().map(|&cause| self.late[cause as usize]).sum::<usize>();
         let far = late(&[Lateness::Far, Lateness::Lopsided, Lateness::Unlisted]).max(self.far_peers);
         let slow = self.posts.iter().filter(|post| post.makes_peers_late()).map(|post| post.peers);
-        let unserved = if self.is_ailing() { late(&[Lateness::Fault, Lateness::Rough]) } else { 0 };
+        let unserved =
+            if self.is_ailing { late(&[Lateness::Fault, Lateness::Rough, Lateness::Unreached]) } else { 0 };
         far + slow.sum::<usize>() + unserved + self.left_peers
     }
 
