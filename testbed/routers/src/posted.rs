@@ -64,16 +64,14 @@ pub fn try_posts(recipe: &Recipe, daemon: &Path) -> anyhow::Result<Posted> {
     }
     std::thread::sleep(SETTLING);
     publish(&daemons, &publishers, ORDERS)?;
-    let reads = (0..world.members.len()).flat_map(|id| readings(&daemons, id));
-    let reads: Vec<_> = reads.filter(|it| it.reader != it.publisher).collect();
-    daemons.check_alive()?;
-    for &id in &publishers {
-        // A node on a busy machine rightly refuses some orders.
-        let own = reads.iter().filter(|it| it.publisher == id);
-        let orders = BTreeSet::from_iter(own.clone().map(|it| it.sequence)).len();
-        ensure!(orders * 2 > ORDERS, "node {id} published only {orders} orders: {}", health(&daemons, id));
-        ensure!(own.count() == orders * (world.members.len() - 1), "some members lack orders of node {id}");
-    }
+    let began = Instant::now();
+    let reads = loop {
+        daemons.check_alive()?;
+        match all_reads(&daemons, &world, &publishers) {
+            Err(_) if began.elapsed() < SETTLING => std::thread::sleep(Duration::from_secs(2)),
+            reads => break reads?,
+        }
+    };
     Ok(Posted {
         seed: recipe.seed,
         posts: posts.len(),
@@ -83,6 +81,27 @@ pub fn try_posts(recipe: &Recipe, daemon: &Path) -> anyhow::Result<Posted> {
         late_us: owners.iter().map(|&owner| lateness_us(&world, owner, &reads)).collect(),
         statuses: owners.iter().map(|&id| daemons.page(id, "/status").unwrap_or_default()).collect(),
     })
+}
+
+/// Fails while a member lacks an order that another has.
+fn all_reads(daemons: &Daemons, world: &World, publishers: &[usize]) -> anyhow::Result<Vec<Reading>> {
+    let reads = (0..world.members.len()).flat_map(|id| readings(daemons, id));
+    let reads: Vec<_> = reads.filter(|it| it.reader != it.publisher).collect();
+    for &id in publishers {
+        // A node on a busy machine rightly refuses some orders.
+        let own = reads.iter().filter(|it| it.publisher == id);
+        let orders = BTreeSet::from_iter(own.clone().map(|it| it.sequence)).len();
+        ensure!(orders * 2 > ORDERS, "node {id} published only {orders} orders: {}", health(daemons, id));
+        for reader in (0..world.members.len()).filter(|&reader| reader != id) {
+            let read = own.clone().filter(|it| it.reader == reader).count();
+            ensure!(
+                read == orders,
+                "node {reader} has {read} of the {orders} orders of node {id}: {}",
+                health(daemons, reader)
+            );
+        }
+    }
+    Ok(reads)
 }
 
 fn percentile(mut values: Vec<i64>, percent: usize) -> i64 {
