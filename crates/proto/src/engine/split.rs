@@ -35,8 +35,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         let lateness =
             self.fleet.clock.observe(now).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
         let planner = &mut self.publisher.planner;
-        planner.borrowing =
-            lateness.filter(|_| wants_lenders).and_then(|lateness| self.borrower.terms(now, lateness));
+        planner.borrowing = lateness
+            .filter(|_| wants_lenders)
+            .and_then(|lateness| self.borrower.terms(now, lateness, self.way_out.queue));
         planner.clock_lateness = lateness.unwrap_or_default();
     }
 

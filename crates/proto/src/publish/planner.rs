@@ -83,8 +83,8 @@ pub(crate) enum Route {
 #[derive(Clone, Copy)]
 pub(crate) struct Borrowing {
     pub lead: Duration,
-    /// The part of that which is for a queue in this host's uplink. Bodies cross it too.
-    pub swing: Duration,
+    /// A queue in this host's uplink, which bodies must cross too.
+    pub queue: Duration,
     pub lenders: usize,
     /// Any instant that is a tick.
     pub tick: Instant,
@@ -234,7 +234,7 @@ impl Planner {
             let audience = self.sealed_audience();
             let peers = &audience.peers;
             let knows_most = peers.get(peers.len() * 3 / 4).is_none_or(|&id| !audience.delay(id).is_zero());
-            let queue = borrowing.swing.saturating_sub(audience.widest_margin);
+            let queue = borrowing.queue.saturating_sub(audience.widest_margin);
             let body = match knows_most {
                 true => audience.nearly_farthest() + BODY_DETOUR + queue,
                 false => borrowing.lead + UNKNOWN_BODY_DETOUR,

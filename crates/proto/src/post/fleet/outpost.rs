@@ -164,8 +164,9 @@ impl<S: Suite> Outpost<S> {
         self.pulse.is_some_and(|pulse| pulse.is_late)
     }
 
-    pub fn makes_peers_late(&self) -> bool {
-        self.has_loose_clock() || self.queue().is_some() || self.sends_late()
+    /// It would make its peers late, however early it had a batch.
+    pub fn is_impaired(&self) -> bool {
+        self.has_loose_clock() || self.queue().is_some()
     }
 
     pub fn serves(&self) -> bool {

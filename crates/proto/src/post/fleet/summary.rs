@@ -26,24 +26,25 @@ impl<S: Suite> Fleet<S> {
             fit.filter_map(|post| self.geometry.between_us(post.number, out.number)).any(|us| us <= METRO_US)
         };
         let is_at_fault = |post: &Outpost<S>| match post.serves() {
-            true => post.makes_peers_late(),
+            true => post.is_impaired() || post.sends_late(),
             false => (post.is_out(now) || post.is_set_aside(self.is_dense)) && !has_spare(post),
         };
         self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
     }
 
-    /// Some host does not do its part. The owner sees that by itself, so no member can feign it.
+    /// Some host cannot do its part. The owner sees that by itself, so no member can feign it. A post that only sends late
+    /// does not count: its batches may have come late, and only further batches can clear it.
     pub(super) fn finds_ailment(&self) -> bool {
         let ails =
-            |post: &Outpost<S>| !post.is_joining && (post.standing != Fitness::Fit || post.queue().is_some());
-        self.has_fault || self.left_peers > 0 || self.posts.iter().any(ails)
+            |post: &Outpost<S>| !post.is_joining && (post.standing != Fitness::Fit || post.is_impaired());
+        is_many(self.left_peers, self.wards.len()) || self.posts.iter().any(ails)
     }
 
     /// How many peers it does not serve on time over a short leg. Those that may only be hiding count while it ails.
     pub fn missed(&self) -> usize {
         let late = |causes: &[Lateness]| causes.iter().map(|&cause| self.late[cause as usize]).sum::<usize>();
         let far = late(&[Lateness::Far, Lateness::Lopsided, Lateness::Unlisted]).max(self.far_peers);
-        let slow = self.posts.iter().filter(|post| post.makes_peers_late()).map(|post| post.peers);
+        let slow = self.posts.iter().filter(|post| post.is_impaired()).map(|post| post.peers);
         let unserved =
             if self.is_ailing { late(&[Lateness::Fault, Lateness::Rough, Lateness::Unreached]) } else { 0 };
         far + slow.sum::<usize>() + unserved + self.left_peers

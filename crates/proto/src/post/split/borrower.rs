@@ -284,12 +284,12 @@ impl<S: Suite> Borrower<S> {
     }
 
     /// What the loans ask of a batch, for a node whose clock makes it this late. It takes two crowded lenders to slow it.
-    pub fn terms(&self, now: Now, lateness: Duration) -> Option<Borrowing> {
+    pub fn terms(&self, now: Now, lateness: Duration, queue: Duration) -> Option<Borrowing> {
         let lead = self.lead()?;
         let crowded = self.lenders.iter().filter(|it| it.loan().is_some_and(|loan| loan.is_crowded)).count();
         Some(Borrowing {
             lead: lead + feed::SLACK + lateness + self.swing,
-            swing: self.swing,
+            queue,
             lenders: self.lenders.len(),
             tick: now.mono - Duration::from_nanos((now.wall - lateness).as_nanos() % TICK.as_nanos() as u64),
             spacing: if crowded > 1 { TICK * SURE_TICKS } else { Duration::ZERO },
