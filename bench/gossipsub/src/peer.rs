@@ -119,7 +119,9 @@ impl Peer {
             Request::Terms(_)
             | Request::History(_)
             | Request::Steady
+            | Request::Writer { .. }
             | Request::AskTime { .. }
+            | Request::Copy(_)
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
@@ -208,6 +210,8 @@ impl Peer {
                 arrival,
                 batch: None,
                 repeat: false,
+                expired: false,
+                conditions: Default::default(),
                 bytes,
             };
             Message::Event(Event::Order(order))

@@ -10,7 +10,7 @@ use evencast_store::Reader;
 use evencast_sys::host::clock;
 use evencast_types::{OrderId, Refusal, Roster};
 
-use crate::acks::Watermarks;
+use crate::acks::{Ending, Watermarks};
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
@@ -116,12 +116,17 @@ impl Link {
         for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
         {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
-                || expires.is_some_and(|moment| moment < clock::mono());
+                || expires.is_some_and(|moment| moment < clock::mono())
+                // A writer's order must take its turn all the same.
+|| terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
-                let errand =
-                    Errand { is_retry: terms.is_retry, only_asks: is_expired || finding != Finding::Absent };
+                let errand = Errand {
+                    is_retry: terms.is_retry,
+                    only_asks: is_expired || finding != Finding::Absent,
+                    conditions: terms.conditions,
+                };
                 let outcome = order.and_then(|order| match submit(id, &order, errand) {
                     // A library never makes an id twice, and it may only seem old to a clock that is wrong.
                     Err(Refusal::OldId) if tells_its_age(id) => {
@@ -138,7 +143,7 @@ impl Link {
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            self.answers.push(Answer { connection, id, outcome });
+            self.answers.push(Answer { connection, id, outcome, ending: Ending::of(&terms.conditions) });
         }
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);

@@ -1,7 +1,7 @@
 //! The binary stream: after [`PREAMBLE`], frames of a `u32` length, a type byte and little-endian fields.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, WriterName};
 
 use crate::tape::message as tape;
 use crate::{
@@ -21,6 +21,7 @@ mod kind {
     pub const ASK_TIME: u8 = 0x06;
     pub const HISTORY: u8 = 0x07;
     pub const STEADY: u8 = 0x08;
+    pub const WRITER: u8 = 0x09;
     pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
@@ -36,6 +37,8 @@ mod kind {
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
+    pub const EXPIRED: u8 = 0x23;
+    pub const FIRM: u8 = 0x24;
     pub const SUBSCRIBED: u8 = 0x30;
     pub const ORDER: u8 = 0x31;
     pub const LIVE: u8 = 0x32;
@@ -47,13 +50,15 @@ mod kind {
     pub const KEY_REPLACED: u8 = 0x38;
     pub const HASHED_ORDER: u8 = 0x39;
     pub const AHEAD: u8 = 0x3a;
+    /// Those of the next frame's order. A client that does not know them skips them.
+    pub const CONDITIONS: u8 = 0x3b;
 }
 
 // A value's code is its place in its table, so these only ever grow at the end.
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 const FAIRNESS: [Fairness; 3] = [Fairness::Surveying, Fairness::Fair, Fairness::Degraded];
 const FLAGS: [bool; 2] = [false, true];
-const REFUSALS: [Option<Refusal>; 13] = [
+const REFUSALS: [Option<Refusal>; 15] = [
     None,
     Some(Refusal::TooLarge),
     Some(Refusal::IdReused),
@@ -67,14 +72,18 @@ const REFUSALS: [Option<Refusal>; 13] = [
     Some(Refusal::OldId),
     Some(Refusal::Expired),
     Some(Refusal::OutOfTurn),
+    Some(Refusal::Forbidden),
+    Some(Refusal::ReadOnly),
 ];
-const CLOSE_REASONS: [CloseReason; 6] = [
+const CLOSE_REASONS: [CloseReason; 8] = [
     CloseReason::SlowReader,
     CloseReason::ShuttingDown,
     CloseReason::Unauthorized,
     CloseReason::Version,
     CloseReason::BadStream,
     CloseReason::OtherVenue,
+    CloseReason::Forbidden,
+    CloseReason::TapeOnly,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -123,6 +132,9 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_u64_le(terms.deadline.unwrap_or(WallTime::NEVER).as_nanos());
             put_code(out, &FLAGS, terms.follows);
             put_code(out, &FLAGS, terms.is_retry);
+            if !terms.conditions.is_none() {
+                terms.conditions.encode(out);
+            }
         }),
         Request::Publish { id, order } => frame(out, kind::PUBLISH, |out| {
             out.put_u128(id.0);
@@ -142,6 +154,11 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
+        Request::Copy(wanted) => tape::encode_wanted(*wanted, out),
+        Request::Writer { name, from } => frame(out, kind::WRITER, |out| {
+            name.encode(out);
+            put_positions(out, &from.iter().copied().collect());
+        }),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -166,6 +183,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             deadline: Some(WallTime::from_nanos(body.try_get_u64_le()?)).filter(|&it| it != WallTime::NEVER),
             follows: get_code(body, &FLAGS)?,
             is_retry: get_code(body, &FLAGS)?,
+            conditions: if body.is_empty() { Conditions::NONE } else { get_conditions(body)? },
         }),
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
@@ -176,9 +194,13 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         kind::STEADY => Request::Steady,
         kind::TAPE if body.is_empty() => Request::Tape { from: None },
         kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
+        kind::WRITER => Request::Writer {
+            name: get_name(body)?,
+            from: if body.is_empty() { None } else { Some((get_node(body)?, body.try_get_u64_le()?)) },
+        },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
-        other => return Err(DecodeError::UnknownType(other)),
+        other => Request::Copy(tape::decode_wanted(other, body)?),
     };
     if frame.is_empty() { Ok(request) } else { Err(DecodeError::Long) }
 }
@@ -198,9 +220,15 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         }),
         Message::Accepted { id, sequence } => acknowledgement(out, kind::ACCEPTED, id, sequence),
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
+        Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
+        Message::Conditions { expired, conditions } => encode_conditions(*expired, conditions, out),
         Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
             out.put_u128(id.0);
             put_code(out, &REFUSALS, Some(*reason));
+        }),
+        Message::Firm { firm, auction_ms } => frame(out, kind::FIRM, |out| {
+            out.put_u16_le(firm.0);
+            out.put_u16_le(*auction_ms);
         }),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
         Message::Time { asked, time } => frame(out, kind::TIME, |out| {
@@ -259,8 +287,18 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
     }
 }
 
+fn encode_conditions(expired: bool, conditions: &Conditions, out: &mut Vec<u8>) {
+    frame(out, kind::CONDITIONS, |out| {
+        put_code(out, &FLAGS, expired);
+        conditions.encode(out);
+    });
+}
+
 /// A client that has sent no [`History`] may not know the frame that has a `batch`.
 pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
+    if !order.conditions.is_none() {
+        encode_conditions(order.expired, &order.conditions, out);
+    }
     frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
         out.put_u16_le(order.publisher.0);
         out.put_u64_le(order.sequence);
@@ -285,10 +323,15 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         }),
         kind::ACCEPTED => Message::Accepted { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONFIRMED => Message::Confirmed { id: get_id(body)?, sequence: body.try_get_u64_le()? },
+        kind::EXPIRED => Message::Expired { id: get_id(body)?, sequence: body.try_get_u64_le()? },
+        kind::CONDITIONS => {
+            Message::Conditions { expired: get_code(body, &FLAGS)?, conditions: get_conditions(body)? }
+        }
         kind::REFUSED => Message::Refused {
             id: get_id(body)?,
             reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
         },
+        kind::FIRM => Message::Firm { firm: get_node(body)?, auction_ms: body.try_get_u16_le()? },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
         kind::TIME => Message::Time {
             asked: WallTime::from_nanos(body.try_get_u64_le()?),
@@ -315,6 +358,8 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             arrival: get_code(body, &ARRIVALS)?,
             batch: (kind == kind::HASHED_ORDER).then(|| body.try_get_u128()).transpose()?.map(BatchHash),
             repeat: false,
+            expired: false,
+            conditions: Conditions::NONE,
             bytes: std::mem::take(body),
         }),
         kind::LIVE => Event::Live,
@@ -366,15 +411,23 @@ pub(crate) fn frame(out: &mut Vec<u8>, kind: u8, fields: impl FnOnce(&mut Vec<u8
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
-fn put_code<T: PartialEq>(out: &mut Vec<u8>, table: &[T], value: T) {
+pub(crate) fn put_code<T: PartialEq>(out: &mut Vec<u8>, table: &[T], value: T) {
     out.push(table.iter().position(|entry| *entry == value).expect("every value has a code") as u8);
 }
 
-fn get_code<T: Copy>(body: &mut Bytes, table: &[T]) -> Result<T, DecodeError> {
+pub(crate) fn get_code<T: Copy>(body: &mut Bytes, table: &[T]) -> Result<T, DecodeError> {
     table.get(usize::from(body.try_get_u8()?)).copied().ok_or(DecodeError::Value)
 }
 
-fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
+pub(crate) fn get_conditions(body: &mut Bytes) -> Result<Conditions, DecodeError> {
+    Conditions::decode(body).ok_or(DecodeError::Value)
+}
+
+pub(crate) fn get_name(body: &mut Bytes) -> Result<WriterName, DecodeError> {
+    WriterName::decode(body).ok_or(DecodeError::Value)
+}
+
+pub(crate) fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
     Ok(NodeId(body.try_get_u16_le()?))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Publisher`] hands orders to the trader's own node, and a [`Subscriber`] reads every order in
 //! the venue as it lands. A [`Tape`] reads them in their final sequence. All reconnect by themselves,
-//! without losing or doubling an order.
+//! without losing or doubling an order. A [`Writer`] also fails over to another node, or to a standby.
 //!
 //! ```no_run
 //! use evencast_client::{Event, Publisher, Start, Subscriber, Target};
@@ -14,7 +14,7 @@
 //! println!("confirmed as number {}", published.sequence);
 //! loop {
 //!     if let Event::Order(order) = subscriber.next().await?
-//!         && !order.repeat
+//!         && !(order.repeat || order.expired)
 //!     {
 //!         println!("{} from node {}: {:?}", order.sequence, order.publisher, order.bytes);
 //!     }
@@ -36,10 +36,14 @@ mod spelling;
 mod subscriber;
 mod tape;
 mod target;
+mod tls;
 
-pub use connection::{Connection, Error};
+pub use connection::{Connection, Error, dial};
 pub use cursor::{Cursor, CursorError};
-pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
+pub use evencast_types::{
+    Act, Arrival, Conditions, Lapse, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName,
+    WriterTag,
+};
 pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
@@ -48,7 +52,10 @@ pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
     VERSION, Welcome,
 };
-pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};
+pub use publisher::{
+    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, tells_its_age,
+};
 pub use subscriber::{Start, Subscriber};
-pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder};
+pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted};
 pub use target::{Endpoint, EndpointError, Target};
+pub use tls::Trust;

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, WriterName};
 use serde::{Deserialize, Serialize};
 
-use crate::TapeMessage;
 use crate::spelling::{base64_bytes, hex_id, order_body};
-use crate::{BatchHash, History};
+use crate::{BatchHash, History, TapeMessage, Wanted};
 
 /// The next sequence number of each publisher. It means the same on every node and after any crash.
 pub type Positions = BTreeMap<NodeId, u64>;
@@ -44,6 +43,14 @@ pub enum Request {
     Tape {
         from: Option<u64>,
     },
+    /// For an archive, on the binary stream only. It takes the place of `Tape`.
+    Copy(Wanted),
+    /// Reads the tape as `Tape` does, but with only one writer's orders and lapses. They are its outcomes.
+    Writer {
+        name: WriterName,
+        /// The firm, and the first block. By default they are the node's own firm, and the next block.
+        from: Option<(NodeId, u64)>,
+    },
     /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
     AskTime {
         asked: WallTime,
@@ -66,6 +73,8 @@ pub struct Terms {
     pub follows: bool,
     /// The order gets the number of an earlier one with its id and bytes, even if that is over 90 s old.
     pub is_retry: bool,
+    /// The node signs these with the order.
+    pub conditions: Conditions,
 }
 
 /// From a node to a client.
@@ -79,8 +88,14 @@ pub enum Message {
         id: OrderId,
         sequence: u64,
     },
-    /// The order is on enough peers' disks to outlive this node's.
+    /// The order is final on the tape.
     Confirmed {
+        #[serde(serialize_with = "hex_id")]
+        id: OrderId,
+        sequence: u64,
+    },
+    /// In place of `Confirmed`: the order is on the tape, but only after its expiry, so it is void.
+    Expired {
         #[serde(serialize_with = "hex_id")]
         id: OrderId,
         sequence: u64,
@@ -90,6 +105,16 @@ pub enum Message {
         #[serde(serialize_with = "hex_id")]
         id: OrderId,
         reason: Refusal,
+    },
+    /// On the binary stream, before an order that has conditions. A [`Connection`](crate::Connection) joins the two.
+    Conditions {
+        expired: bool,
+        conditions: Conditions,
+    },
+    /// Answers [`Request::Writer`] with the node's own firm, and the step of the venue's auctions.
+    Firm {
+        firm: NodeId,
+        auction_ms: u16,
     },
     /// Where the subscription starts.
     Subscribed {
@@ -210,8 +235,20 @@ pub struct Order {
     /// [`Event::Abandoned`] passes over it. The library sets this, and a node never sends it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeat: bool,
+    /// Its instant, or its arrival here, is after its expiry. The tape has the last word.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub expired: bool,
+    #[serde(flatten)]
+    pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
+}
+
+impl Order {
+    /// It only opens a writer, or renews its lease.
+    pub fn is_blank(&self) -> bool {
+        self.conditions.writer.is_some() && self.bytes.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,6 +276,12 @@ pub struct Health {
 }
 
 impl Health {
+    /// Whether another node would serve better. Load is no reason, since moving would only add to it.
+    pub(crate) fn is_unfit(self) -> bool {
+        use Refusal::{Barred, CatchingUp, Disk, Surveying};
+        self.cut_off || matches!(self.refusal, Some(CatchingUp | Surveying | Disk | Barred))
+    }
+
     /// How a node starts.
     pub const STARTING: Self = Self {
         refusal: Some(Refusal::CatchingUp),
@@ -269,6 +312,10 @@ pub enum CloseReason {
     ShuttingDown,
     #[error("the credential is missing or wrong")]
     Unauthorized,
+    #[error("the token lacks a scope: a stream needs `read` or `publish`, and orders and blocks need `read`")]
+    Forbidden,
+    #[error("this is an archive, which serves only the tape")]
+    TapeOnly,
     #[error("the node speaks another version of the client protocol")]
     Version,
     #[error("a frame was too large, or the stream could not be understood")]

@@ -5,16 +5,21 @@ use std::net::SocketAddrV4;
 use evencast_distance::Verdict;
 use evencast_proto::fairness::{Claim, Spread, Standing, Summary};
 use evencast_proto::post::FleetStatus;
+use evencast_proto::wire::Release;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use crate::horizon::Oldest;
 pub use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
-pub use crate::tape::{ClerkStatus, TapeStatus};
+pub use crate::tape::{ClerkStatus, TapeStatus, TimeToFinal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: String,
+    pub release: Option<Release>,
+    /// The wire that it sends.
+    pub wire: Option<u8>,
     pub venue: String,
     pub node: NodeId,
     /// None while the roster does not list this node.
@@ -73,6 +78,8 @@ pub struct Status {
     pub roster_alarm: Option<String>,
     #[serde(default)]
     pub tape: TapeStatus,
+    #[serde(default)]
+    pub oldest: Oldest,
     pub fleet: FleetStatus,
     /// Why the posts file as it stands is not in use.
     pub posts_error: Option<String>,

@@ -65,4 +65,8 @@ pub enum Refusal {
     Expired,
     #[error("the order that it was to follow was refused")]
     OutOfTurn,
+    #[error("the token does not have the scope `publish`")]
+    Forbidden,
+    #[error("this is an archive, which takes no orders")]
+    ReadOnly,
 }

@@ -46,21 +46,44 @@ impl Command {
 /// Which node to talk to.
 #[derive(clap::Args)]
 pub struct NodeArgs {
-    /// The node's client API: ADDRESS:PORT or unix:PATH
-    #[arg(long, value_name = "ENDPOINT", env = "EVENCAST_API", default_value_t)]
-    api: Endpoint,
-    /// A file that holds the node's credential, if it has one
+    /// The node's client API: ADDRESS:PORT, tls:HOST:PORT or unix:PATH. To fail over, give several with commas between
+    #[arg(long, value_name = "ENDPOINT", env = "EVENCAST_API", default_value_t = Endpoints(vec![Endpoint::default()]))]
+    api: Endpoints,
+    /// A file that holds the node's credential or a token, if it asks for one
     #[arg(long, value_name = "FILE", env = "EVENCAST_CREDENTIAL_FILE")]
     credential_file: Option<PathBuf>,
+    /// For tls:, the certificates to trust [default: those that this host trusts]
+    #[arg(long, value_name = "FILE", env = "EVENCAST_CA_FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+struct Endpoints(Vec<Endpoint>);
+
+impl std::str::FromStr for Endpoints {
+    type Err = evencast_client::EndpointError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // Every endpoint has a colon, and a socket's path may have a comma.
+        let count = if text.split(',').all(|it| it.contains(':')) { usize::MAX } else { 1 };
+        text.splitn(count, ',').map(|it| it.trim().parse()).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl std::fmt::Display for Endpoints {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().map(Endpoint::to_string)).join(","))
+    }
 }
 
 impl NodeArgs {
     pub fn target(&self) -> anyhow::Result<Target> {
-        let api = evencast_config::ApiConfig {
-            credential_file: self.credential_file.clone(),
-            ..Default::default()
+        let node = |api| {
+            let (credential_file, ca_file) = (self.credential_file.clone(), self.ca_file.clone());
+            evencast_config::SourceConfig { api, credential_file, ca_file }.target()
         };
-        Ok(Target { credential: api.credential()?, ..Target::new(self.api.clone()) })
+        let nodes = self.api.0.iter().cloned().map(node).collect::<Result<Vec<_>, _>>()?;
+        Ok(nodes.into_iter().reduce(Target::or).expect("there is an endpoint"))
     }
 
     fn explain<T>(&self, outcome: Result<T, evencast_client::Error>) -> anyhow::Result<T> {

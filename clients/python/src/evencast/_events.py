@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from enum import StrEnum, auto
 from typing import TypeAlias
 
+from ._conditions import Opening, Turn
+
 
 class Arrival(StrEnum):
     """How an order reached the subscriber."""
@@ -37,6 +39,8 @@ class Refusal(StrEnum):
     OLD_ID = auto()
     EXPIRED = auto()
     OUT_OF_TURN = auto()
+    FORBIDDEN = auto()
+    READ_ONLY = auto()
 
 
 # Not frozen, because that would treble the cost of making one.
@@ -58,6 +62,11 @@ class Order:
     repeat: bool = False
     # The first 16 bytes of the hash of its batch. A node of release 0.3.0 or earlier gives none.
     batch: bytes | None = None
+    # Its instant, or its arrival at the node, is after its expiry. The tape has the last word.
+    expired: bool = False
+    expires_ns: int | None = None
+    # Only the tape says whether a writer's order counts. After a failover it can come from two nodes.
+    writer: Turn | Opening | None = None
 
 
 @dataclass(frozen=True)
@@ -136,6 +145,15 @@ class Health:
     cut_off: bool
     confirming: bool
     disk_ok: bool
+
+    def _is_unfit(self) -> bool:
+        """Whether another node would serve better. Load is no reason, since moving would only add to it."""
+        return self.cut_off or self.refusal in (
+            Refusal.CATCHING_UP,
+            Refusal.SURVEYING,
+            Refusal.DISK,
+            Refusal.BARRED,
+        )
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """A submitted order, as its caller sees it."""
 
+import math
 import os
 import threading
 from enum import Enum, auto
@@ -27,7 +28,7 @@ def shut_gate() -> threading.Lock:
 
 
 class Pending:
-    """A submitted order. Each wait raises `Refused`, `NotSent` or `OutcomeUnknown` if it fails."""
+    """A submitted order. Each wait raises an `EvencastError` if it fails."""
 
     __slots__ = (
         "_accepted",
@@ -36,6 +37,7 @@ class Pending:
         "_deadline",
         "_done",
         "_error",
+        "_expires_in_s",
         "_handed",
         "_is_in_doubt",
         "_is_retry",
@@ -48,6 +50,7 @@ class Pending:
         "_turn",
         "_twins",
         "id",
+        "publisher",
     )
 
     def __init__(
@@ -60,8 +63,11 @@ class Pending:
         timeout_s: float,
         age_s: float = 0.0,
         wall: float = 0.0,
+        expires_in_s: float = math.inf,
     ) -> None:
         self.id = id
+        # The node whose sequence number it has.
+        self.publisher: int | None = None
         self._data = data
         # Whatever the node has under this id is this order, however old that is.
         self._is_retry = is_retry
@@ -71,6 +77,7 @@ class Pending:
         # By the wall clock, and read second.
         self._submitted_at = wall
         self._deadline = now + timeout_s
+        self._expires_in_s = expires_in_s
         # How long before its submission the first attempt was, as far as is known.
         self._age_s = age_s
         self._process = os.getpid()
@@ -107,20 +114,35 @@ class Pending:
         assert self._sequence is not None
         return self._sequence
 
+    def _is_unsent(self) -> bool:
+        return self._state is State.WAITING and not self._is_in_doubt
+
+    def _stale_at(self) -> float:
+        return min(self._deadline, self._submitted + self._expires_in_s)
+
+    def _count_sleep(self, now: float, wall: float) -> None:
+        """The monotonic clock stops while a host is suspended, and the wall clock does not."""
+        if (slept_s := (wall - self._submitted_at) - (now - self._submitted)) > 0:
+            self._submitted, self._deadline = self._submitted - slept_s, self._deadline - slept_s
+
+    def _give_up_at(self) -> float:
+        return self._stale_at() if self._is_unsent() else self._deadline
+
     def _failure(self, cause: str | None = None) -> EvencastError:
         """Why it ends, if it is given up now."""
-        if self._state is not State.WAITING or self._is_in_doubt:
+        if not self._is_unsent():
             return OutcomeUnknown(self.id, self._refusal)
         return Refused(self._refusal) if self._refusal else NotSent(cause or "the node could not be reached")
 
-    def _accept(self, sequence: int) -> None:
+    def _accept(self, publisher: int, sequence: int) -> None:
+        self.publisher = publisher
         is_first, self._sequence = self._sequence is None, sequence
         # A library's id needs no such word, which after a lost disk would cost a search of the node's log.
         self._state, self._is_retry = State.ACCEPTED, self._is_retry or self.id % 2**32 != ID_TAG
         if is_first:
             self._accepted.release()
         for twin in self._twins:
-            twin._accept(sequence)
+            twin._accept(publisher, sequence)
 
     def _finish(self, error: EvencastError | None) -> None:
         self._error = error

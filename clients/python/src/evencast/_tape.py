@@ -8,9 +8,10 @@ from typing import Self
 
 from . import _wire
 from ._blocks import Block, Lacking, Part, TapeStopped, Taping
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import Rejected, TooOld
-from ._events import Disconnected
+from ._events import Disconnected, Health
+from ._tls import CaFile
 
 _LONGEST_WAIT_S = 0.5
 
@@ -24,18 +25,22 @@ class Tape:
 
     def __init__(
         self,
-        endpoint: str | None = None,
+        endpoint: Endpoints = None,
         *,
         start: int | None = None,
         parent: str | None = None,
         credential: str | None = None,
+        ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
-        self._target = Target(endpoint, credential, silence_limit_s)
+        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._parent, self._is_closed = parent, False
-        connection = Connection(self._target)
+        # How many nodes have lacked the next block.
+        self._lacks = 0
+        connection = connect(self._target)
+        self._target = connection.target.rotated()
         try:
             connection.send(_wire.tape(start))
             while not isinstance(message := connection.receive(), Taping):
@@ -73,9 +78,11 @@ class Tape:
                 event, left = self._peek(link)
                 if isinstance(event, Block):
                     # No call comes between these and the return, so no signal's handler can.
-                    self._next, self._parent = event.number + 1, event.hash
+                    self._next, self._parent, self._lacks = event.number + 1, event.hash, 0
                     link.messages = left
                     return event
+                if isinstance(event, Lacking):
+                    return self._leave(link, event)
                 link.messages = left
                 if event:
                     return event
@@ -91,14 +98,16 @@ class Tape:
         self._is_closed = True
         self._link.close()
 
-    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | None, deque[_wire.Message]]:
+    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | Lacking | None, deque[_wire.Message]]:
         """The first event that has come whole, and the messages that are then left. Nothing changes."""
         left = link.messages.copy()
         parts: list[Part] = []
         while left:
             match left.popleft():
-                case Lacking(first):
-                    raise Rejected("the node cannot read that block") if first is None else TooOld(first)
+                case Lacking() as lacking:
+                    return lacking, left
+                case Health() as health:
+                    link.handle_health(health)
                 case TapeStopped() as stopped if not parts:
                     return stopped, left
                 case Part(block, has_more) as part:
@@ -107,13 +116,26 @@ class Tape:
                     parts.append(part)
                     if not has_more:
                         orders = [order for it in parts for order in it.block.orders]
-                        return replace(block, orders=orders), left
+                        lapsed = [lapse for it in parts for lapse in it.block.lapsed]
+                        return replace(block, orders=orders, lapsed=lapsed), left
         left.extend(parts)
         return None, left
+
+    def _leave(self, link: Connection, lacking: Lacking) -> Disconnected:
+        """Raises unless there is another node to ask, which may be an archive."""
+        error = (
+            Rejected("the node cannot read that block") if lacking.first is None else TooOld(lacking.first)
+        )
+        if self._lacks + 1 >= len(self._target.endpoints()):
+            raise error
+        link.close()
+        self._link, self._lacks = Attempt(self._target, 0), self._lacks + 1
+        return Disconnected(str(error))
 
     def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
         if isinstance(link, Connection):
             try:
+                link.check_fit()
                 link.send()
                 link.read(timeout_s)
             except OSError as error:
@@ -127,7 +149,7 @@ class Tape:
                 outcome.close()
                 raise Rejected("another venue now answers at this address")
             outcome.output += _wire.tape(self._next)
-            self._link = outcome
+            self._link, self._target = outcome, outcome.target.rotated()
         elif isinstance(outcome, OSError):
             self._link = Attempt(self._target, RECONNECT_PAUSE_S)
         elif outcome:

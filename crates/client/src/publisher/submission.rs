@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::{NodeId, OrderId, Refusal};
 
 use super::ids::new_id;
 use crate::node_clock::wall_clock;
@@ -14,6 +14,7 @@ pub struct Submission {
     pub(super) id: OrderId,
     pub(super) bytes: Bytes,
     pub(super) timeout: Duration,
+    pub(super) expiry: Option<Duration>,
     pub(super) spacing: Duration,
     pub(super) is_retry: bool,
 }
@@ -22,6 +23,7 @@ impl Submission {
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
     /// A retry that begins within 90 s so ends while the node still knows its id.
     pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+    pub const MAX_EXPIRY: Duration = Duration::from_secs(86_400);
 
     /// With a new id.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
@@ -29,6 +31,7 @@ impl Submission {
             id: new_id(wall_clock()),
             bytes: bytes.into(),
             timeout: Self::DEFAULT_TIMEOUT,
+            expiry: None,
             spacing: Duration::ZERO,
             is_retry: false,
         }
@@ -50,6 +53,13 @@ impl Submission {
         Self { timeout: timeout.min(Self::MAX_TIMEOUT), ..self }
     }
 
+    /// The order is void unless its time on the tape is at most this long after its submission. That must allow for
+    /// the venue's hold. The wait for the outcome is still the timeout's. Give a retry an expiry too, or it is not
+    /// told that the first attempt has expired.
+    pub fn expires_in(self, expiry: Duration) -> Self {
+        Self { expiry: Some(expiry.min(Self::MAX_EXPIRY)), ..self }
+    }
+
     /// How long the next order waits behind this one, so that orders which were held up do not go out in a burst.
     /// Such an order is not begun in the last second of its timeout, or in the last quarter if that is less.
     pub fn with_spacing(self, spacing: Duration) -> Self {
@@ -64,6 +74,8 @@ impl Submission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Published {
     pub id: OrderId,
+    /// The node whose sequence number this is.
+    pub publisher: NodeId,
     pub sequence: u64,
 }
 
@@ -75,6 +87,12 @@ pub enum PublishError {
     /// The order was not published, and never will be.
     #[error("not sent: the node could not be reached")]
     NotSent,
+    /// The order is on the tape, which marks it as void.
+    #[error("expired: the tape has it as sequence {sequence}, but too late to count")]
+    Expired { sequence: u64 },
+    /// The order's writer had ended, so it does not count, and never will.
+    #[error("fenced: its writer has been opened again, or its lease has lapsed")]
+    Fenced,
     /// The order may have been published. [`Submission::retry_of`] finds out.
     #[error("unknown: order {:032x} may have been published{}", id.0, last_word(*last_refusal))]
     Unknown { id: OrderId, last_refusal: Option<Refusal> },

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::{NodeId, OrderId, WallTime};
+use evencast_types::{Conditions, Lapse, NodeId, OrderId, Void, WallTime};
 use serde::Serialize;
 
-use crate::binary::{DecodeError, frame};
+use crate::binary::{DecodeError, frame, get_code, get_conditions, get_name, get_node, put_code};
 use crate::spelling::{hex_id, order_body};
 
 const TAPING: u8 = 0x40;
@@ -14,7 +14,30 @@ const BLOCK: u8 = 0x41;
 const TOO_OLD: u8 = 0x42;
 const STOPPED: u8 = 0x43;
 const UNREADABLE: u8 = 0x44;
-pub(crate) const KINDS: std::ops::RangeInclusive<u8> = TAPING..=UNREADABLE;
+const WANT_ENTRIES: u8 = 0x50;
+const WANT_CHECKPOINT: u8 = 0x51;
+const WANT_ROSTERS: u8 = 0x52;
+const PIECE: u8 = 0x53;
+pub(crate) const KINDS: &[u8] = &[TAPING, BLOCK, TOO_OLD, STOPPED, UNREADABLE, PIECE];
+const VOIDS: [Option<Void>; 6] = [
+    None,
+    Some(Void::Expired),
+    Some(Void::Fenced),
+    Some(Void::Repeat),
+    Some(Void::OutOfTurn),
+    Some(Void::TooMany),
+];
+
+/// What an archive copies. It comes as the source has stored it, so that the archive can check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// Certified blocks with their signed batches, without end.
+    Entries { from: u64 },
+    /// The first place after this block from which the tape can be checked.
+    Checkpoint { after: u64 },
+    /// The newest venue file.
+    Rosters,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -35,6 +58,12 @@ pub enum TapeMessage {
     /// The node's disk cannot give the next block. No more blocks come.
     Unreadable {
         number: u64,
+    },
+    /// Part of something that is [`Wanted`]. All but its last part have `more`.
+    #[serde(skip)]
+    Piece {
+        more: bool,
+        bytes: Bytes,
     },
 }
 
@@ -68,6 +97,9 @@ pub struct Block {
     /// A large block comes in parts, and this is set in all but the last. [`Tape`](crate::Tape) joins them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub more: bool,
+    /// The writers whose leases ran out before the first of its orders.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lapsed: Vec<Lapse>,
     pub orders: Vec<TapeOrder>,
 }
 
@@ -84,19 +116,54 @@ pub struct TapeOrder {
     #[serde(rename = "time_ns")]
     pub time: WallTime,
     pub late: bool,
+    /// An engine must pass over an order that has this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub void: Option<Void>,
+    /// For a writer's order, the firm whose writer that is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub firm: Option<NodeId>,
+    #[serde(flatten)]
+    pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
+}
+
+impl TapeOrder {
+    /// It only opens a writer, or renews its lease.
+    pub fn is_blank(&self) -> bool {
+        self.conditions.writer.is_some() && self.bytes.is_empty()
+    }
 }
 
 pub(crate) fn encode(message: &TapeMessage, out: &mut Vec<u8>) {
     let (kind, number) = match message {
         TapeMessage::Taping { next } => (TAPING, next),
         TapeMessage::Block(block) => return frame(out, BLOCK, |out| put_block(out, block)),
+        TapeMessage::Piece { more, bytes } => {
+            return frame(out, PIECE, |out| out.put([u8::from(*more)].chain(&bytes[..])));
+        }
         TapeMessage::TooOld { first } => (TOO_OLD, first),
         TapeMessage::TapeStopped { lag_ms } => (STOPPED, lag_ms),
         TapeMessage::Unreadable { number } => (UNREADABLE, number),
     };
     frame(out, kind, |out| out.put_u64_le(*number));
+}
+
+pub(crate) fn encode_wanted(wanted: Wanted, out: &mut Vec<u8>) {
+    match wanted {
+        Wanted::Entries { from } => frame(out, WANT_ENTRIES, |out| out.put_u64_le(from)),
+        Wanted::Checkpoint { after } => frame(out, WANT_CHECKPOINT, |out| out.put_u64_le(after)),
+        Wanted::Rosters => frame(out, WANT_ROSTERS, |_| ()),
+    }
+}
+
+pub(crate) fn decode_wanted(kind: u8, body: &mut Bytes) -> Result<Wanted, DecodeError> {
+    match kind {
+        WANT_ENTRIES => Ok(Wanted::Entries { from: body.try_get_u64_le()? }),
+        WANT_CHECKPOINT => Ok(Wanted::Checkpoint { after: body.try_get_u64_le()? }),
+        WANT_ROSTERS => Ok(Wanted::Rosters),
+        other => Err(DecodeError::UnknownType(other)),
+    }
 }
 
 fn put_block(out: &mut Vec<u8>, block: &Block) {
@@ -117,9 +184,24 @@ fn put_block(out: &mut Vec<u8>, block: &Block) {
         out.put_u16_le(order.bytes.len() as u16);
         out.put_slice(&order.bytes);
     }
+    out.put_u32_le(block.lapsed.len() as u32);
+    for lapse in &block.lapsed {
+        out.put_u16_le(lapse.firm.0);
+        out.put_u64_le(lapse.number);
+        lapse.name.encode(out);
+    }
+    for (place, order) in (0..).zip(&block.orders).filter(|(_, it)| !it.conditions.is_none()) {
+        out.put_u32_le(place);
+        put_code(out, &VOIDS, order.void);
+        out.put_u16_le(order.firm.unwrap_or_default().0);
+        order.conditions.encode(out);
+    }
 }
 
 pub(crate) fn decode(kind: u8, body: &mut Bytes) -> Result<TapeMessage, DecodeError> {
+    if kind == PIECE {
+        return Ok(TapeMessage::Piece { more: body.try_get_u8()? != 0, bytes: std::mem::take(body) });
+    }
     let number = body.try_get_u64_le()?;
     Ok(match kind {
         TAPING => TapeMessage::Taping { next: number },
@@ -136,7 +218,7 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         let mut hash = [0; 32];
         body.try_copy_to_slice(&mut hash).map(|()| BlockHash(hash))
     };
-    Ok(Block {
+    let mut block = Block {
         number,
         end: WallTime::from_nanos(body.try_get_u64_le()?),
         hash: hash(body)?,
@@ -144,7 +226,18 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         roster: body.try_get_u32_le()?,
         more: body.try_get_u8()? != 0,
         orders: (0..body.try_get_u32_le()?).map(|_| get_order(body)).collect::<Result<_, _>>()?,
-    })
+        lapsed: (0..body.try_get_u32_le()?).map(|_| get_lapse(body)).collect::<Result<_, _>>()?,
+    };
+    while body.has_remaining() {
+        let order = block.orders.get_mut(body.try_get_u32_le()? as usize).ok_or(DecodeError::Value)?;
+        let (void, firm, conditions) = (get_code(body, &VOIDS)?, get_node(body)?, get_conditions(body)?);
+        (order.void, order.firm, order.conditions) = (void, conditions.writer.map(|_| firm), conditions);
+    }
+    Ok(block)
+}
+
+fn get_lapse(body: &mut Bytes) -> Result<Lapse, DecodeError> {
+    Ok(Lapse { firm: get_node(body)?, number: body.try_get_u64_le()?, name: get_name(body)? })
 }
 
 fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
@@ -155,6 +248,9 @@ fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
         instant: WallTime::from_nanos(body.try_get_u64_le()?),
         time: WallTime::from_nanos(body.try_get_u64_le()?),
         late: body.try_get_u8()? != 0,
+        void: None,
+        firm: None,
+        conditions: Conditions::NONE,
         bytes: match usize::from(body.try_get_u16_le()?) {
             length if length <= body.len() => body.split_to(length),
             _ => return Err(DecodeError::Short),

@@ -34,8 +34,8 @@ use self::telling::Telling;
 use self::word::{Left, Word};
 use super::Listed;
 use super::places::Key;
-use crate::Ttl;
 use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// In a large venue, at least this many sites with no anchor are taken to share the hop before them.
 const SITES_AT_A_HOP: usize = 4;
@@ -68,6 +68,15 @@ enum Level {
 struct Lot {
     tally: Tally,
     places: Vec<Key>,
+}
+
+/// This node's own site.
+#[derive(Default)]
+struct Home {
+    lot: Option<Ipv4Addr>,
+    members: Vec<NodeId>,
+    /// What its watchers tell of its gateway.
+    delay: Micros,
 }
 
 /// A lot that this node watches.
@@ -113,7 +122,10 @@ pub(super) struct Watch {
     lots: FxHashMap<Ipv4Addr, Lot>,
     duties: Vec<Duty>,
     upper: Desk,
+    /// Each watcher's [`Duty::accusations`], over all of this node's lots.
+    accusations: FxHashMap<NodeId, u32>,
     telling: Telling,
+    home: Home,
     /// The members whose sites' routes have yet to be seen.
     pub unconfirmed: usize,
     /// And those whose sites' leases have lapsed.
@@ -148,15 +160,27 @@ impl Listed {
         }
         let mut old = std::mem::take(&mut self.watch.lots);
         self.places.values_mut().for_each(|place| place.finding.lot = None);
+        (self.watch.home.lot, self.watch.home.members) = Default::default();
+        let mut routers = FxHashMap::<_, FxHashMap<_, usize>>::default();
         for (id, lot) in lot::lots(&self.roster) {
+            // This node's own site is no place, but has its number.
+            let numbers = routers.entry(lot).or_default();
+            let (router, next) =
+                (self.roster.site(id).and_then(|it| it.last_router.or(it.gateway)), numbers.len());
+            let nth = *numbers.entry(router).or_insert(next);
             let Lot { places, .. } = self.watch.lots.entry(lot).or_insert_with(|| {
                 let mut tally = old.remove(&lot).map_or_else(|| Tally::new(Vec::new()), |it| it.tally);
                 tally.reseat(lot::watchers(&self.roster, lot), |id| self.roster.member(id).is_some());
                 Lot { tally, places: Vec::new() }
             });
+            self.watch.home.lot = self.watch.home.lot.or((id == me).then_some(lot));
+            self.watch.home.members.extend((id == me || self.peers[id.index()].is_next_door).then_some(id));
             let Some(key) = self.peers[id.index()].place else { continue };
             let finding = &mut self.places.get_mut(&key).expect("a peer's place exists").finding;
-            places.extend(finding.lot.replace(lot).is_none().then_some(key));
+            if finding.lot.replace(lot).is_none() {
+                finding.wardens = if self.pace.is_small() { 0 } else { lot::wardens(nth) };
+                places.push(key);
+            }
         }
         let mut old = std::mem::take(&mut self.watch.duties);
         let own = self.watch.lots.iter().filter(|it| it.1.tally.seat_of(me).is_some());
@@ -221,6 +245,7 @@ impl Listed {
             has_quorum: tally.heard() >= tally.quorum(),
             tellers,
             share: 1.0 / sharers as f64,
+            sites: if level == Level::Before { duty.sites.len() } else { 1 },
             is_tiny: self.pace.is_tiny(),
         }
     }
@@ -270,8 +295,11 @@ impl Listed {
         for nth in 0..self.watch.duties.len() {
             let duty = &self.watch.duties[nth];
             if self.now >= duty.desk.lane.free_at() {
-                // Audits get a quarter of the turns that both want.
-                let audits_first = duty.turns % 4 == 3 || self.has_keen_audit(duty);
+                // Audits get a quarter of the turns that both want, unless only one side is in a hurry.
+                let audits_first = match self.owes_a_look(duty) {
+                    true => duty.turns % 4 == 3 && self.has_keen_audit(duty),
+                    false => duty.turns % 4 == 3 || self.has_keen_audit(duty),
+                };
                 let free_at = duty.desk.lane.free_at();
                 _ = (audits_first && self.take_audit_turn(Level::Before, nth, 0))
                     || self.take_look_turn(nth)

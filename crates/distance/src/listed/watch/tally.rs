@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::word::{Left, Page, Parting, Shown, Word};
+use super::word::{Left, Page, Parting, Shown, Split, Word};
 use crate::Micros;
 
 /// A bit for each of a lot's watchers.
@@ -128,14 +128,23 @@ impl Tally {
         seats.count_ones() as usize >= self.quorum()
     }
 
-    /// Whether the route to the site of `members` has been seen, as listed or not.
-    pub fn is_seen(&self, members: &[NodeId]) -> Count<bool> {
+    /// The watchers who have seen the route as it is listed.
+    fn clear(&self, members: &[NodeId]) -> Seats {
+        self.heard & !self.lefts(members).1 & !self.unseen(members)
+    }
+
+    /// Whether the route to the site of `members` has been seen, as listed or not. That moves no credit, so the word of
+    /// most of its `wardens` will do.
+    pub fn is_seen(&self, members: &[NodeId], wardens: Seats) -> Count<bool> {
+        if 2 * (self.clear(members) & wardens).count_ones() > wardens.count_ones() {
+            return Some(true);
+        }
         let is_lost = self.are_most(self.unseen(members));
         (is_lost || self.shortfall(members).is_some()).then_some(!is_lost)
     }
 
     pub fn shortfall(&self, members: &[NodeId]) -> Count<Option<Shortfall>> {
-        let clear = self.heard & !self.lefts(members).1 & !self.unseen(members);
+        let clear = self.clear(members);
         self.shortfall_by(self.quorum(), members).map(Some).or(self.are_most(clear).then_some(None))
     }
 
@@ -177,6 +186,22 @@ impl Tally {
         self.said(&[id], |word| matches!(word, Word::Astray(it) if it >= least).then_some(())).1
     }
 
+    /// The watchers for whom the member's controls are split in this way.
+    pub fn splitters(&self, id: NodeId, split: Split) -> Seats {
+        self.said(&[id], |word| (word == Word::Split(split)).then_some(())).1
+    }
+
+    pub fn is_a_move(&self, id: NodeId, split: Split) -> bool {
+        self.splitters(id, split).count_ones() as usize > (self.watchers.len() / 3).max(2)
+    }
+
+    /// The most watchers for whom they are split alike, if chance would seldom make so many.
+    pub fn alike_splitters(&self, id: NodeId) -> Seats {
+        let (splits, _) = self.said(&[id], |word| if let Word::Split(it) = word { Some(it) } else { None });
+        let most = splits.into_iter().map(|it| self.splitters(id, it)).max_by_key(|it| it.count_ones());
+        most.filter(|it| it.count_ones() >= 3).unwrap_or(0)
+    }
+
     pub fn parting(&self, id: NodeId) -> Count<Option<Parting>> {
         let upheld = [Parting::Above, Parting::AtLastRouter]
             .into_iter()
@@ -213,7 +238,7 @@ mod tests {
             [left(50_000, 9), Word::Delayed(Micros(50_000)), Word::Astray(Parting::Above), Word::Unseen];
         let tally = tally(|seat| if seat < 15 { lies.repeat(3) } else { Vec::new() });
         assert_eq!((tally.shortfall(&SITE), tally.parting(SITE[0])), (Some(None), Some(None)));
-        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE)), (Micros::ZERO, Some(true)));
+        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE, 0)), (Micros::ZERO, Some(true)));
     }
 
     #[test]
@@ -221,6 +246,23 @@ mod tests {
         let tally = tally(|seat| vec![if seat < 15 { left(1, 9) } else { left(30_000, 20 + seat % 2) }]);
         let found = tally.shortfall(&SITE).flatten().unwrap();
         assert_eq!((found.nearer, found.evidence), (Micros(30_000), Shown::Parted));
+    }
+
+    #[test]
+    fn two_wardens_confirm_a_site_and_clear_no_shortfall() {
+        let seen_by =
+            |seats: Seats| tally(|seat| Vec::from_iter((seats & 1 << seat == 0).then_some(Word::Unseen)));
+        assert_eq!(seen_by(0b1111_1001).is_seen(&SITE, 0b111), Some(false));
+        assert_eq!(
+            (seen_by(0b101).is_seen(&SITE, 0b111), seen_by(0b101).shortfall(&SITE)),
+            (Some(true), None)
+        );
+    }
+
+    #[test]
+    fn ten_watchers_cannot_make_a_move_of_a_split() {
+        let told_by = |seats| tally(|seat| vec![Word::Split(Split(if seat < seats { 0 } else { seat }))]);
+        assert_eq!([10, 11].map(|seats| told_by(seats).is_a_move(SITE[0], Split(0))), [false, true]);
     }
 
     #[test]
@@ -245,6 +287,6 @@ mod tests {
         for seat in 11..31 {
             tally.file(seat, &Page::all(LOT, vec![(SITE[0], Word::Unseen)])[0]);
         }
-        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE)), (None, Some(false)));
+        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE, 0)), (None, Some(false)));
     }
 }
