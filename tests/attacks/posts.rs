@@ -96,13 +96,9 @@ fn listed(attack: &str) -> RunOptions {
 }
 
 #[test]
-fn a_signed_leg_gives_nothing_to_a_seat_whose_detour_back_has_no_more_routers() {
-    let venue = listed("post-seat:form=stealthy-split-seat");
-    let venue =
-        RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, clock_error: Some(0.0), ..venue };
-    let posts = run(&venue, Variant::Attacked, |_| ()).0.report.posts.unwrap();
-    assert!(posts.floor_us.p50 > Some(2000.0), "this world has no such leg: {:?}", posts.floor_us);
-    assert!(posts.best_seat_us < Some(250.0), "{:?}", posts.best_seat_us);
+fn a_signed_leg_gives_nothing_to_a_member_that_plays_its_gateway() {
+    let gain_us = gain_us(&listed("false-fact:form=false-gateway:lie=30ms"));
+    assert!(gain_us <= 250.0, "{gain_us}");
 }
 
 #[test]
