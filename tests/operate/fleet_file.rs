@@ -8,9 +8,9 @@ use crate::venue::Venue;
 
 /// The post's entry, as its host wrote it and with its provider's answers.
 fn entry(venue: &Venue, post: usize) -> String {
-    fs::create_dir(venue.path(&post.to_string())).unwrap();
+    fs::create_dir(venue.path(post.to_string())).unwrap();
     venue.ok(&format!("post init 240.1.{post}.9:7400 --owner a --config {post}/post.toml"));
-    let written = fs::read_to_string(venue.path(&format!("{post}/post.entry"))).unwrap();
+    let written = fs::read_to_string(venue.path(format!("{post}/post.entry"))).unwrap();
     written
         .replace("# subnet = \"ADDRESS/LENGTH\"", &format!("subnet = \"240.1.{post}.0/24\""))
         .replace("# gateway = \"ADDRESS\"", &format!("gateway = \"240.1.{post}.1\""))
