@@ -105,7 +105,9 @@ impl Reading {
 
     fn read(&mut self) {
         let Some(next) = self.next else {
-            let next = *self.next.insert(self.from.unwrap_or(self.tape.shown_end()));
+            // A lone clerk that has just started shows nothing yet.
+            let present = Some(self.tape.shown_end()).filter(|&it| it > 0).unwrap_or(self.tape.numbers().end);
+            let next = *self.next.insert(self.from.unwrap_or(present));
             return self.parts.push_back(TapeMessage::Taping { next });
         };
         match self.tape.stored_entry(next) {
@@ -212,11 +214,11 @@ pub fn proof_page(tape: &Reader, number: u64) -> (&'static str, String) {
             http::NOT_FOUND,
             format!("That block is past this node's retention, which begins at block {first}.\n"),
         ),
-        Err(ReadError::NotYet) if tape.awaited().contains(&number) => {
-            (http::UNAVAILABLE, "This node is still fetching that block.\n".into())
+        Err(ReadError::NotYet) if tape.numbers().contains(&number) => {
+            (http::ACCEPTED, "This node is still fetching that block, or waits for its second copy.\n".into())
         }
         Err(ReadError::NotYet) => {
-            (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.shown_end()))
+            (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.numbers().end))
         }
         Err(ReadError::Unreadable(_)) => {
             (http::UNAVAILABLE, "This node cannot read that block from its disk. Ask another node.\n".into())

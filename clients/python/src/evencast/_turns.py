@@ -29,7 +29,7 @@ _FIRST_PATIENCE_S = 2.0
 _MOST_DOUBLINGS = 3
 _REST_S = 0.1
 _OPENING_EXPIRY_S = 10.0
-_MOST_UNANSWERED = 1024
+_WINDOW_AFTER_A_REFUSAL = 1024
 
 
 @dataclass(slots=True)
@@ -48,11 +48,15 @@ class _Link:
     leave_at: float = math.inf
     is_of_firm: bool = False
     is_unfit: bool = False
+    is_healthy: bool = False
+    is_reading: bool = False
     deadlines: Deadlines | None = None
     skew_ns: int = 0
     # The last turn that it has been sent.
     sent: int = 0
     unanswered: int = 0
+    # An auction accepts its orders only as it closes, so a fixed limit would also limit each auction.
+    window: float = math.inf
     # Nothing has been refused since the last order that followed none.
     follows: bool = False
     rest_until: float = -math.inf
@@ -106,6 +110,9 @@ class Turns:
             link.began = now
             link.leave_at = now + _FIRST_PATIENCE_S * 2 ** min(self._fruitless_moves, _MOST_DOUBLINGS)
             self._fruitless_moves += 1
+        # A node that is catching up would have a new writer begin at an old block.
+        if not link.is_reading and (self._next_block is not None or link.is_healthy):
+            link.is_reading = True
             return _wire.writer(name, self._firm, self._next_block)
         if self.ended or self._next_block is None or not (link.is_of_firm and link.deadlines):
             return b""
@@ -116,7 +123,7 @@ class Turns:
             frames.append(_wire.publish(id, data, 2**64 - 1, link.follows, False, conditions))
             link.follows, link.unanswered = True, link.unanswered + 1
 
-        while link.unanswered < _MOST_UNANSWERED and now >= link.rest_until:
+        while link.unanswered < link.window and now >= link.rest_until:
             next_turn = max(link.sent, self._settled) + 1
             if self.number is None:
                 if link.follows and now < self._beat_at:
@@ -149,13 +156,16 @@ class Turns:
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
         match message:
-            case _wire.Acknowledgement() | _wire.Refusing(reason=Refusal.OUT_OF_TURN):
+            case _wire.Acknowledgement():
+                link.unanswered, link.window = link.unanswered - 1, link.window + 1
+            case _wire.Refusing(reason=Refusal.OUT_OF_TURN):
                 link.unanswered -= 1
             case _wire.Refusing(id, reason):
                 # The node refuses all that follows it as out of turn.
                 refused = next((number for number, turn in self._turns.items() if turn.id == id), 1)
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
                 link.follows, link.rest_until = False, now + _REST_S
+                link.window = _WINDOW_AFTER_A_REFUSAL
                 link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
             case Part():
                 self._handle_part(now, message)
@@ -169,7 +179,8 @@ class Turns:
                 if self.number is None and not link.is_of_firm:
                     self._end(OTHER_FIRM)
             case Health():
-                link.is_unfit |= message._is_unfit()
+                link.is_healthy = not message._is_unfit()
+                link.is_unfit |= not link.is_healthy
             case Heartbeat(time_ns):
                 link.deadlines = link.deadlines or Deadlines(now, time_ns)
                 link.deadlines.handle_heartbeat(now, time_ns)

@@ -43,7 +43,8 @@ impl Submission {
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
-    /// one only learns its sequence number, provided that it is submitted within 90 s.
+    /// one only learns its sequence number, provided that it is submitted within 90 s. A publisher with several nodes
+    /// never publishes a retry.
     pub fn retry_of(self, id: OrderId) -> Self {
         Self { id, is_retry: true, ..self }
     }
@@ -85,7 +86,7 @@ pub enum PublishError {
     #[error("refused: {0}")]
     Refused(Refusal),
     /// The order was not published, and never will be.
-    #[error("not sent: the node could not be reached")]
+    #[error("not sent: the node could not be reached, or the order went stale first")]
     NotSent,
     /// The order is on the tape, which marks it as void.
     #[error("expired: the tape has it as sequence {sequence}, but too late to count")]

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::deadlines::NodeTime;
 use super::entry::{Entry, State};
 use super::ids::new_id;
-use super::ledger::PATIENT_WINDOW;
+use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
 use crate::node_clock::wall_clock;
 use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
@@ -56,10 +56,13 @@ struct Link {
     leave_at: Option<Instant>,
     is_of_firm: bool,
     is_unfit: bool,
+    is_healthy: bool,
+    is_reading: bool,
     time: NodeTime,
     /// How many of the open turns it has been sent.
     sent: usize,
     unanswered: usize,
+    window: Window,
     /// Nothing has been refused since the last order that followed none.
     follows: bool,
     rest_until: Option<Instant>,
@@ -207,6 +210,7 @@ impl Turns {
         // The node refuses all that follows it as out of turn.
         let refused = self.open.iter().position(|it| it.id == id).unwrap_or(0);
         (self.link.sent, self.link.follows) = (self.link.sent.min(refused), false);
+        self.link.window = Window::NARROW;
         (self.link.rest_until, self.held_by) = (Some(now + REST), Some(reason));
         if !matches!(reason, Refusal::Overloaded | Refusal::OverRate) {
             self.link.is_unfit = true;
@@ -254,17 +258,21 @@ impl Account for Turns {
         mut send: impl FnMut(Request),
     ) -> Option<Instant> {
         if self.link.began.is_none() {
-            send(Request::Writer { name: self.name, from: self.next_block.map(|next| (self.firm, next)) });
             let patience = FIRST_PATIENCE * (1 << self.fruitless_moves.min(MOST_DOUBLINGS));
             (self.link.began, self.link.leave_at) = (Some(now), Some(now + patience));
             self.fruitless_moves += 1;
+        }
+        // A node that is catching up would have a new writer begin at an old block.
+        if !self.link.is_reading && (self.next_block.is_some() || self.link.is_healthy) {
+            self.link.is_reading = true;
+            send(Request::Writer { name: self.name, from: self.next_block.map(|next| (self.firm, next)) });
         }
         let Some(since) = self.next_block.filter(|_| self.link.is_of_firm) else { return self.leave_at() };
         let clock = self.link.time.read(wall, now, &mut send)?;
         if Some(now) < self.link.rest_until {
             return self.link.rest_until;
         }
-        while self.link.unanswered < PATIENT_WINDOW {
+        while self.link.window.has_room(self.link.unanswered) {
             let is_beat = self.beat_at <= Some(now);
             match (self.standing(), self.open.get(self.link.sent)) {
                 (Standing::Ended(_), _) => return None,
@@ -326,11 +334,17 @@ impl Account for Turns {
                 self.link.is_of_firm = false;
                 self.link.is_unfit = true;
             }
-            Message::Accepted { .. } => drop(self.held_by.take_if(|_| self.link.follows)),
+            Message::Accepted { .. } => {
+                self.link.window.widen();
+                self.held_by.take_if(|_| self.link.follows);
+            }
             Message::Refused { id, reason } if reason != Refusal::OutOfTurn => {
                 self.handle_refusal(now, id, reason)
             }
-            Message::Event(Event::Health(health)) if health.is_unfit() => self.link.is_unfit = true,
+            Message::Event(Event::Health(health)) => {
+                self.link.is_healthy = !health.is_unfit();
+                self.link.is_unfit |= health.is_unfit();
+            }
             Message::Tape(TapeMessage::Taping { next }) => self.next_block = Some(next),
             Message::Tape(TapeMessage::Block(ref block)) => self.handle_block(now, block),
             Message::Tape(TapeMessage::TooOld { .. }) => self.give_up(WriterEnd::Lapsed),
