@@ -38,6 +38,8 @@ pub(crate) struct Borrower<S: Suite> {
     /// Only if it trusts the venue's lenders.
     nearest: Option<Nearest>,
     choose_at: Instant,
+    /// Its beats to its own posts watch its way out, so it sounds no lender.
+    is_owner: bool,
     asked: Now,
     ask_at: Instant,
     hail_at: Instant,
@@ -70,6 +72,7 @@ impl<S: Suite> Borrower<S> {
         Self {
             lenders,
             nearest: None,
+            is_owner: false,
             choose_at: Instant::NEVER,
             asked,
             ask_at,
@@ -89,6 +92,7 @@ impl<S: Suite> Borrower<S> {
     }
 
     pub fn set_plan(&mut self, now: Instant, context: &Context, plan: &FleetPlan) {
+        self.is_owner = !plan.posts.is_empty();
         self.nearest = plan.trusts_venue.then(|| self.nearest.take().unwrap_or_default());
         self.choose(now, context);
         if !plan.trusts_venue {
@@ -165,7 +169,7 @@ impl<S: Suite> Borrower<S> {
         let volley = self.soundings.begin(now, self.lenders.len(), &mut self.rng);
         let sounding = |(place, lender): (usize, &Lender<S>)| {
             Some((
-                lender.loan().and(lender.id)?,
+                lender.loan().and(lender.id).filter(|_| !self.is_owner)?,
                 Soundings::probe_id(volley, place),
                 Frame::Sound { volley }.to_bytes(),
             ))
