@@ -60,3 +60,29 @@ The first was found by reading, and its part was not measured alone. The model's
 
 I also tried handing every peer to the posts of a sparse fleet, however far. The search never times such legs, so nothing moved. Had it worked, a peer beside the owner would have been served from
 another continent, and asymmetry costs more than the pulse. So such an owner keeps those peers, and is `degraded`. It cannot borrow instead, since its audience holds only the peers that it serves itself.
+
+## Near lenders
+Five lenders cannot be near everyone. So the roster now names up to 256, and each publisher takes five. These are the detours through the fourth of them, beyond the venue's longest delay, on true delays for 1,000 `clean` members, seed 5001.
+
+| Lenders | The nearest five | The five with the least detour |
+|---|---|---|
+| 30 by lot: a publisher in Melbourne, Tokyo, Marseille | 58, 17, 5 ms | The same |
+| 100 by lot | 48, -3, 3 ms | The same |
+
+On `routed` the second rule saves 6 to 11 ms at p90, among 60. But it needs each lender's word on its own farthest peer, and three traitors would have every publisher choose them. A round trip cannot be made shorter, so the nearest win.
+
+My first test drew 40 lenders by lot among 100 nodes, and failed with 65 ms. No choice could have passed, since its second busiest publisher had no four lenders with a detour under 54 ms. Lenders have to be placed, as posts are.
+The test network now puts them in fives, in the cities nearest to the flow.
+
+With 60 such lenders, 1,000 nodes under `flicker-out` had a settled head start of 310, 300 and 290 us at p99, and added 22, 24 and 18 ms. That was at 22794e89, for 4 s, on seeds 5001 to 5003.
+
+## When lenders are worse than none
+On true `routed` delays, five near lenders with no posts left a head start of 32 to 54 ms, where the publisher alone left 40 to 53. One traitor among them won its friends 6 to 12 ms, and they were then worse than none for 33 to 46% of publishers.
+
+| How a node could know | Catch |
+|---|---|
+| Ask peers how far apart their shares landed | At the median peer the three closest land within 0.2 ms. The first and the last are 2 to 4 ms apart, but one traitor can feign that |
+| Refuse lenders whose detour is over the limit | It trades the readers' fairness for the publisher's delay. Not built |
+| **Its polls prove a spread of over twice the queue's depth** | Built. It needs members that run chrony. The factor was not tuned, and the rule has run only on the line of six nodes |
+
+An owner compares fleets instead. Each lender says how many peers its fleet misses, and the owner borrows only if its own misses more.

@@ -1,6 +1,6 @@
 # 45.1: A sparse fleet stays dense, and makes its far peers late
 
-A developer, a model, found it in the simulator. Its grade is Wrong.
+A developer, a model, found it in the simulator. Its grade is Wrong, and it is fixed.
 
 ## The promise
 
@@ -14,8 +14,10 @@ Among 40 listed `clean` nodes with 4 posts, an owner with 25 of its 39 peers nea
 
 While a fleet searches, a post that has not timed a peer may be near it, so every fleet starts out dense. It then stayed so down to 64%, a margin that is there so that colluders cannot lift the cap.
 
-## The fix, and what is left
+## The fix
 
 That margin now holds only once timings or the roster have shown 80%. A member that the roster puts at a post's site counts however far it seems. The test is `a_fleet_that_seemed_dense_only_while_it_searched_caps_no_long_leg`.
 
-A fleet with a post whose site is not listed keeps the old rule, since it cannot tell far peers from liars. Liars at sites with no post can keep a fleet that is only just dense from becoming so.
+A fleet with a post whose site was not listed kept the old rule at first, and was still 53 ms late. Now a member also counts if another at its site has been timed near a post, and the old rule is gone. The test is `nor_does_such_a_fleet_if_the_roster_lists_none_of_its_posts`.
+
+Any threshold can be straddled: liars at sites of their own can keep a fleet that is only just dense from becoming so.

@@ -26,3 +26,6 @@ Sending whole copies only [was built and measured](../relays.md#direct-against-r
 
 Bytes that come early show that the batch is at most that large. They tell nothing only if as many come whatever is published, and when nothing is. That is 32 KB every 3 ms from each publisher to each peer, or 87 Mbit/s.
 With 4,000 members that may publish, each would have to receive 350 Gbit/s. Padding to a few sizes would blur the size, but would still show who is about to publish a large batch, and was not built.
+
+A borrower's sealed body leaves at once, so near peers see its size up to 150 ms early. Timing the bodies would need their one-way delays, which a borrower lacks. It could safely hold each until a whole round trip before the instant,
+but a peer halfway round would still have it about 75 ms early, by arithmetic. That was not built.

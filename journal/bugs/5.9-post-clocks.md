@@ -36,6 +36,8 @@ I put the cap on every fleet. These figures are simulated, from one run each of 
 | Head start, p99 | 74 ms | 121 ms |
 
 The lie paid less, but whoever sat beside a post then read 47 ms further ahead of the far peers, with no lie at all. So it was undone. `a_sparse_fleet_caps_what_a_false_fact_wins` is expected to fail.
+The liar now wins 15.6 ms in it, which is its whole lie. The smaller figure above was probably owed to [45.1](45.1-sparse-fleet-stays-dense.md), which capped sparse fleets by mistake.
+More vantage points do not help: a false fact adds the same delay to every host's timing, and so does an honest member's long link.
 
-In a dense fleet `dense_credit_us = 0` is the costly cure, and is the owner's to choose. With 100 simulated nodes and 25 posts under `jam-router:lie=30ms`, it took the best colluder's gain from 236 us to 96, and the median head start from 0.9 ms to 1.9.
+A neighbour's queue at a sparse fleet's post [no longer pays](../posts-with-neighbours.md), and nor does a played gateway in a dense fleet with [signed legs](../signed-legs.md). Where sites are not listed, `dense_credit_us = 0` is the costly cure, and is the owner's to choose. With 100 simulated nodes and 25 posts under `jam-router:lie=30ms`, it took the best colluder's gain from 236 us to 96, and the median head start from 0.9 ms to 1.9.
 A leg that shortens is still early, by up to the cap, until the post next times it. A queue in the owner's own uplink was not measured again.
