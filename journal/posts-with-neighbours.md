@@ -33,5 +33,6 @@ A neighbour that is no member is not in the roster. Its queue, or one at a dense
   that took the settled head start at p90 from 1.8 to 30.8 ms on one seed. Its bodies also left no time for a standing queue. Both were mended together, so I do not know their parts.
 - It went back to a post as soon as that was fit, before the peers had heard it. They were 47 ms late. A fleet now ails for 30 s more.
 - An owner with lenders began to sound them. In the lab, one stall of the wires then passed for a queue of 175 ms at every owner. Owners have their beats, and now sound nobody.
+- An owner that borrowed said `fair`, so nobody would have been told to mend the post. It stays `degraded`.
 
 An owner has only four other fleets to turn to. Three shares of four would leave none to spare beside a traitor, so the threshold is now half, rounded up.

@@ -59,7 +59,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                     true => self.way_out.queue > MOST_QUEUE && self.fleet.left_peers > 0,
                     false => self.way_out.is_unfair,
                 },
-            posts_fall_short: !is_borrowing && self.fleet.is_degraded(&self.context),
+            posts_fall_short: (!is_borrowing || self.fleet.has_posts())
+                && self.fleet.is_degraded(&self.context),
         }
     }
 
