@@ -32,6 +32,25 @@ A new archive is the exception. It will never ask for what came before its first
 
 A node's tape gives way to a full disk by dropping its oldest file. Reusing the files as they were would have made an archive do that too, so it opens them in a mode that never deletes.
 
+## The speed of a replay
+
+The goal was a million orders a second through each client. `bench/archive.py` archived 500,000 orders from four uneven publishers at 20,000 a second. These are the ranges of nine replays at each commit, taken in turn on a quiet machine.
+
+| Client | ff3bc6e8, millions a second | 59cf40ad | What changed | CPU for an order after it: client, archive |
+|---|---|---|---|---|
+| Rust | 1.15 to 2.64 | 1.27 to 2.48 | Nothing | 0.2 us, 0.5 us |
+| The command | 0.61 to 0.72 | 1.23 to 1.57 | Plain text skips `escape_ascii`, which was 67% of its profile | 0.8 us, 0.5 us |
+| Python | 0.60 to 0.72 | 0.76 to 0.92 | No call of `__init__` | 1.3 us, 0.5 us |
+| WebSocket, from Python | 0.36 to 0.50 | 0.42 to 0.48 | Nothing | 2.4 us, 1.2 us |
+
+Python misses the goal. We had guessed 1.5 million from the best time of its inner loop alone, which was 0.3 us. One object for each order is the limit, so the next step is a frame that gives a block by columns.
+The WebSocket misses it at both ends, for its JSON.
+
+A tape that was written at 2,000 orders a second has smaller batches, and the archive then spends 1 to 1.5 us on each order, so no client reaches the goal. Those replays were only 30,000 orders long, so their start counts too.
+The reader hashes every batch again after its checksum has passed, which is the first thing to try removing.
+
+A new archive copied and checked the first tape at 1.4 million orders a second.
+
 ## Limits
 
 - Damage is found only when a reader meets it. Reading the tape from its first block checks every file.
