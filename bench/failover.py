@@ -96,7 +96,9 @@ def trial(
             publisher.wait_ready()
     time.sleep(2)
     counts = {b"primary": 0, b"standby": 0}
-    struck_ns, outcome, strike_after = 0, "", options.rate * random.uniform(2, 3)
+    # The fault comes between these two. Times count from the first, and orders from the second.
+    struck_ns = felt_ns = 0
+    outcome, strike_after = "", options.rate * random.uniform(2, 3)
     with (
         ExitStack() as stack,
         evencast.Tape(apis[0 if "spare" in fault else 1]) as tape,
@@ -122,7 +124,7 @@ def trial(
                 if counts == {b"primary": 1, b"standby": 0}:
                     start(stack, [*command, "--standby"], "standby", options.rate)
                 if (
-                    0 < struck_ns < int(submitted_ns)
+                    0 < felt_ns < int(submitted_ns)
                     and not outcome
                     and (label == b"standby" or not dies)
                 ):
@@ -139,6 +141,7 @@ def trial(
                 if dies:
                     primary.kill()
                 strike(blow)
+                felt_ns = time.time_ns()
     if struck_ns and not outcome:
         strike(cure)
     return outcome or f"no failover, with {counts}"

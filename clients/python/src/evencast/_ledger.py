@@ -75,9 +75,9 @@ class Ledger:
             self._node = node
         return self._node == node
 
-    def wants_another_node(self, now: float, is_worth_leaving: bool) -> bool:
+    def must_disconnect(self, is_worth_leaving: bool) -> bool:
         """It leaves a node that is cut off only with no order that the node may have."""
-        return is_worth_leaving and all(order._is_unsent() for order in self.open.values())
+        return self.must_reconnect or (is_worth_leaving and all(it._is_unsent() for it in self.open.values()))
 
     def add(self, order: Pending) -> None:
         if len(order._data) > _wire.MAX_ORDER_BYTES:

@@ -53,6 +53,7 @@ class Publisher:
         self._target = connection.target.rotated()
         connection.send(steady())
         self._link: Connection | Attempt = connection
+        self._spare: Attempt | None = None
         self._venue = connection.welcome.venue
         # With several nodes, a retry may go to another than its first attempt did, so it only asks.
         self._least_retry_age_s = SAFE_RETRY_AGE_S if len(self._target.endpoints()) > 1 else 0.0
@@ -187,6 +188,7 @@ class Publisher:
             for order in self._ledger.open.values():
                 order._finish(OutcomeUnknown(order.id, order._refusal))
             self._turn_away()
+            self._look_ahead(False)
             self._link.close()
             self._ended.release()
 
@@ -205,7 +207,7 @@ class Publisher:
             ledger.add(order)
         if isinstance(link, Attempt):
             self._adopt(link.outcome())
-        elif isinstance(ledger, Ledger) and ledger.must_reconnect:
+        elif isinstance(ledger, Ledger) and ledger.must_disconnect(link.is_worth_leaving()):
             self._disconnect(0)
         else:
             now = time.monotonic()
@@ -214,10 +216,21 @@ class Publisher:
                     self._health = message
                     link.handle_health(message)
                 ledger.handle(now, message)
-            if ledger.wants_another_node(now, link.is_worth_leaving()):
-                self._disconnect(0)
-            else:
-                link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
+            link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
+            if isinstance(ledger, Turns):
+                self._look_ahead(ledger.wants_another_node(now))
+
+    def _look_ahead(self, is_wanted: bool) -> None:
+        """A writer keeps its connection until the next is there, since that node may be the one that hangs."""
+        if not self._spare:
+            self._spare = Attempt(self._target, 0, self._wake) if is_wanted else None
+        elif not is_wanted:
+            self._spare.close()
+            self._spare = None
+        elif isinstance(outcome := self._spare.outcome(), Connection):
+            self._disconnect(0)
+        elif outcome:
+            self._spare = Attempt(self._target, RECONNECT_PAUSE_S, self._wake)
 
     def _adopt(self, outcome: Connection | Exception | None) -> None:
         if outcome is None:
@@ -238,7 +251,8 @@ class Publisher:
         self._link.close()
         self._health = None
         self._ledger.handle_disconnect()
-        self._link = Attempt(self._target, pause_s, self._wake)
+        self._link, self._spare = self._spare or Attempt(self._target, pause_s, self._wake), None
+        self._wake()
 
     def _release_callers(self) -> None:
         is_full = len(self._ledger.open) > _MAX_PENDING_ORDERS

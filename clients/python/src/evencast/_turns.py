@@ -87,7 +87,7 @@ class Turns:
         self._node = node
         return True
 
-    def wants_another_node(self, now: float, is_worth_leaving: bool) -> bool:
+    def wants_another_node(self, now: float) -> bool:
         leave_at = self._link.began + _REST_S if self._link.is_unfit else self._link.leave_at
         return self._has_other_nodes and not self.ended and now >= leave_at
 

@@ -274,7 +274,7 @@ impl Account for Ledger {
     }
 
     /// It leaves a node that is cut off only with no order that the node may have.
-    fn must_reconnect(&self, _: Instant, is_worth_leaving: bool) -> bool {
+    fn must_reconnect(&self, is_worth_leaving: bool) -> bool {
         self.must_reconnect || is_worth_leaving && self.entries.values().all(Entry::is_unsent)
     }
 }

@@ -193,7 +193,14 @@ trait Account: Send + 'static {
 
     fn handle_message(&mut self, now: Instant, message: &Message);
 
-    fn must_reconnect(&self, now: Instant, is_worth_leaving: bool) -> bool;
+    fn must_reconnect(&self, _is_worth_leaving: bool) -> bool {
+        false
+    }
+
+    /// The connection is kept until the next is there, since the next node may be the one that hangs.
+    fn wants_another_node(&self, _now: Instant) -> bool {
+        false
+    }
 
     fn handle_disconnect(&mut self);
 
@@ -219,14 +226,15 @@ impl<A: Account> Submitter<A> {
         let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
         let mut sweeps = interval(SWEEP_PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut is_wanted, mut entries) = (true, Vec::new());
+        let (mut is_wanted, mut is_looking, mut entries) = (true, false, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
             let held_by = self.ledger.held_by();
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
             let (wall, now) = (wall_clock(), Instant::now());
-            if connection.as_ref().is_some_and(|it| self.ledger.must_reconnect(now, it.is_worth_leaving())) {
+            if connection.as_ref().is_some_and(|it| self.ledger.must_reconnect(it.is_worth_leaving())) {
                 self.disconnect(&mut connection);
             }
+            is_looking |= self.ledger.wants_another_node(now);
             let next_send = connection
                 .as_mut()
                 .and_then(|it| self.ledger.send_waiting(wall, now, |request| it.send(&request)));
@@ -243,7 +251,15 @@ impl<A: Account> Submitter<A> {
                         self.disconnect(&mut connection);
                     }
                 }
-                reopened = &mut reopening, if connection.is_none() => {
+                reopened = &mut reopening, if connection.is_none() || is_looking => {
+                    is_looking = false;
+                    if connection.is_some() {
+                        if reopened.is_err() || !self.ledger.wants_another_node(Instant::now()) {
+                            reopening.set(reopen(self.target.clone(), Duration::ZERO));
+                            continue;
+                        }
+                        self.disconnect(&mut connection);
+                    }
                     if let Ok((reached, _)) = &reopened {
                         self.target = reached.target().rotated();
                     }

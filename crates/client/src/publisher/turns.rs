@@ -352,7 +352,7 @@ impl Account for Turns {
         }
     }
 
-    fn must_reconnect(&self, now: Instant, _: bool) -> bool {
+    fn wants_another_node(&self, now: Instant) -> bool {
         self.leave_at().is_some_and(|at| at <= now)
     }
 
