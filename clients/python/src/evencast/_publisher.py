@@ -221,7 +221,7 @@ class Publisher:
                 self._look_ahead(ledger.wants_another_node(now))
 
     def _look_ahead(self, is_wanted: bool) -> None:
-        """A writer keeps its connection until the next is there, since that node may be the one that hangs."""
+        """A writer keeps its connection until the next is there, since that node may be what hangs."""
         if not self._spare:
             self._spare = Attempt(self._target, 0, self._wake) if is_wanted else None
         elif not is_wanted:
