@@ -12,3 +12,5 @@ A writer also takes an id of the caller's, and nothing looks at it. `Writer.publ
 `clients/python/tests/test_open_bugs.py` shows the doubled retry and the doubled id.
 
 **Likely cause.** A node does not remember the ids of writers' orders.
+
+**Fixed.** A node now remembers that a writer has used an id, and refuses a plain order under it as `old_id`, so the retry stays unknown. A writer sends no id of its caller's twice in 300 s, and the command takes no `--id` with `--writer`. A retry at a node that never had the order would still publish it, and two writers do not know each other's ids.

@@ -3,3 +3,5 @@
 A tester, a model, found it at e6427c91 on real daemons, working from the manual. No order is lost.
 
 **How it shows.** List a node and then an archive, as the manual suggests for readers. With `EVENCAST_API`, every client gets that list. All work until the node restarts. Then `Subscriber` and `evencast subscribe` end with `tape_only`. A `Publisher` stays at the archive, and is refused with `read_only` even after the node is back. `clients/python/tests/test_open_bugs.py` shows the publisher.
+
+**Fixed.** Subscribers and publishers now pass over an archive, or leave it after a second if they reach it later.

@@ -7,3 +7,5 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 An open writer whose token is withdrawn gets `NotSent` with the cause, but its `ended` stays `None` after its lease has lapsed.
 
 **Cause, in Python.** The wait in `Writer.__init__` never looks at `turned_away`.
+
+**Fixed.** A writer that every node turns away now ends, with the cause. Only the open Python writer has a test.

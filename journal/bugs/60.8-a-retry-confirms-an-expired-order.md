@@ -10,3 +10,5 @@ evencast publish --retry 7a quote                   # confirmed, and exits with 
 ```
 
 The manual warns of it, but the command's own example of a retry is this one. The node has the first attempt's expiry in its log.
+
+**Fixed.** The node now reads the first attempt's conditions in its log before it confirms any retry.

@@ -8,7 +8,7 @@ from secure import SCOPES, Secure
 from test_other_interfaces import hear
 from websockets.exceptions import InvalidStatus
 
-from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, fetch_batch
+from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, Writer, fetch_batch
 
 
 @pytest.fixture
@@ -79,6 +79,12 @@ def test_a_reload_adds_and_withdraws_tokens_and_leaves_other_clients_alone(node:
         "publish publish",
         "desk read,publish",
     ]
+
+
+def test_a_writer_ends_when_its_token_is_withdrawn(node: Secure) -> None:
+    with Writer("maker", node.endpoint, lease_s=60, **node.as_("publish")) as writer:
+        node.run("token remove publish --config 0.toml")
+        node.reload(lambda: "unauthorized" in (writer.ended or ""))
 
 
 def test_a_certificate_must_be_trusted_and_name_the_host_and_a_reload_renews_it(node: Secure) -> None:

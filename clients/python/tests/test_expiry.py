@@ -81,3 +81,5 @@ def test_an_order_whose_place_is_after_its_expiry_is_void_in_every_interface(slo
         assert publisher.publish(b"fresh", retry_of=receipts[1].id, expires_in_s=0) == numbers[1]
         with pytest.raises(Expired):
             publisher.publish(b"stale", retry_of=receipts[0].id, expires_in_s=600)
+        with pytest.raises(Expired):
+            publisher.publish(b"stale", retry_of=receipts[0].id)

@@ -1,4 +1,4 @@
-"""What is right, where the product is known to be wrong. Each number names a file in journal/bugs."""
+"""Retries, expiries and archives beside writers and several endpoints, against real nodes."""
 
 import signal
 import time
@@ -10,10 +10,6 @@ from venue import PATIENCE_S, spare_address
 from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 ARCHIVE = 9
-
-
-def open_bug(number):
-    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason=f"open bug {number}")
 
 
 def require(holds, otherwise):
@@ -44,7 +40,6 @@ def archive_of(venue, node):
     return address
 
 
-@open_bug("60.1")
 def test_settling_a_writers_unknown_order_does_not_double_it(venue):
     with Writer("maker", venue.unix(0), lease_s=60, silence_limit_s=PATIENCE_S) as writer:
         venue.processes[0].send_signal(signal.SIGSTOP)
@@ -57,7 +52,6 @@ def test_settling_a_writers_unknown_order_does_not_double_it(venue):
     require(times_counted(venue, b"buy") <= 1, "the order counts twice")
 
 
-@open_bug("60.1")
 def test_a_writers_order_under_one_id_counts_once(venue):
     with Writer("maker", venue.unix(0), lease_s=60) as writer:
         writer.publish(b"buy", id=7)
@@ -66,7 +60,6 @@ def test_a_writers_order_under_one_id_counts_once(venue):
     require(times_counted(venue, b"buy") == 1, "the order counts twice")
 
 
-@open_bug("60.2")
 def test_orders_gives_a_confirmed_order_that_its_node_fetched_after_the_expiry(venue):
     venue.kill(3)
     with Publisher(venue.unix(0)) as publisher:
@@ -78,7 +71,6 @@ def test_orders_gives_a_confirmed_order_that_its_node_fetched_after_the_expiry(v
         require(next(subscriber.orders()).data == b"quote", "a confirmed order is skipped")
 
 
-@open_bug("60.4")
 def test_a_reader_leaves_an_archive_that_has_lost_its_source(venue):
     archive = archive_of(venue, 0)
     venue.kill(0)
@@ -90,9 +82,16 @@ def test_a_reader_leaves_an_archive_that_has_lost_its_source(venue):
             require(time.monotonic() < deadline, "it waits at the archive")
 
 
-@open_bug("60.5")
 def test_a_publisher_passes_over_an_archive_among_its_endpoints(venue):
     sequence = None
     with Publisher([archive_of(venue, 0), venue.tcp(1)]) as publisher, suppress(EvencastError):
         sequence = publisher.publish(b"buy")
     require(sequence, "it stays at the archive")
+
+
+def test_a_subscriber_and_the_commands_pass_over_an_archive_too(venue):
+    nodes = f"{archive_of(venue, 0)},{venue.tcp(1)}"
+    with Subscriber(nodes) as subscriber:
+        venue.run(f"publish --api {nodes} buy")
+        assert next(subscriber.orders()).data == b"buy"
+    assert venue.run(f"subscribe --api {nodes} --from beginning --count 1").endswith(" buy")

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use evencast_client::Message;
+use evencast_client::{Message, Terms};
 use evencast_types::{Conditions, OrderId};
 
 use crate::expiries::Expiries;
@@ -19,15 +19,18 @@ pub struct Watermarks {
 pub enum Ending {
     Confirmed,
     ConfirmedOrExpired,
+    /// One of those two, as the log's copy of the first attempt says.
+    AsFirstAttempt,
     /// Nothing. A writer reads its outcomes in the blocks, since another node's copy may be the one that stands.
     InBlocks,
 }
 
 impl Ending {
-    pub fn of(conditions: &Conditions) -> Self {
-        match conditions {
+    pub fn of(terms: &Terms) -> Self {
+        match terms.conditions {
             Conditions { writer: Some(_), .. } => Self::InBlocks,
             Conditions { expires: Some(_), .. } => Self::ConfirmedOrExpired,
+            _ if terms.is_retry => Self::AsFirstAttempt,
             _ => Self::Confirmed,
         }
     }
@@ -70,6 +73,7 @@ impl Acks {
             match ending {
                 Ending::Confirmed => emit(Message::Confirmed { id, sequence }),
                 Ending::ConfirmedOrExpired => self.expiries.add(id, sequence),
+                Ending::AsFirstAttempt => self.expiries.retries.push_back((id, sequence)),
                 Ending::InBlocks => {}
             }
         }

@@ -1,10 +1,13 @@
 //! Finds out whether a connection's final orders have expired, which only their blocks tell.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use evencast_client::Message;
 use evencast_replica::{Entry, ReadError, Reader};
-use evencast_types::{NodeId, OrderId};
+use evencast_types::{NodeId, OrderId, Sequence};
+
+const RETRIES_PER_TURN: usize = 64;
 
 struct Final {
     id: OrderId,
@@ -17,6 +20,8 @@ struct Final {
 /// a late retry.
 #[derive(Default)]
 pub struct Expiries {
+    /// They gave no expiry, but their first attempts may have.
+    pub retries: VecDeque<(OrderId, u64)>,
     /// For the next search.
     later: Vec<Final>,
     /// In sequence.
@@ -30,11 +35,32 @@ pub struct Expiries {
 
 impl Expiries {
     pub fn waiting(&self) -> usize {
-        self.later.len() + self.sought.len()
+        self.retries.len() + self.later.len() + self.sought.len()
     }
 
     pub fn add(&mut self, id: OrderId, sequence: u64) {
         self.later.push(Final { id, sequence, has_expired: None });
+    }
+
+    /// True if there is more to do at once.
+    pub fn sort_retries(
+        &mut self,
+        me: NodeId,
+        log: &evencast_store::Reader,
+        mut emit: impl FnMut(Message),
+    ) -> bool {
+        for _ in 0..RETRIES_PER_TURN {
+            let Some((id, sequence)) = self.retries.pop_front() else { return false };
+            let batch = log.batch_after(me, Sequence(sequence));
+            let mut orders = batch.iter().flatten().flat_map(|it| it.orders());
+            if batch.is_err() || orders.any(|it| it.sequence.0 == sequence && it.conditions.expires.is_some())
+            {
+                self.add(id, sequence);
+            } else {
+                emit(Message::Confirmed { id, sequence });
+            }
+        }
+        true
     }
 
     /// Reads one entry at most. True if there is more to do at once.

@@ -215,6 +215,8 @@ impl Feed {
 pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl Iterator<Item = Order> {
     let Header { publisher, instant, .. } = *batch.header();
     let hash = batch.receipt().hash().into();
+    // When a node that was away got an order says nothing of that order.
+    let judged_at = if arrival == Arrival::Replayed { instant } else { instant.max(arrived) };
     batch.orders().map(move |order| Order {
         publisher,
         sequence: order.sequence.0,
@@ -224,7 +226,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         arrival,
         batch: Some(hash),
         repeat: false,
-        expired: order.conditions.has_expired(instant.max(arrived)),
+        expired: order.conditions.has_expired(judged_at),
         conditions: order.conditions,
         bytes: batch.bytes().slice_ref(order.bytes),
     })

@@ -137,13 +137,14 @@ impl Link {
                 match (outcome, finding) {
                     (Err(Refusal::Expired), Finding::Pending) => Err(Refusal::CatchingUp),
                     (Err(Refusal::Expired), Finding::Published(sequence)) => Ok(sequence.0),
+                    (Err(Refusal::Expired), Finding::Writers) => Err(Refusal::OldId),
                     (outcome, _) => outcome,
                 }
             };
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            self.answers.push(Answer { connection, id, outcome, ending: Ending::of(&terms.conditions) });
+            self.answers.push(Answer { connection, id, outcome, ending: Ending::of(&terms) });
         }
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);

@@ -24,6 +24,8 @@ const BYTES_PER_TURN: usize = 64 * 1024;
 pub enum Finding {
     Pending,
     Published(Sequence),
+    /// A writer has used its id.
+    Writers,
     Absent,
 }
 
@@ -103,11 +105,17 @@ impl OldOrders {
         let read = self.log.read_back(self.me, *end, &mut |batch| {
             // What lies before a gap may have been abandoned in it.
             let stands = || self.log.jump_over(self.me, batch.header().end()).is_none();
-            for order in batch.orders().filter(|it| it.conditions.writer.is_none()) {
-                if let Some(&bytes) =
-                    sought.get(&order.id).filter(|it| **it == blake3::hash(order.bytes) && stands())
+            for order in batch.orders() {
+                let is_writers = order.conditions.writer.is_some();
+                if let Some(&bytes) = sought
+                    .get(&order.id)
+                    .filter(|it| is_writers || **it == blake3::hash(order.bytes) && stands())
                 {
-                    tell(order.id, bytes, Finding::Published(order.sequence));
+                    tell(
+                        order.id,
+                        bytes,
+                        if is_writers { Finding::Writers } else { Finding::Published(order.sequence) },
+                    );
                     sought.remove(&order.id);
                 }
             }

@@ -49,7 +49,7 @@ pub enum Error {
     OtherTape { number: u64 },
     #[error("the node is of a release that has no tape")]
     NoTape,
-    #[error("the node is cut off or catching up")]
+    #[error("the node is cut off, behind or of no use to this client")]
     Unfit,
     #[error(transparent)]
     Writer(#[from] crate::WriterEnd),

@@ -278,8 +278,8 @@ pub struct Health {
 impl Health {
     /// Whether another node would serve better. Load is no reason, since moving would only add to it.
     pub(crate) fn is_unfit(self) -> bool {
-        use Refusal::{Barred, CatchingUp, Disk, Surveying};
-        self.cut_off || matches!(self.refusal, Some(CatchingUp | Surveying | Disk | Barred))
+        use Refusal::{Barred, CatchingUp, Disk, ReadOnly, Surveying};
+        self.cut_off || matches!(self.refusal, Some(CatchingUp | Surveying | Disk | Barred | ReadOnly))
     }
 
     /// How a node starts.

@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::time::Instant;
 
 use crate::node_clock::{NodeClock, SteadyClock};
-use crate::{Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
+use crate::{CloseReason, Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
 
 #[derive(Clone, Debug)]
 pub enum Start {
@@ -38,6 +38,16 @@ impl Subscriber {
     /// Returns once the node has fixed where the subscription starts. Only this first connection is
     /// not retried.
     pub async fn connect(target: Target, start: Start) -> Result<Self, Error> {
+        for rotated in target.rotations() {
+            match Self::connect_once(rotated, start.clone()).await {
+                Err(Error::Closed(CloseReason::TapeOnly)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::Closed(CloseReason::TapeOnly))
+    }
+
+    async fn connect_once(target: Target, start: Start) -> Result<Self, Error> {
         let began = Instant::now();
         let (mut connection, welcome) = Connection::open(&target).await?;
         let greeted = Instant::now();
@@ -130,7 +140,12 @@ impl Subscriber {
             }
         };
         self.reconnect();
-        if error.is_final() { Err(error) } else { Ok(Event::Disconnected { detail: error.to_string() }) }
+        let is_archive = matches!(error, Error::Closed(CloseReason::TapeOnly));
+        if error.is_final() && !(is_archive && self.target.has_others()) {
+            Err(error)
+        } else {
+            Ok(Event::Disconnected { detail: error.to_string() })
+        }
     }
 
     fn reconnect(&mut self) {

@@ -69,7 +69,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     expires_in: Option<Duration>,
     /// Publish as the writer of this name, through any of the firm's nodes. That fences the last one
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["retry", "fail_fast"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["id", "retry", "fail_fast"])]
     writer: Option<WriterName>,
     /// The writer lapses this long after the command has ended or lost its nodes
     #[arg(long, value_name = "SECONDS", value_parser = lease, default_value = "1", requires = "writer")]

@@ -17,7 +17,7 @@ from typing import TypeAlias
 
 from . import _tls, _wire
 from ._errors import Rejected
-from ._events import Health
+from ._events import Health, Refusal
 
 DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
@@ -232,6 +232,18 @@ def connect(target: Target) -> Connection:
         except (OSError, Rejected) as error:
             errors.append(error)
     raise min(errors, key=lambda error: isinstance(error, Rejected))
+
+
+def connect_to_a_node(target: Target) -> Connection:
+    """It passes over archives, which say what they are in their first health."""
+    for _ in target.endpoints()[1:]:
+        connection = connect(target)
+        connection.messages.appendleft(first := connection.receive())
+        if not (isinstance(first, Health) and first.refusal is Refusal.READ_ONLY):
+            return connection
+        connection.close()
+        target = connection.target.rotated()
+    return connect(target)
 
 
 class Attempt:

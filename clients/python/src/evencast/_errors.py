@@ -39,7 +39,10 @@ class Fenced(EvencastError):
 
 
 class OutcomeUnknown(EvencastError):
-    """The order may have been published. Publishing it again with `retry_of=error.id` finds out."""
+    """The order may have been published. Publishing it again with `retry_of=error.id` finds out.
+
+    For a writer's order, look for its id on the tape instead.
+    """
 
     def __init__(self, id: int, last_refusal: Refusal | None) -> None:
         super().__init__(id, last_refusal)

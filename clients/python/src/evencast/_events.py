@@ -153,6 +153,7 @@ class Health:
             Refusal.SURVEYING,
             Refusal.DISK,
             Refusal.BARRED,
+            Refusal.READ_ONLY,
         )
 
 

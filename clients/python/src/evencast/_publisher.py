@@ -15,7 +15,7 @@ from collections import deque
 from contextlib import suppress
 from typing import Self
 
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
 from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import SAFE_RETRY_AGE_S, Ledger
@@ -46,7 +46,7 @@ class Publisher:
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
-        connection = connect(Target(endpoint, credential, silence_limit_s, ca_file))
+        connection = connect_to_a_node(Target(endpoint, credential, silence_limit_s, ca_file))
         self._start(connection, Ledger(connection.welcome.node), _SWEEP_PERIOD_S)
 
     def _start(self, connection: Connection, ledger: Ledger | Turns, tick_s: float) -> None:
@@ -116,7 +116,7 @@ class Publisher:
         `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s.
         `timeout_s` is the wait for the outcome, 60 s at most. The node does not take the order any later.
         With `expires_in_s`, the order is void if its time on the tape is later than that. Allow for the
-        venue's hold. Give a retry an expiry too, or it is not told that the first attempt has expired.
+        venue's hold.
         """
         self._check_process()
         id, timeout_s = _choose_id(id, retry_of), max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))

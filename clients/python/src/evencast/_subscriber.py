@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
 from ._cursor import Cursor
 from ._errors import Rejected
 from ._events import Disconnected, Event, Health, Heartbeat, Order
@@ -42,7 +42,7 @@ class Subscriber:
         self._is_closed = self._is_receiving = self._wants_time = False
         self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()
-        connection = connect(self._target)
+        connection = connect_to_a_node(self._target)
         self._target = connection.target.rotated()
         greeted_ns = time.monotonic_ns()
         early = []
@@ -82,12 +82,10 @@ class Subscriber:
         return self._cursor.save(brief)
 
     def orders(self) -> Iterator[Order]:
-        """The orders that have not expired, each once. This hides abandonments, gaps and all other news."""
+        """The orders alone, each once. This hides abandonments, gaps and all other news."""
         while event := self.receive():
             # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
-            if event.__class__ is Order and not (
-                event.repeat or event.expired or (event.writer and not event.data)
-            ):
+            if event.__class__ is Order and not (event.repeat or (event.writer and not event.data)):
                 yield event
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
@@ -145,6 +143,10 @@ class Subscriber:
                 link.check_fit()
                 link.send()
                 link.read(left_s)
+            except Rejected as error:
+                if not (str(error).endswith("tape_only") and len(self._target.endpoints()) > 1):
+                    raise
+                self._reconnect(RECONNECT_PAUSE_S)
             except OSError as error:
                 # Such as the `TimeoutError` of a signal's handler.
                 if error.errno is None and not isinstance(error, ConnectionError):

@@ -10,10 +10,12 @@ from . import _wire
 from ._blocks import Block, Lacking, Part, TapeStopped, Taping
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import Rejected, TooOld
-from ._events import Disconnected, Health
+from ._events import Disconnected, Heartbeat
 from ._tls import CaFile
 
 _LONGEST_WAIT_S = 0.5
+# Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
+_MOST_IDLE_BEATS = 3
 
 
 class Tape:
@@ -36,6 +38,7 @@ class Tape:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
         self._target = Target(endpoint, credential, silence_limit_s, ca_file)
+        self._idle_beats = 0
         self._parent, self._is_closed = parent, False
         # How many nodes have lacked the next block.
         self._lacks = 0
@@ -99,21 +102,22 @@ class Tape:
         self._link.close()
 
     def _peek(self, link: Connection) -> tuple[Block | TapeStopped | Lacking | None, deque[_wire.Message]]:
-        """The first event that has come whole, and the messages that are then left. Nothing changes."""
+        """The first event that has come whole, and the messages that are then left."""
         left = link.messages.copy()
         parts: list[Part] = []
         while left:
             match left.popleft():
                 case Lacking() as lacking:
                     return lacking, left
-                case Health() as health:
-                    link.handle_health(health)
+                case Heartbeat():
+                    self._idle_beats += 1
                 case TapeStopped() as stopped if not parts:
                     return stopped, left
                 case Part(block, has_more) as part:
                     if block.number != self._next or self._parent not in (None, block.parent):
                         raise Rejected(f"the node's block {self._next} does not follow the one before it")
                     parts.append(part)
+                    self._idle_beats = 0
                     if not has_more:
                         orders = [order for it in parts for order in it.block.orders]
                         lapsed = [lapse for it in parts for lapse in it.block.lapsed]
@@ -135,7 +139,9 @@ class Tape:
     def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
         if isinstance(link, Connection):
             try:
-                link.check_fit()
+                if self._idle_beats > _MOST_IDLE_BEATS and len(self._target.endpoints()) > 1:
+                    self._idle_beats = 0
+                    raise ConnectionError("the node gets no blocks")
                 link.send()
                 link.read(timeout_s)
             except OSError as error:

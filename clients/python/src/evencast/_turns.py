@@ -6,7 +6,7 @@ begins with every turn that the tape has yet to show. The Rust library's `turns.
 """
 
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -14,9 +14,9 @@ from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
 from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines
-from ._errors import EvencastError, Expired, Fenced, Refused
+from ._errors import EvencastError, Expired, Fenced, OutcomeUnknown, Refused
 from ._events import Health, Heartbeat, Refusal
-from ._pending import Pending, State
+from ._pending import ID_TAG, Pending, State
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
 _FENCED = "the writer has been fenced, since its name was opened again"
@@ -28,6 +28,7 @@ _LONGEST_BEAT_S = 1.0
 _FIRST_PATIENCE_S = 2.0
 _MOST_DOUBLINGS = 3
 _REST_S = 0.1
+_IDS_KEPT_S = 300.0
 _OPENING_EXPIRY_S = 10.0
 _WINDOW_AFTER_A_REFUSAL = 1024
 
@@ -81,6 +82,8 @@ class Turns:
         self._turns: dict[int, _OpenTurn] = {}
         self._settled = self._node = self._fruitless_moves = 0
         self._beat_at = -math.inf
+        # When each id that the caller chose was sent.
+        self._chosen_ids: OrderedDict[int, float] = OrderedDict()
         self._link = _Link()
 
     def follow(self, node: int) -> bool:
@@ -98,6 +101,8 @@ class Turns:
             order._finish(order._failure())
         elif order.id in self.open:
             order._finish(Refused(Refusal.ID_REUSED))
+        elif order.id in self._chosen_ids:
+            order._finish(OutcomeUnknown(order.id, None))
         elif self.ended:
             order._finish(Fenced(self.ended))
         else:
@@ -150,6 +155,10 @@ class Turns:
             order._count_sleep(now, wall)
             if order._state is State.WAITING and now < order._stale_at():
                 order._state = State.IN_FLIGHT
+                if order.id % 2**32 != ID_TAG:
+                    self._chosen_ids[order.id] = now
+                    while next(iter(self._chosen_ids.values())) < now - _IDS_KEPT_S:
+                        self._chosen_ids.popitem(last=False)
                 return order
         return None
 
@@ -227,6 +236,11 @@ class Turns:
         self._link = _Link()
 
     def sweep(self, now: float) -> None:
+        if self.turned_away:
+            self._give_up(self.turned_away)
+        self._time_out(now)
+
+    def _time_out(self, now: float) -> None:
         for order in [order for order in self.open.values() if now >= order._give_up_at()]:
             self._finish(order, order._failure(self.turned_away))
         for turn in self._turns.values():
@@ -237,7 +251,7 @@ class Turns:
 
     def _give_up(self, cause: str) -> None:
         """Ends it without the tape's word, so the orders that were sent are unknown."""
-        self.sweep(math.inf)
+        self._time_out(math.inf)
         self._end(cause)
 
     def _end(self, cause: str) -> None:

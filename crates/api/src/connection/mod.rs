@@ -177,6 +177,7 @@ impl Connection {
             self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
             let me = context.welcome.node;
+            has_more |= self.acks.expiries.sort_retries(me, &context.log, |message| self.wire.send(&message));
             has_more |= self.acks.expiries.take_turn(me, &context.tape, |message| self.wire.send(&message));
             if self.is_tape_due()
                 && let Some(tape) = &mut self.tape

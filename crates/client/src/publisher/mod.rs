@@ -93,13 +93,21 @@ impl Publisher {
     }
 
     async fn start(target: Target, mut ledger: impl Account) -> Result<Self, Error> {
-        let (mut connection, welcome) = Connection::open(&target).await?;
-        ledger.follow(welcome.node);
-        let first_health = loop {
-            if let Message::Event(Event::Health(health)) = connection.receive().await? {
-                break health;
+        let (mut next, mut others) = (target.clone(), target.others.iter());
+        let (connection, welcome, first_health) = loop {
+            let (mut connection, welcome) = Connection::open(&next).await?;
+            let first_health = loop {
+                if let Message::Event(Event::Health(health)) = connection.receive().await? {
+                    break health;
+                }
+            };
+            // An archive is passed over.
+            if first_health.refusal != Some(Refusal::ReadOnly) || others.next().is_none() {
+                break (connection, welcome, first_health);
             }
+            next = connection.target().rotated();
         };
+        ledger.follow(welcome.node);
         ledger.handle_message(Instant::now(), &Message::Event(Event::Health(first_health)));
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
@@ -204,6 +212,9 @@ trait Account: Send + 'static {
 
     fn handle_disconnect(&mut self);
 
+    /// No node will serve it, and connecting again would not help.
+    fn handle_turned_away(&mut self) {}
+
     /// Gives up the orders whose time is over.
     fn sweep(&mut self, now: Instant);
 }
@@ -265,6 +276,7 @@ impl<A: Account> Submitter<A> {
                     }
                     let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
                     let reopened = reopened.and_then(|it| is_fit(&it.1).then_some(it).ok_or(Error::Replaced));
+                    if reopened.is_err() { self.ledger.handle_turned_away(); }
                     let why = reopened.as_ref().err().map(Error::to_string);
                     self.turned_away.send_if_modified(|told| std::mem::replace(told, why.clone()) != why);
                     let reopened = reopened.ok().filter(|(_, it)| self.ledger.follow(it.node));

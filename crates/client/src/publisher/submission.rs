@@ -55,8 +55,7 @@ impl Submission {
     }
 
     /// The order is void unless its time on the tape is at most this long after its submission. That must allow for
-    /// the venue's hold. The wait for the outcome is still the timeout's. Give a retry an expiry too, or it is not
-    /// told that the first attempt has expired.
+    /// the venue's hold. The wait for the outcome is still the timeout's.
     pub fn expires_in(self, expiry: Duration) -> Self {
         Self { expiry: Some(expiry.min(Self::MAX_EXPIRY)), ..self }
     }

@@ -15,8 +15,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::deadlines::NodeTime;
+use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, State};
-use super::ids::new_id;
+use super::ids::{new_id, tells_its_age};
 use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
 use crate::node_clock::wall_clock;
@@ -81,6 +82,8 @@ pub struct Turns {
     /// The turns after the last that the tape has shown.
     open: VecDeque<Turn>,
     settled: u64,
+    /// The ids that the caller chose, and that have been sent.
+    chosen_ids: Doubts,
     beat_at: Option<Instant>,
     node: NodeId,
     link: Link,
@@ -109,6 +112,7 @@ impl Turns {
             unsent,
             open,
             settled,
+            chosen_ids: Doubts::default(),
             beat_at,
             node,
             link,
@@ -152,11 +156,20 @@ impl Turns {
         loop {
             let mut entry = self.unsent.pop_front()?;
             entry.count_sleep(wall, now);
-            if now < entry.give_up_at() {
+            let id = entry.submission.id;
+            entry.is_in_doubt = self.chosen_ids.get(id).is_some();
+            if now < entry.give_up_at() && !entry.is_in_doubt {
+                if !tells_its_age(id) {
+                    self.chosen_ids.insert(
+                        now,
+                        id,
+                        Doubt { node: None, connection: 0, checksum: 0, submitted: now },
+                    );
+                }
                 entry.state = State::InFlight;
                 return Some(entry);
             }
-            entry.finish(Err(PublishError::NotSent));
+            entry.fail();
         }
     }
 
@@ -238,6 +251,12 @@ impl Account for Turns {
     fn follow(&mut self, node: NodeId) -> bool {
         self.node = node;
         true
+    }
+
+    fn handle_turned_away(&mut self) {
+        if !matches!(self.standing(), Standing::Ended(_)) {
+            self.give_up(WriterEnd::TurnedAway);
+        }
     }
 
     fn add(&mut self, entry: Entry) {

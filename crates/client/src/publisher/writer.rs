@@ -46,6 +46,8 @@ pub enum WriterEnd {
     TooMany,
     #[error("the writer's nodes are not one firm's; `evencast venue firm` makes them so")]
     OtherFirm,
+    #[error("no node lets the writer in any more; has its credential been withdrawn?")]
+    TurnedAway,
     #[error("a lease is from 0.1 to 60 s")]
     BadLease,
 }

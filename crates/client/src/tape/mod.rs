@@ -9,6 +9,9 @@ use crate::{Connection, Error, Message, Request, Target, Welcome};
 pub use message::{Block, BlockHash, TapeMessage, TapeOrder, Wanted};
 pub use proof::BlockProof;
 
+/// Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
+const MOST_IDLE_BEATS: u32 = 3;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TapeEvent {
     Block(Block),
@@ -33,6 +36,8 @@ pub struct Tape {
     begun: Option<Block>,
     /// How many nodes have lacked that block.
     lacks: usize,
+    /// Heartbeats since this connection's last block.
+    idle_beats: u32,
     state: State,
 }
 
@@ -61,6 +66,7 @@ impl Tape {
             last_hash: None,
             begun: None,
             lacks: 0,
+            idle_beats: 0,
             state: State::Open(connection.into()),
         })
     }
@@ -83,7 +89,9 @@ impl Tape {
     pub async fn next_event(&mut self) -> Result<TapeEvent, Error> {
         let error = loop {
             let outcome = match &mut self.state {
-                State::Open(connection) if connection.is_worth_leaving() => Err(Error::Unfit),
+                State::Open(_) if self.idle_beats > MOST_IDLE_BEATS && self.target.has_others() => {
+                    Err(Error::Unfit)
+                }
                 State::Open(connection) => connection.receive().await.and_then(|it| self.take(it)),
                 State::Reopening(reopening) => reopening.await.and_then(|it| self.resume(it)).map(|()| None),
             };
@@ -93,7 +101,7 @@ impl Tape {
                 Err(error) => break error,
             }
         };
-        self.begun = None;
+        (self.begun, self.idle_beats) = (None, 0);
         self.state = State::Reopening(Box::pin(Connection::reopen(self.target.clone())));
         // Another may be an archive.
         let is_lack = matches!(error, Error::TooOld { .. } | Error::UnreadableBlock { .. });
@@ -123,8 +131,13 @@ impl Tape {
                 return Ok(Some(TapeEvent::Stopped { lag_ms }));
             }
             Message::Invalid { .. } => return Err(Error::NoTape),
+            Message::Event(crate::Event::Heartbeat { .. }) => {
+                self.idle_beats += 1;
+                return Ok(None);
+            }
             _ => return Ok(None),
         };
+        self.idle_beats = 0;
         if block.number != self.next || self.last_hash.is_some_and(|hash| hash != block.parent) {
             return Err(Error::OtherTape { number: self.next });
         }

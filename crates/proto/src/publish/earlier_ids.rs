@@ -16,6 +16,7 @@ pub(super) struct Known {
     /// From then on the id is old.
     pub old_at: Instant,
     pub is_same_order: bool,
+    pub is_writers: bool,
 }
 
 struct Slot {
@@ -69,7 +70,12 @@ impl EarlierIds {
             if slot.key == key {
                 let run = &self.runs[self.runs.partition_point(|run| run.first_slot <= number) - 1];
                 let is_same_order = slot.sum == checksum(order);
-                return Some(Known { sequence: run.sequence(number), old_at: run.old_at, is_same_order });
+                return Some(Known {
+                    sequence: run.sequence(number),
+                    old_at: run.old_at,
+                    is_same_order,
+                    is_writers: false,
+                });
             }
             number = slot.before;
         }

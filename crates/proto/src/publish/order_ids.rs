@@ -14,6 +14,8 @@ pub const ID_MEMORY: Duration = Duration::from_secs(90);
 pub const RETRY_MEMORY: Duration = Duration::from_secs(160);
 /// The last this many are remembered however old they are.
 pub(super) const IDS_KEPT: usize = 4096;
+/// In place of a checksum.
+const OF_A_WRITER: u64 = 0;
 
 /// A tree, since a hash table would stall the node each time that it doubled.
 #[derive(Default)]
@@ -43,7 +45,12 @@ impl OrderIds {
         let Some(&(sequence, sum)) = self.known.get(&id) else { return self.earlier.find(id, order) };
         let age = self.ages.get(self.ages.partition_point(|&(_, earlier, _)| earlier < sequence));
         let old_at = age.map_or(Instant::ZERO, |&(old_at, ..)| old_at);
-        Some(Known { sequence, old_at, is_same_order: sum == checksum(order) })
+        Some(Known {
+            sequence,
+            old_at,
+            is_same_order: sum == checksum(order),
+            is_writers: sum == OF_A_WRITER,
+        })
     }
 
     /// For an order from before this start. No clock says how long the node was down, so an id that is not known to
@@ -61,6 +68,15 @@ impl OrderIds {
     }
 
     pub fn insert(&mut self, now: Instant, id: OrderId, order: &[u8], sequence: Sequence) {
+        self.insert_sum(now, id, checksum(order), sequence);
+    }
+
+    /// A plain order under this id would double the writer's, and only the tape knows what became of that.
+    pub fn insert_writers(&mut self, now: Instant, id: OrderId, sequence: Sequence) {
+        self.insert_sum(now, id, OF_A_WRITER, sequence);
+    }
+
+    fn insert_sum(&mut self, now: Instant, id: OrderId, sum: u64, sequence: Sequence) {
         if self.ages.len() >= IDS_KEPT && now >= self.keeps_earlier_until {
             self.earlier.forget();
         }
@@ -73,13 +89,19 @@ impl OrderIds {
                 self.known.remove(&OrderId(u128::from_le_bytes(old)));
             }
         }
-        self.known.insert(id, (sequence, checksum(order)));
+        self.known.insert(id, (sequence, sum));
         self.ages.push_back((now + ID_MEMORY, sequence, id.0.to_le_bytes()));
     }
 }
 
 fn number_of(known: Known) -> Result<Sequence, Refusal> {
-    if known.is_same_order { Ok(known.sequence) } else { Err(Refusal::IdReused) }
+    if known.is_writers {
+        Err(Refusal::OldId)
+    } else if known.is_same_order {
+        Ok(known.sequence)
+    } else {
+        Err(Refusal::IdReused)
+    }
 }
 
 fn checksum(order: &[u8]) -> u64 {

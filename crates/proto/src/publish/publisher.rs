@@ -337,6 +337,8 @@ impl Publisher {
         self.draft.push_with(id, order, conditions);
         if conditions.writer.is_none() {
             self.ids.insert(now, id, order, sequence);
+        } else {
+            self.ids.insert_writers(now, id, sequence);
         }
         Ok(sequence)
     }
