@@ -5,7 +5,8 @@ import time
 from contextlib import suppress
 
 import pytest
-from venue import PATIENCE_S, spare_address
+from secure import wait_until
+from venue import PATIENCE_S, Venue, spare_address
 
 from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
@@ -96,3 +97,17 @@ def test_a_publisher_passes_over_an_archive_among_its_endpoints(venue):
     with Publisher([archive_of(venue, 0), venue.tcp(1)]) as publisher, suppress(EvencastError):
         sequence = publisher.publish(b"buy")
     require(sequence, "it stays at the archive")
+
+
+@open_bug("60.9")
+def test_a_reader_leaves_a_node_that_was_cut_off_before_it_came():
+    with Venue(5) as venue:
+        venue.run("venue remove node-0")
+        with Publisher(venue.unix(0)) as publisher:
+            wait_until(lambda: publisher.health and publisher.health.cut_off)
+        with Tape(venue.unix(1)) as tape:
+            start = tape.cursor + 4
+        with Tape([venue.tcp(0), venue.tcp(1)], start=start) as tape:
+            deadline = time.monotonic() + 15
+            while not isinstance(tape.receive(1), Block):
+                require(time.monotonic() < deadline, "it waits at the node that is cut off")
