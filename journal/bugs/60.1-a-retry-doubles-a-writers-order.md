@@ -9,7 +9,7 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 
 A writer also takes an id of the caller's, and nothing looks at it. `Writer.publish(b"buy", id=7)` twice counts twice, as does `evencast publish --writer k --id 5a buy` twice. Other bytes under the same id are not refused as `id_reused`.
 
-`clients/python/tests/test_open_bugs.py` shows the doubled retry and the doubled id.
+`clients/python/tests/test_failover_corners.py` shows the doubled retry and the doubled id.
 
 **Likely cause.** A node does not remember the ids of writers' orders.
 
