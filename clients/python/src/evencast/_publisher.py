@@ -15,7 +15,7 @@ from collections import deque
 from contextlib import suppress
 from typing import Self
 
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
 from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import SAFE_RETRY_AGE_S, Ledger
@@ -46,13 +46,14 @@ class Publisher:
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
-        connection = connect(Target(endpoint, credential, silence_limit_s, ca_file))
+        connection = connect_to_a_node(Target(endpoint, credential, silence_limit_s, ca_file))
         self._start(connection, Ledger(connection.welcome.node), _SWEEP_PERIOD_S)
 
     def _start(self, connection: Connection, ledger: Ledger | Turns, tick_s: float) -> None:
         self._target = connection.target.rotated()
         connection.send(steady())
         self._link: Connection | Attempt = connection
+        self._spare: Attempt | None = None
         self._venue = connection.welcome.venue
         # With several nodes, a retry may go to another than its first attempt did, so it only asks.
         self._least_retry_age_s = SAFE_RETRY_AGE_S if len(self._target.endpoints()) > 1 else 0.0
@@ -115,7 +116,7 @@ class Publisher:
         `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s.
         `timeout_s` is the wait for the outcome, 60 s at most. The node does not take the order any later.
         With `expires_in_s`, the order is void if its time on the tape is later than that. Allow for the
-        venue's hold. Give a retry an expiry too, or it is not told that the first attempt has expired.
+        venue's hold.
         """
         self._check_process()
         id, timeout_s = _choose_id(id, retry_of), max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
@@ -187,6 +188,7 @@ class Publisher:
             for order in self._ledger.open.values():
                 order._finish(OutcomeUnknown(order.id, order._refusal))
             self._turn_away()
+            self._look_ahead(False)
             self._link.close()
             self._ended.release()
 
@@ -205,7 +207,7 @@ class Publisher:
             ledger.add(order)
         if isinstance(link, Attempt):
             self._adopt(link.outcome())
-        elif isinstance(ledger, Ledger) and ledger.must_reconnect:
+        elif isinstance(ledger, Ledger) and ledger.must_disconnect(link.is_worth_leaving()):
             self._disconnect(0)
         else:
             now = time.monotonic()
@@ -214,10 +216,21 @@ class Publisher:
                     self._health = message
                     link.handle_health(message)
                 ledger.handle(now, message)
-            if ledger.wants_another_node(now, link.is_worth_leaving()):
-                self._disconnect(0)
-            else:
-                link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
+            link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
+            if isinstance(ledger, Turns):
+                self._look_ahead(ledger.wants_another_node(now))
+
+    def _look_ahead(self, is_wanted: bool) -> None:
+        """A writer keeps its connection until the next is there, since that node may be what hangs."""
+        if not self._spare:
+            self._spare = Attempt(self._target, 0, self._wake) if is_wanted else None
+        elif not is_wanted:
+            self._spare.close()
+            self._spare = None
+        elif isinstance(outcome := self._spare.outcome(), Connection):
+            self._disconnect(0)
+        elif outcome:
+            self._spare = Attempt(self._target, RECONNECT_PAUSE_S, self._wake)
 
     def _adopt(self, outcome: Connection | Exception | None) -> None:
         if outcome is None:
@@ -238,7 +251,8 @@ class Publisher:
         self._link.close()
         self._health = None
         self._ledger.handle_disconnect()
-        self._link = Attempt(self._target, pause_s, self._wake)
+        self._link, self._spare = self._spare or Attempt(self._target, pause_s, self._wake), None
+        self._wake()
 
     def _release_callers(self) -> None:
         is_full = len(self._ledger.open) > _MAX_PENDING_ORDERS
