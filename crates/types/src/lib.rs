@@ -17,7 +17,7 @@ pub use clerks::{Clerk, Committee, ENOUGH_CLERKS, MAX_CLERKS, TapeEnd, TapeRules
 pub use conditions::{Conditions, Void};
 pub use firms::Firms;
 pub use key_span::{Ending, KeyEnd, KeySpan};
-pub use lenders::{LEAST_LENDERS, MOST_LENDERS};
+pub use lenders::{LEAST_LENDERS, MOST_LENDERS, MOST_VENUE_LENDERS};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
 pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use sequence::Sequence;

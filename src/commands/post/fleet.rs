@@ -1,15 +1,16 @@
 //! `evencast posts`.
 
 use std::net::SocketAddrV4;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_config::{
-    NodeConfig, add_post, checked_name, day_of, lend_posts, renew_posts, revoke_post, set_lenders,
-    trust_venue_lenders,
+    NodeConfig, add_posts, checked_name, day_of, lend_posts, read_fleet, read_posts, renew_posts,
+    revoke_post, set_lenders, trust_venue_lenders,
 };
 use evencast_proto::post::{
-    Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
+    CHOSEN_LENDERS, Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
 };
 use evencast_sys::host::clock;
 use evencast_types::{PublicKey, WallTime};
@@ -25,6 +26,7 @@ Examples:
   evencast posts
   evencast posts plan 24
   evencast posts add tokyo 192.0.2.9:7400 KEY
+  evencast posts import fleet.toml
   evencast posts renew
   evencast posts revoke tokyo
   evencast posts lend
@@ -60,6 +62,13 @@ enum Action {
         #[command(flatten)]
         term: Term,
     },
+    /// Add every post of a fleet file that this node does not have yet
+    Import {
+        /// The entries that `evencast post init` wrote, one after another
+        file: PathBuf,
+        #[command(flatten)]
+        term: Term,
+    },
     /// Put off the end of a post's delegation, or of every post's
     Renew {
         name: Option<String>,
@@ -80,11 +89,11 @@ enum Action {
         #[command(flatten)]
         node: ConfigArg,
     },
-    /// Split each key among these members' posts. Most of them together could read early
+    /// Split each key among these members' posts. Half of them together could read early
     Borrow {
         /// Their names in the venue file. With none, this node stops borrowing
         lenders: Vec<String>,
-        /// Trust whichever lenders the roster names, now or later
+        /// Trust whichever lenders the roster names, now or later, and use the nearest five
         #[arg(long, conflicts_with = "lenders")]
         from_venue: bool,
         #[command(flatten)]
@@ -112,9 +121,10 @@ impl Args {
         let file = |node: &ConfigArg| NodeConfig::read(&node.config).map(|config| config.posts_file());
         let done = match self.action {
             Some(Action::Add { name, address, key, term }) => {
-                add_post(&file(&term.node)?, &Delegation { name, key, address, expires: term.end() })?;
+                add_posts(&file(&term.node)?, &[Delegation { name, key, address, expires: term.end() }])?;
                 format!("added, until {}", day_of(term.end()))
             }
+            Some(Action::Import { file: fleet, term }) => import(&fleet, &file(&term.node)?, term.end())?,
             Some(Action::Renew { name, term }) => {
                 renew_posts(&file(&term.node)?, name.as_deref(), term.end())?;
                 format!("renewed, until {} at least", day_of(term.end()))
@@ -146,11 +156,25 @@ impl Args {
         let lines: Vec<_> = error.chain(describe(fleet)).collect();
         print(&if self.json { serde_json::to_string(fleet)? } else { lines.join("\n") })?;
         let is_well = status.posts_error.is_none()
-            && fleet.posts.iter().all(|it| it.standing == Fitness::Fit && it.queue_us == 0)
+            && fleet
+                .posts
+                .iter()
+                .all(|it| it.standing == Fitness::Fit && it.queue_us == 0 && !it.is_set_aside)
             && fleet.lenders.iter().all(|it| it.state != Lending::Withholds)
             && (fleet.lenders.is_empty() || fleet.is_borrowing || fleet.lenders_stand_by);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn import(fleet: &Path, posts_file: &Path, expires: WallTime) -> anyhow::Result<String> {
+    let (old, mut new) = (read_posts(posts_file)?.posts, read_fleet(fleet)?.posts);
+    new.retain(|new| !old.iter().any(|old| (old.key, old.address) == (new.key, new.address)));
+    if new.is_empty() {
+        return Ok("this node has all those posts already".into());
+    }
+    new.iter_mut().for_each(|post| post.expires = expires);
+    add_posts(posts_file, &new)?;
+    Ok(format!("added {}, until {}", counted(new.len(), "post"), day_of(expires)))
 }
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
@@ -172,8 +196,8 @@ fn borrow_from_venue(config: &NodeConfig) -> anyhow::Result<String> {
     anyhow::ensure!(count > 0, "the roster names no lenders; `evencast venue lenders` names them");
     trust_venue_lenders(&config.posts_file())?;
     Ok(format!(
-        "borrowing; any {} of the venue's {count} lenders together could read early",
-        needed_lenders(count)
+        "borrowing from the nearest; any {} of the venue's {count} lenders together could read early",
+        needed_lenders(count.min(CHOSEN_LENDERS))
     ))
 }
 
@@ -194,15 +218,18 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         ));
         let state = if fleet.is_borrowing {
             "splits its keys among them"
+        } else if !fleet.posts.is_empty() {
+            "sends through its own posts, and turns to them when they would do better"
         } else if fleet.lenders_stand_by {
-            "sends by itself, and turns to them when its uplink holds a queue"
+            "sends by itself, and turns to them when a queue in its uplink would do more harm"
         } else {
             "cannot borrow, so it halves its round trips"
         };
         lines.push(format!("\nThis node {state}. Its clock: {}.", fleet.clock));
     } else if fleet.posts.is_empty() {
         lines.push("This node has no posts, so it halves its round trips.".into());
-    } else {
+    }
+    if !fleet.posts.is_empty() {
         let heading =
             ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "HELD", "PEERS", "LONGEST LEG", "EXPIRES"]
                 .map(String::from);
@@ -242,7 +269,7 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
     ];
     let late = late.into_iter().filter(|(peers, _)| *peers > 0);
     lines.extend(late.map(|(peers, why)| format!("Late: {}, since {why}.", counted(peers, "peer"))));
-    if fleet.lenders.is_empty() {
+    if fleet.lenders.is_empty() || !fleet.posts.is_empty() {
         lines.push("`evencast posts plan K` says where the next posts should stand.".into());
     }
     lines
@@ -253,7 +280,9 @@ fn row(post: &PostStatus) -> [String; 9] {
     [
         post.name.clone(),
         post.address.to_string(),
-        if post.joining && post.standing == Fitness::Fit {
+        if let Some(neighbour) = post.neighbour.as_ref().filter(|_| post.is_set_aside) {
+            format!("unused, since {} shares its router", plain(neighbour))
+        } else if post.joining && post.standing == Fitness::Fit {
             "joining".into()
         } else if post.standing == Fitness::Fit && post.queue_us > 0 {
             format!("behind a queue of {}", millis(post.queue_us.into()))

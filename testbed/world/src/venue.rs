@@ -48,15 +48,15 @@ pub struct Venue {
     pub phases: Vec<Phase>,
     /// Each owner's together.
     pub posts: Vec<PostSeat>,
-    /// Those that lend their own hosts, each with the delay to its farthest peer.
-    pub lenders: BTreeMap<NodeId, u64>,
+    /// Those that lend their own hosts, in order of id.
+    pub lenders: Vec<NodeId>,
     pub duration_ns: u64,
     pub seed: u64,
     pub rules: Rules,
     /// Facts that the roster holds in place of the model's, since they have gone stale or were never true.
     pub misstated: Vec<PrefixNote>,
     /// What admission left of each subnet's facts, by its first address.
-    pub(crate) admitted: BTreeMap<Ipv4Addr, PrefixNote>,
+    pub admitted: BTreeMap<Ipv4Addr, PrefixNote>,
     pub(crate) options: RunOptions,
     /// Each attack that the scenario names, and where.
     pub(crate) attacks: Vec<(String, String)>,
@@ -125,7 +125,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
-            lenders: BTreeMap::new(),
+            lenders: Vec::new(),
             duration_ns: nanos(options.seconds),
             seed,
             rules: Rules::default(),
@@ -156,7 +156,7 @@ impl Venue {
             habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
-            lenders: BTreeMap::new(),
+            lenders: Vec::new(),
             seed: options.seed,
             rules: Rules::default(),
             misstated: Vec::new(),
@@ -223,7 +223,7 @@ impl Venue {
         Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
             .with_tape(TapeRules { auction, ..TapeRules::default() })
-            .with_lenders(&self.named_lenders())
+            .with_lenders(&self.lenders)
     }
 
     /// Fails with the scenario's line if `check` refuses an attack that it names.

@@ -1,8 +1,8 @@
-//! Whom a node borrows from, and what it tells a member that would borrow from it.
+//! What a node tells a member that would borrow from it.
 
 use std::time::Duration;
 
-use evencast_types::{NodeId, Now, Roster};
+use evencast_types::{NodeId, Now};
 
 use super::Fleet;
 use super::outpost::Outpost;
@@ -16,16 +16,6 @@ use crate::wire::{Frame, Loan, PostAddress};
 impl<S: Suite> Fleet<S> {
     pub fn lends(&self) -> bool {
         self.plan.lends
-    }
-
-    /// The names of those among whom this node splits its keys.
-    pub fn lenders(&self, roster: &Roster, me: NodeId) -> Vec<String> {
-        if self.has_posts() {
-            return Vec::new();
-        }
-        let of_venue = roster.lenders().iter().filter(|&&id| self.plan.trusts_venue && id != me);
-        let of_venue = of_venue.filter_map(|&id| Some(&roster.member(id)?.name));
-        self.plan.lenders.iter().chain(of_venue).cloned().collect()
     }
 
     /// The owner's own `desk` `needs` so long before a tick.
@@ -48,6 +38,7 @@ impl<S: Suite> Fleet<S> {
             needs_us: micros(needs),
             clock_us: self.clock.state().error_us.unwrap_or(u32::MAX),
             posts_out: self.posts.iter().filter(|post| post.is_out(asked.mono)).count() as u8,
+            missed: if self.has_posts() { self.missed().try_into().unwrap_or(u16::MAX) } else { u16::MAX },
             is_late: is_late || desk.is_late(asked.mono),
             is_crowded: desk.is_crowded(asked.mono)
                 || fit().any(|post| post.pulse.is_some_and(|it| it.is_crowded)),
