@@ -2,7 +2,7 @@
 
 The tape may replace the witnesses only once it has passed `evencast check` under every fault, and a record of 30 minutes by someone who did not write it. A model that wrote none of it made that record.
 
-**The tape did not pass.** The last three records ran for 30 minutes each, with the tape alone deciding. Through 1,073 faults, every node had the same 1,231,270 orders, and each confirmed order was in a block once.
+[The latest records](#the-records-again) are below. **At first the tape did not pass.** Three records of debug builds ran for 30 minutes each, with the tape alone deciding. Through 1,073 faults, every node had the same 1,231,270 orders, and each confirmed order was in a block once.
 But subscribers were twice told to abandon confirmed orders ([49.11](bugs/49.11-restart-abandons-a-leavers-whole-chain.md)), and ten waits for a node's tape were over the limit of 60 s ([49.10](bugs/49.10-new-disk-waits-for-the-whole-tape.md)).
 The earlier runs found 49.1 to 49.9. In them, tapes differed only where there was a single clerk.
 
@@ -14,18 +14,18 @@ The earlier runs found 49.1 to 49.9. In them, tapes differed only where there wa
 - The clerk's file and the tape's are flipped, zeroed, cut, deleted or rolled back, and faults come during a handover.
 - After half of the faults, the next comes before the tape has recovered.
 - The signers restart the tape when `status` asks them to.
-- The judge also checks priority, rosters, that a stop is told, and a last replay at every node. With `final=1`, it excuses nothing for a lost disk, key or seat.
+- The judge also checks priority, rosters, that a stop is told, and a last replay at every node. It now excuses nothing for a lost disk, key or seat.
 
-The judge saw all of 30 planted breaches, with at least one for each promise. These commands repeat the long records. Leave out `final=1` for a build with witnesses.
+The judge saw all of 30 planted breaches, with at least one for each promise. These commands repeat the long records.
 
 ```sh
-long="seconds=1800 tape_wait=60 overlap=0.5 final=1"
+long="seconds=1800 tape_wait=60 overlap=0.5"
 tests/record/load.py evencast A $long seed=49201 nodes=7 rate=200 delay=40 clients=few faults=ALL,TAPE
 tests/record/load.py evencast B $long seed=49202 nodes=4 rate=150 faults=ALL,TAPE
 tests/record/load.py evencast C $long seed=49203 nodes=5 clerks=3 rate=300 mib=16 clients=few faults=ALL,TAPE,clock
 ```
 
-Each may name a lone clerk, and so meet 49.6. `least_clerks=2` leaves that case out. Three venues need about eight cores to themselves.
+Three venues need about eight cores to themselves.
 These runs did not have that: the load on 32 cores was 40 to 340. All but 388d33c0 were debug builds, some from a developer's tree just before the commit that is named.
 
 ## Records with witnesses
@@ -67,6 +67,37 @@ In each of those five long waits, a joiner or a node on another disk had not cau
 | | 49202 | 4 | **1,800** | 288 | 501,141 | 49.11, and five long waits |
 | | 49203 | 5 | **1,800** | 424 | 421,118 | Held. Its tapes wrap, so a new disk has little to fetch |
 
+## The records again
+
+Another model, which had not written the tape either, repeated the three with the same seeds and limits. It also wrote the mends of what they found, so it is not independent of those.
+These were release builds on eight cores, where the earlier ones were debug builds on a crowded machine. So their shorter waits are not all due to the mend of 49.10. Each new set followed a mend, and none was a plain rerun.
+
+| Build | Seed | Seconds | Faults | Confirmed orders | Result |
+|---|---|---|---|---|---|
+| 7db20e07 | 49201 | 451 | | 69,227 | Proof: [55.1](bugs/55.1-proof-is-refused-for-a-block-that-status-counts.md). Then the rig crashed |
+| | 49202 | 198 | | 60,462 | The rig crashed |
+| | 49203 | **1,800** | 527 | 354,553 | 55.1. SaysStopped: [55.2](bugs/55.2-lone-clerk-never-says-that-the-tape-has-stopped.md). A node crashed: [55.3](bugs/55.3-damaged-refills-overflow-the-stack.md) |
+| With first mends of 49.6 and 55.1 | 49201, 49203 | 900 each | | Over 300,000 | The first met another form of 55.1, and both were stopped |
+| | 49202 | **1,800** | 496 | 480,165 | 55.1, 55.2, and TooOld: [55.5](bugs/55.5-a-moment-of-a-full-disk-retires-blocks.md) |
+| 12f818e7 | 49201 | **1,800** | 448 | 291,275 | Proof: [55.6](bugs/55.6-newest-leapt-blocks-come-last.md) |
+| | 49202 | **1,800** | 504 | 488,453 | **Held** |
+| | 49203 | **1,800** | 462 | 343,147 | Proof: [55.4](bugs/55.4-new-disk-gives-up-blocks-that-peers-hold.md) |
+| 1f16ad6d | 49203 | 1,425 | | Over 215,000 | The rig asked for the proof of a retired block. It was judged only for its first 1,000 s |
+| 70690aff | 49201 | **1,800** | | | Proof: [55.8](bugs/55.8-verify-denies-a-block-of-the-last-clerks.md) |
+| | 49202, 49203 | 765 each | 277 | 316,132 | Stopped for the next build. Beside a compiler, two waits took 39 and 47 s |
+
+A record of rival writers, `writers=1 seed=55002 nodes=4 rate=50 clients=few seconds=600`, held Expiry, Turns and Fence at 70690aff. It had 200 faults, 33 writers and 50,045 confirmed orders. Its judge saw four breaches that we planted.
+
+**What changed in the test.** Another model read these changes, and found them as strict but for the first.
+
+- `spoil-tape` took the tape's new folder for its newest segment, and crashed. It now picks only segments and the clerk's log, so nothing damages the tape's small notes.
+- A proof may wait, for as long as the tape may.
+- After a power cut no node had answered yet, so any old block passed for a new one in GoesOn.
+- CutOff went by the last roster, and so made one check in a record. It now makes about 20.
+- The excuses for witnesses are gone. The judges still see all 57 planted breaches.
+
+**What the judge does not cover.** CatchUp, NeverEarly and Surveying are left to `evencast check`. NewHolder is checked for being told once, and not for its place among the orders. Retention is checked by an order's age, and against the peers' logs only with `keeper`.
+
 ## `evencast check`
 
 | Where | Runs | Orders | Lost disks | Breaches |
@@ -91,7 +122,7 @@ The lab ran with rosters and signers, rolling restarts, small logs, relays, post
 
 A second model read those three changes, and accepted them with two doubts. The second also excuses a node that was running, and NoOperator accepts a restart after any removal, however small.
 
-Two faults of the judge remain. It called one `too_old` a breach, though that node's disk had been full, as the manual allows. And `check_tape.py` reads no joiner's subscriber, so only `check.py` saw 49.11 in one of its two records.
+We also blamed the judge for one `too_old` after a full disk, which was 55.5. And `check_tape.py` reads no joiner's subscriber, so only `check.py` saw 49.11 in one of its two records.
 
 ## Not tried
 

@@ -11,3 +11,7 @@ A model found it, with an earlier tester's script. Its grade is Stuck, and it is
 1. The tape could not take a checkpoint on a full disk, so it never passed the batches that the clerk held. It now keeps a spare file of that size.
 2. A clerk that started from such a checkpoint kept those batches until its node stored a further block. It now drops them at its start.
 3. The file shrinks by being written afresh, which needs room. The next draft now keeps 1 MiB.
+
+**Measured.** Before the fix, one run of eight failed, and in three of ten others the file held about 7 MB when the disk filled. After it, 17 of 20 runs passed, on cores that those runs and a build had starved.
+Two of the rest timed out with room on the disk. In the third the burst had taken a minute, the clerk's file held 0.2 MB, and the log alone filled the disk a second time.
+That is a limit of the log: what a node fetches must age 90 s too, so one that has missed more than its disk holds waits twice. No test in the repository shows the fix.

@@ -1,0 +1,56 @@
+# The tape against its targets
+
+Times are from an order's instant until a member has its block, as p50 / p99. Each figure is the worst of its runs.
+
+## Simulated
+
+These are `evencast sim tape --scenario NAME` at 12f818e7, with 31 real clerks among 4,000 modelled members at 20,000 orders/s. The seeds are 5501 to 5503, for 21 s. `hostile` ran on the first two, for 160 s.
+
+| | Target | Measured |
+|---|---|---|
+| `calm` | 550 / 800 ms | 513 / 667 ms |
+| `silent` | 650 / 1,100 ms | 529 / 847 ms |
+| `hostile` | 650 / 3,000 ms | 502 / 1,762 ms |
+| `leader-dies`, the slowest order | 2.5 s | 1.9 s |
+| `quorum-returns`, live again | 6 s | 2.7 s. An earlier build took 6.8 s on one of the seeds 4811 to 4813, which were not run again |
+| What a member needs | 100 KB/s | 52 KB/s |
+| Honest orders that were late; backdaters that won | Under 0.1%; none | None; none of 297,930 |
+
+## Seven real clerks worldwide
+
+These are `bench/tape.py --nodes 7 --rate 2000` at 70690aff. **The machine was busy**, with a load of over 150 on 32 cores.
+
+| Seed | Seconds | At all nodes | At the slowest | Longest | Late |
+|---|---|---|---|---|---|
+| 1 | 36 | 473 / 644 ms | 490 / 669 ms | 728 ms | 0.25% |
+| 5501 | 36 | 553 / 714 ms | 582 / 735 ms | 889 ms | 0.24% |
+| 5502 | 36 | 571 / 731 ms | 582 / 744 ms | 887 ms | 0.06% |
+| 5503 | 36 | 648 / 1,297 ms | 669 / 1,372 ms | 1,752 ms | 25% |
+| 5501 and 5502, with `--kill` | 62 | | 614 / 1,126 ms | 1,303 ms | 7.4% |
+
+So the target of 550 / 800 ms is missed at p50 in three venues of four. A block takes four crossings of the world, from report to proposal to two votes, and 50 ms for its slot and the grace.
+Halving the slot would gain about 12 ms, and double every clerk's votes and syncs. It was not tried.
+
+## 31 real clerks in one city
+
+All daemons shared one quiet machine of 32 cores, at 20,000 orders/s, in three runs of 5 s for each row. Commits 23c785e6 and c6946bf9 have the counters.
+
+| Notices | Network | Late orders | Batches with no notice | Notices that came late |
+|---|---|---|---|---|
+| Given up at a wait of 5 ms | The lab | 0.7%, 12%, 15% | 0.6 to 11% | 0.2 to 1.3% |
+| Always sent | The lab | 0.38%, 0.26%, 0.26% | 0.2% | 0.4 to 0.5% |
+| Given up at a wait of 5 ms | Loopback | 1.9%, 25%, 3.4% | 0.2% | 2 to 17% |
+| Always sent | Loopback | 2.2%, 2.4%, 1.6% | 0.2% | 2.4 to 2.9% |
+
+Openings have no notice, which probably explains the 0.2%. The machine's own host took cores from it during the second and third runs of the old rule, so those rows overstate the gain. With notices always sent, the lab gave 86 / 118 ms.
+Those runs kept their logs in memory. On loopback with one shared disk, 2 to 23% were late with the old rule, and 3 to 17% without.
+
+[The new rule](one-hold.md#the-rule-that-replaced-it) lies between these two, and was not measured there. **The target of 0.1% is missed even when notices are always sent.**
+What is left is mostly notices that take more than their 2 ms of slack. Each core thread waited for a core almost as long as it ran, which a publisher with a host of its own would not.
+Commit 66ae7b02 has three things to try next: more slack, sending notices from the core thread, and cores for the publishers alone. None has been run. More slack would add to a delay that already misses its limit.
+
+**A wrong guess.** I took the lab's one hub for the cause of the lateness, and wrote `--loopback` to show it. Loopback was worse.
+
+## Not measured again
+
+Four real clerks in one city gave 69 / 100 ms and 0.03% late, against 90 / 150. A real clerk took 0.18 of a core, and a member's replica 0.03. Those figures are from before the tape alone decided.
