@@ -5,3 +5,5 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 **How it shows.** Open `Publisher([a, b])`, and drop the UDP of `a`. Submit `buy` at once, with a timeout of 2 s. It ends as unknown, and the publisher moves. Publish `cancel`, which is confirmed, and heal `a`. The tape has `cancel` and then `buy`, and both count. `evencast publish --api a,b,c` did the same under random faults.
 
 With one endpoint, the node's own sequence keeps an unknown order before all later ones.
+
+**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.

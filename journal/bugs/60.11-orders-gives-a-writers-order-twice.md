@@ -5,3 +5,5 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 **How it shows.** Open `Writer("m", [a, b])`, drop the UDP of `a`, publish at once, and heal `a`. `orders()` at a third node gives the order twice. Three runs of random faults, of 70 to 80 s each, doubled 655, 1,095 and 250 orders in this way.
 
 The page on trading admits it. But the promise Once has no such condition, and the changelog does not warn existing subscribers, which meet this as soon as any other member uses a writer. Both copies have one id and one turn, so the libraries could mark the second.
+
+**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.

@@ -14,3 +14,5 @@ publisher.publish(b"two", timeout_s=10)  # NotSent, though `b` is healthy
 The manual says that a client moves when its node is down. A busy publisher always has an order in doubt, and stays until that order's timeout is over, which is 30 s by default.
 
 Once it has moved and `a` is back, `publisher.publish(b"one", retry_of=first.id)` answers unknown at once, without asking `a`. Likewise `evencast publish --api a,b --retry ID` asks only `a`, and answers unknown for an order that `b` has confirmed.
+
+**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.
