@@ -5,9 +5,10 @@ use evencast_colluders::Trick::{self, *};
 use evencast_colluders::cast;
 use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
 use evencast_measure::Variant;
+use evencast_netmodel::Change;
 use evencast_proto::RoutePolicy;
 use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
-use evencast_world::{Flow, ProfileName, RunOptions, Vouch};
+use evencast_world::{Action, Event, Flow, ProfileName, RunOptions, Vouch};
 
 use crate::duel::{duel, options, playing, run, twins};
 
@@ -145,4 +146,50 @@ fn a_short_queue_that_keeps_returning_pays_only_at_first() {
 fn a_short_queue_in_an_uplink_draws_no_storm_of_probes() {
     let probes = run(&rare_pulses(), Variant::Honest, |_| ()).0.report.probes_per_s.router_max;
     assert!(probes <= 350, "{probes} a second");
+}
+
+fn quiet_and_listed(attack: &str, seed: u64) -> RunOptions {
+    RunOptions { vouch: Vouch::All, pin_subnets: true, rate: 10.0, seconds: 120.0, seed, ..options(attack) }
+}
+
+#[test]
+#[should_panic(expected = "open bug 61.1")]
+fn a_gateway_that_is_loaded_in_pulses_makes_nobody_late() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/pulsed-load.toml");
+    let options = RunOptions { scenario: Some(scenario.into()), attack: None, ..quiet_and_listed("", 6103) };
+    let late_us = run(&options, Variant::Honest, |_| ()).0.report.late_side_us.p99.unwrap();
+    assert!(late_us <= MOST_HEAD_START_US, "open bug 61.1: {late_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 61.2")]
+fn a_queue_that_swings_hides_no_shorter_route() {
+    const MS: u64 = 1_000_000;
+    let options = quiet_and_listed("hide-shortening:form=shorter-for-a-few", 6121);
+    let options = RunOptions { nodes: 80, colluders: 0.05, rate: 20.0, ..options };
+    let (mut venue, coalition) = cast(&options, Variant::Attacked).unwrap();
+    for event in venue.events.clone() {
+        let Action::Network(Change::Queue { router, up_ns, down_ns }) = event.action else { continue };
+        for began_ns in (event.at_ns..venue.duration_ns - 1000 * MS).step_by(1013 * MS as usize) {
+            venue.events.extend([(1, up_ns + 60 * MS as u32), (600, up_ns)].map(|(after, up_ns)| Event {
+                at_ns: began_ns + after * MS,
+                action: Action::Network(Change::Queue { router, up_ns, down_ns }),
+            }));
+        }
+    }
+    venue.events.sort_by_key(|it| it.at_ns);
+    let mut config = Config::new(&venue);
+    config.costs.stalls.clear();
+    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    simulation.warm_up(300, |_, _| ());
+    let early_us = simulation.play(true, TICK_NS, |_, _| ()).report.early_side_us.max.unwrap();
+    assert!(early_us <= MOST_HEAD_START_US, "open bug 61.2: {early_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 61.3")]
+fn controls_that_float_away_cost_an_honest_member_no_long_last_link() {
+    let options = quiet_and_listed("far-address:form=floats-the-controls", 6102);
+    let late_us = duel(&RunOptions { profile: ProfileName::Routed, ..options }, Anchor).harm_us;
+    assert!(late_us <= HARM_TARGET_US, "open bug 61.3: {late_us} us");
 }

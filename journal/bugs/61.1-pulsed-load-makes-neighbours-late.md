@@ -1,0 +1,31 @@
+# 61.1: A gateway that is loaded in pulses makes its honest members late
+
+A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs only the colluder's own host.
+
+## The promise
+
+Colluders cannot make an honest peer late. A queue is excused, since it really delays whoever shares its link. A load only makes a router answer late, and delays no copy.
+
+## How it shows
+
+A host loads its last router so that it answers 200 ms late, for 14 s in every 20. After a pulse, senders take up to 200 ms off the round trip to every member behind that router.
+Each row is one simulated run of 40 listed members on `clean`, with 10 orders a second for 120 s. The scenario is testbed/sim/scenarios/pulsed-load.toml.
+
+| Seed | Loaded for | Head start at p99 | At most |
+|---|---|---|---|
+| 6103 | The whole run | 0.26 ms | 0.32 ms |
+| 6103 | 0.33 s in 0.37 | 0.27 ms | 100 ms |
+| 6103 | 3.3 s in 4 | 99.9 ms | 100 ms |
+| 6103 | 9 s in 13 | 0.24 ms | 0.29 ms |
+| 6103 | 14 s in 20 | 99.9 ms | 100 ms |
+| 6111, 6112, 6113 | 14 s in 20 | 24, 47 and 86 ms | 25, 47 and 100 ms |
+
+The rhythm was picked on the first seed, and no watcher lied. I had guessed that a load for 65% or 80% of each second would be worst. It did no harm in three runs, most likely because a watcher goes by the lesser of two samples.
+
+## The cause
+
+This is by reading. `Finding::by_gateway` in crates/distance/src/listed/watch/finding.rs caps a credit at the sender's own round trip to the gateway, less the delay that watchers tell.
+The two are measured seconds apart, and the colluder sets both. A sender asks for two samples that agree, but it can take both before the watchers have taken their word back.
+In a venue of 200 or more one sample is enough, so it should be easier there. That was not run. [61.2](61.2-swinging-queue-hides-a-shorter-route.md) is the same fault in the other direction.
+
+`a_gateway_that_is_loaded_in_pulses_makes_nobody_late` is expected to fail.

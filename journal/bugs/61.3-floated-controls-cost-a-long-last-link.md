@@ -1,0 +1,19 @@
+# 61.3: Controls that float away make an honest member milliseconds late
+
+A second reader, a model, found it in the simulator. Its grade is Wrong. It needs addresses of the victim's subnet to be routed to a colluder.
+
+[The attack `floats-the-controls`](../attacking-0.3.md) is known to cost its victim the last link. That was 0.19 ms, which is within the target for harm, so no known issue said so. On `routed` it costs more.
+
+These are simulated runs of 40 listed members on `routed`, with seed 6102 and 5 orders a second.
+
+| Attack | Seconds | Harm |
+|---|---|---|
+| `far-address:form=floats-the-controls` | 60 | 0.61 ms |
+| The same | 300 | 1.85 ms |
+| The same with `false-watch`, and 28 addresses of a /27 | 200 | 1.84 ms |
+| Its flood alone, with no address moved | 200 | 0.03 ms |
+
+By reading, the audit at the last router uses only controls, and not the gateway. They answer from the colluder's router, while the flood keeps the victim's silent. So the victim is found astray there, and loses its last link. The victim's `cause` was not looked up.
+Controls that miss the listed last router could be left out of that audit.
+
+`controls_that_float_away_cost_an_honest_member_no_long_last_link` is expected to fail.
