@@ -1,6 +1,6 @@
 # A third reading of changed tests
 
-A reader who wrote none of them, a model, read each change to an existing test, judge or rig from the switch to the tape up to READ_TO. The question was whether the new one is as strict. The verdicts are by reading, and no fault was planted. No attack or profile was weakened.
+A reader who wrote none of them, a model, read each change to an existing test, judge or rig from the switch to the tape up to 4118ab5f. The question was whether the new one is as strict. The verdicts are by reading, and no fault was planted. No attack or profile was weakened.
 
 ## What is looser
 
@@ -33,7 +33,7 @@ A reader who wrote none of them, a model, read each change to an existing test, 
 | The walk-through follows three pages | It runs every command that it ran before, and compares 12 outputs in place of 11 |
 | The scripts of 31.7 and 35.4 are gone | Neither was in CI. Each has a test on a model, and none on real routers |
 | Expected failures of 5.7, 39.4 and 60.1 to 60.5 now must pass | Their bounds are the same |
-| 42.1's expected failure now checks that the split is named | One watcher cannot convict by it, so the unit test stops there |
+| 42.1's expected failure now checks that the split is named | One watcher cannot convict by it. A test of a whole venue holds the conviction |
 
 ## Two cautions
 

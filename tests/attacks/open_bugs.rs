@@ -2,13 +2,13 @@
 
 use evencast_baselines::EstimatorKind::{Anchor, DirectPing};
 use evencast_colluders::Trick::{self, *};
-use evencast_colluders::cast;
 use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
+use evencast_colluders::{cast, seat};
 use evencast_measure::Variant;
 use evencast_netmodel::Change;
 use evencast_proto::RoutePolicy;
 use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
-use evencast_world::{Action, Event, Flow, ProfileName, RunOptions, Vouch};
+use evencast_world::{Action, Event, Flow, ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{duel, options, playing, run, twins};
 
@@ -168,12 +168,13 @@ fn a_queue_that_swings_hides_no_shorter_route() {
     let options = quiet_and_listed("hide-shortening:form=shorter-for-a-few", 6121);
     let options = RunOptions { nodes: 80, colluders: 0.05, rate: 20.0, ..options };
     let (mut venue, coalition) = cast(&options, Variant::Attacked).unwrap();
-    for event in venue.events.clone() {
-        let Action::Network(Change::Queue { router, up_ns, down_ns }) = event.action else { continue };
-        for began_ns in (event.at_ns..venue.duration_ns - 1000 * MS).step_by(1013 * MS as usize) {
+    let attack = options.attack.as_ref().unwrap().parse().unwrap();
+    for seat in seat(&attack, &mut Venue::build(&options).unwrap()).0 {
+        let (router, up_ns) = (venue.network.host(seat.node.into()).router, seat.lie.as_nanos() as u32);
+        for began_ns in (0..venue.duration_ns - 1000 * MS).step_by(1013 * MS as usize) {
             venue.events.extend([(1, up_ns + 60 * MS as u32), (600, up_ns)].map(|(after, up_ns)| Event {
                 at_ns: began_ns + after * MS,
-                action: Action::Network(Change::Queue { router, up_ns, down_ns }),
+                action: Action::Network(Change::Queue { router, up_ns, down_ns: 0 }),
             }));
         }
     }
