@@ -3,7 +3,7 @@
 use std::fs;
 
 use evencast_config::{
-    PostConfig, add_post, lend_posts, revoke_post, set_lenders, trust_venue_lenders, write_key,
+    PostConfig, add_posts, lend_posts, revoke_post, set_lenders, trust_venue_lenders, write_key,
 };
 use evencast_netns as sys;
 use evencast_types::NodeId;
@@ -33,11 +33,10 @@ impl Files {
     pub fn write_fleet(&self, venue: &Venue, owner: NodeId) -> anyhow::Result<()> {
         let (plan, file) = (venue.fleet_of(owner, &[]), self.posts(owner));
         if !plan.posts.is_empty() {
-            let [unlisted, dense] = [plan.unlisted_credit, plan.dense_credit].map(|it| it.as_micros());
-            fs::write(
-                &file,
-                format!("version = 1\nunlisted_credit_us = {unlisted}\ndense_credit_us = {dense}\n"),
-            )?;
+            let mut text =
+                format!("version = 1\nunlisted_credit_us = {}\n", plan.unlisted_credit.as_micros());
+            text.extend(plan.dense_credit.map(|it| format!("dense_credit_us = {}\n", it.as_micros())));
+            fs::write(&file, text)?;
         }
         if plan.lends {
             lend_posts(&file, true)?;
@@ -48,7 +47,7 @@ impl Files {
         if !plan.lenders.is_empty() {
             set_lenders(&file, &plan.lenders)?;
         }
-        Ok(plan.posts.iter().try_for_each(|post| add_post(&file, post))?)
+        Ok(add_posts(&file, &plan.posts)?)
     }
 }
 
@@ -61,7 +60,7 @@ impl Lab {
             PostFault::Revoke(true) => revoke_post(&file, &seat.name)?,
             PostFault::Revoke(false) => {
                 let plan = self.venue().fleet_of(seat.owner, &[]);
-                plan.posts.iter().filter(|it| it.name == seat.name).try_for_each(|it| add_post(&file, it))?;
+                add_posts(&file, &Vec::from_iter(plan.posts.into_iter().filter(|it| it.name == seat.name)))?;
             }
             _ if !self.hosted.has(host) => {}
             PostFault::Kill => self.member(host).kill(),

@@ -75,13 +75,17 @@ pub struct RunOptions {
     /// Give each of the five busiest honest publishers up to this many posts, at the sites that `evencast posts plan` would choose
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     pub posts: u8,
+    /// Each fleet first tries this many posts, and gives up those that `evencast posts plan K` names
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=127))]
+    #[serde(default)]
+    pub tried_posts: u8,
     /// Give each fleet a second post at this many of its sites, the largest first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
-    /// Every other honest node splits its keys among those five fleets
+    /// Every other honest node splits its keys among those five fleets. Each owner turns to the other four while its own ails
     #[arg(long, requires = "posts", group = "lending")]
     pub borrow: bool,
-    /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names up to five. Of more, each node takes the five that delay it least
+    /// This many quiet honest nodes each get a router of their own, and lend their hosts. The roster names them, and each node takes the nearest five. If there are more, they go in fives to the cities nearest to the flow
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "borrow", group = "lending")]
     #[serde(default)]
     pub lenders: usize,
@@ -91,7 +95,7 @@ pub struct RunOptions {
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]
     pub unlisted_credit: Option<f64>,
-    /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: 1.5]
+    /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: the signed lengths, or else 1.5]
     #[arg(long, value_name = "MS")]
     pub dense_credit: Option<f64>,
     /// The clocks of posts, owners and borrowers are off by anything up to this, which their time sources admit

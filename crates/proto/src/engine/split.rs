@@ -14,6 +14,9 @@ use crate::publish::burst::Burst;
 use crate::store::Store;
 use crate::wire::{BodyKey, Frame, Loan, MAX_DATAGRAM_BYTES, PostAddress, Shard, Share, Split};
 
+/// An owner turns to its lenders if that spares more than one peer in this many.
+const WORTH_BORROWING: usize = 400;
+
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
         self.borrower.handle_timeout(now, &mut self.context);
@@ -32,14 +35,23 @@ impl<S: Suite, L: Store> Core<S, L> {
         let lateness =
             self.fleet.clock.observe(now).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
         let planner = &mut self.publisher.planner;
-        planner.borrowing = lateness.and_then(|lateness| self.borrower.terms(now, lateness));
+        planner.borrowing = lateness
+            .filter(|_| wants_lenders)
+            .and_then(|lateness| self.borrower.terms(now, lateness, self.way_out.queue));
         planner.clock_lateness = lateness.unwrap_or_default();
     }
 
     /// Lenders with no posts halve round trips as this node would, and the way through them is longer. So they only
-    /// stand by, for when its own way out holds a queue.
+    /// stand by, for when its own way out holds a queue. An owner's lenders stand by for when its own fleet ails.
     pub(super) fn wants_lenders(&self) -> bool {
-        self.borrower.has_lenders() && !(self.borrower.lacks_posts && self.way_out.queue.is_zero())
+        if self.fleet.has_posts() {
+            let would_do_better =
+                |missed| missed + self.context.peer_count() / WORTH_BORROWING < self.fleet.missed();
+            return self.borrower.has_lenders()
+                && self.fleet.is_ailing
+                && self.borrower.missed().is_some_and(would_do_better);
+        }
+        self.borrower.has_lenders() && (!self.borrower.lacks_posts || self.way_out.is_worse_than_halves())
     }
 
     pub(super) fn lends(&self) -> bool {
@@ -86,6 +98,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             sounded,
             self.fleet.has_posts(),
         );
+        self.way_out.observe_spread(now, self.spread());
         (self.fleet.own_queue, self.fleet.own_swing) = (self.way_out.queue, self.way_out.swing);
         self.borrower.set_swing(now, self.way_out.swing);
     }
