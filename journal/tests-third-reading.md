@@ -1,6 +1,6 @@
 # A third reading of changed tests
 
-A reader who wrote none of them, a model, read each change to an existing test, judge or rig from the switch to the tape up to 4118ab5f. The question was whether the new one is as strict. The verdicts are by reading, and no fault was planted. No attack or profile was weakened.
+A reader who wrote none of them, a model, read each change to an existing test, judge or rig from the switch to the tape up to a312024b. The question was whether the new one is as strict. The verdicts are by reading, and no fault was planted. No attack or profile was weakened.
 
 ## What is looser
 
@@ -9,6 +9,8 @@ A reader who wrote none of them, a model, read each change to an existing test, 
 | `eventually` in tests/real_routers counts only the time in which no frame was overdue | One overdue frame stops the count for that turn. On a busy machine the limit of 300 s can thus become the runner's hour, and a test that tries until two peers read together gets more tries |
 | The record's `spoil_tape` picks only segments | It used to take the last file by name, which was `awaited` or `missing` whenever one existed. Hitting the segment is what it was meant to do, but now nothing damages those two files alone |
 | The checker and the lab's traders take any other error of a publisher as `Unknown` | They set no expiry and use no writer, so the new `Expired` or `Fenced` would be a wrong answer. It would pass as one that promises nothing |
+| In a venue that has lenders, a run counts if orders add up to 30 ms | That also covers orders that their publishers sent directly, which were held to 15 ms. No older test rests on it |
+| The test of the venue's lenders expects that any two of four open a batch, in place of three | The promise itself was weakened, on purpose, so that one traitor leaves a share to spare. If 15% collude, they hold two of four seats with a chance of 11%, and three with 1.2% |
 
 ## What is as strict, or stricter
 
@@ -34,6 +36,9 @@ A reader who wrote none of them, a model, read each change to an existing test, 
 | The scripts of 31.7 and 35.4 are gone | Neither was in CI. Each has a test on a model, and none on real routers |
 | Expected failures of 5.7, 39.4 and 60.1 to 60.5 now must pass | Their bounds are the same |
 | 42.1's expected failure now checks that the split is named | One watcher cannot convict by it. A test of a whole venue holds the conviction |
+| The test network seats more than five lenders in the cities with most flow | It used to leave them at their sites. No bound changed, but figures for many lenders now assume good seats |
+
+I missed that the change to `plant_tape.py` left it unable to run. It has since been mended.
 
 ## Two cautions
 
