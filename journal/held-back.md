@@ -1,4 +1,6 @@
-# Three designs that are built, and held back
+# Three designs that were built, and held back
+
+Two have since [landed](#what-became-of-them). The rest of this is as it was written then.
 
 Watchers, one tracker and the switch to the tape were built side by side. Each runs, and each fails a check that it had to pass. We changed no limit to let one in.
 All are in the history of main, by merges that took none of their code. So git will not merge them again. To bring one back, branch from its commit, merge main's later work into that, and take the resulting tree.
@@ -37,3 +39,17 @@ With that mend the watchers passed the 22 real-time trials in three quiet runs. 
 What did land passed the 22 real-time trials, in one quiet run. Commit 6301d42d has a stricter judge for [the long record](tape-record.md), which the switch should use.
 
 The order that is left is this: find why an open venue's pair gains 7 ms, make the long tests quick, land the watchers alone, and then the switch.
+
+## What became of them
+
+Watchers and the switch are on main. [One tracker](one-tracker.md) is still held back, now at 02f53765, which is in main's history in the same way.
+
+| The failure | Its cause |
+|---|---|
+| An open venue's pair gained 7 ms | The liar's credit was the same in both runs. Its sender could not match its own spines, and credited 25 peers nothing, so the honest median moved. Seeds 22 to 24 still give one pair 7 to 23 ms, which was not traced |
+| A listed team gained 56 us | A colluder got five batches by repair from friends whose moves took 100 s to find. They are now found in about 40 s |
+| Two tests of harm failed only after the switch | [Two old faults of the survey](bugs/59.1-hunts-believe-silence-too-soon.md) |
+
+So each test that seemed to fail by luck had found a real fault. We came near to missing the second: a change to the measure excused those reads, and we took it back once the mend proved enough by itself.
+
+The long tests were not made quicker, only split. Running one part at a time was what let an author try a mend in minutes.
