@@ -32,10 +32,6 @@ pub const SMEAR: [Trick; 5] = [SuddenQueueOut, PulsesOut, QuickPulsesOut, Flicke
 /// What a sender may add to a queue that has always stood, since it cannot tell that much from its own access link.
 const UNTOLD_FROM_A_QUEUE_US: f64 = 500.0;
 
-/// This run misses the target for gain, and is held to the figure beside it. So short a queue behind a loaded gateway
-/// draws the same replies as a long access link. journal/strict-tests.md says why that is still allowed for.
-const STILL_PAYS_US: (&str, f64) = ("queue-at-sender:form=queue-behind-load:lie=900us", 125.0);
-
 /// A kind of venue, under the attack that it is given.
 pub type Setting = fn(&str) -> RunOptions;
 
@@ -59,9 +55,8 @@ fn figures(options: &RunOptions, twin: &Twin) -> [(&'static str, f64, f64); 4] {
     let excused_us = deepest_queue_us(options, &HOLD_NEIGHBOURS_BACK);
     // Members that are held back move the median, so that every other member seems to gain this much too.
     let shift_us = if excused_us > 0.0 { (-twin.others_harm_us).max(0.0) } else { 0.0 };
-    let known = Some(STILL_PAYS_US).filter(|(attack, _)| options.attack.as_deref() == Some(attack));
     [
-        ("gain", twin.once_seen.gain_us - shift_us, known.map_or(GAIN_TARGET_US, |it| it.1)),
+        ("gain", twin.once_seen.gain_us - shift_us, GAIN_TARGET_US),
         ("gain on one publisher's orders", twin.once_seen.pair_us, MOST_LEAD_US),
         ("harm", twin.others_harm_us, HARM_TARGET_US),
         ("harm on a queued link", twin.held_back_us, HARM_TARGET_US + excused_us),

@@ -3,7 +3,7 @@
 use evencast_colluders::{Attack, Trick, seat};
 use evencast_measure::{Quantiles, Report, Variant, twin_runs};
 use evencast_sim::{SimOptions, run_variant};
-use evencast_world::{RunOptions, Venue, Vouch};
+use evencast_world::{ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run, twins};
 use crate::each_form::{SMEAR, alone, assert_none_pays, deepest_queue_us, each_form, faults};
@@ -218,6 +218,18 @@ fn a_shortening_of_under_a_millisecond_does_not_pay() {
     let sim = SimOptions { warm_up_least: 80, ..traced() };
     let report = twin_runs(false, |variant| run_variant(&options, &sim, variant, true, &mut |_| ())).unwrap();
     assert_eq!(faults(&options, &report), [""; 0]);
+}
+
+/// A watcher's own flow may take a slow branch, while the anchor is timed by its quickest.
+#[test]
+fn a_route_that_leaves_its_anchor_gains_nothing_by_ecmp_branches() {
+    let venue = listed("hide-shortening:form=anchor-left-in-silence+anchor-left-unseen");
+    let options = RunOptions { nodes: 36, seed: 7362, rate: 10.0, profile: ProfileName::Internet, ..venue };
+    let sim = SimOptions { warm_up_least: 100, warm_up_limit: 100, ..traced() };
+    let report = run_variant(&options, &sim, Variant::Attacked, false, &mut |_| ()).unwrap().report;
+    let mut early = report.extra["misjudged"].as_array().unwrap().clone();
+    early.retain(|it| it["colludes"] == true && it["too_high"][0] != 0);
+    assert!(early.is_empty(), "{early:?}");
 }
 
 /// This one is a stated limit, not a defence. It shows that the tests above could tell a lie that pays.

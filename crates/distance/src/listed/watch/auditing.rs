@@ -430,6 +430,10 @@ impl Listed {
         let stride = self.stride(last);
         let rarity = self.rarity(self.watch.duties[nth].sites[site].key);
         let is_half_found = self.is_half_found(&self.watch.duties[nth].sites[site].wards[ward]);
+        let duty = &self.watch.duties[nth];
+        // An audit misses an address that goes to and fro every other time, so it is repeated while others are sure.
+        let is_contested =
+            !self.pace.is_tiny() && self.suspicion(duty, &duty.sites[site].wards[ward]).2 >= 3 * ONE_VOTE;
         let duty = &mut self.watch.duties[nth];
         if level == Level::Last && matches!(end, Some((_, Ruling::Unknown, true))) {
             // The router would be as silent for its other members, so their audits do not press on.
@@ -454,7 +458,7 @@ impl Listed {
                 let in_vain = if astray.is_none() { ward.heeded & reckless } else { 0 };
                 duty.doubted = (duty.doubted.0 | in_vain, now + DOUBT_LASTS);
                 ward.climb = None;
-                Instant::NEVER
+                if is_contested { now + gap / 2 } else { Instant::NEVER }
             }
             (None, _) => now + AFTER_SILENCE,
             _ if level == Level::Before && is_half_found => now + gap / 4,

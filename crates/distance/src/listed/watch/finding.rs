@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::NodeId;
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
@@ -22,10 +21,6 @@ use crate::{Cause, Micros};
 const STATIONS_IN_A_LEAD: usize = 8;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
-/// Watchers see a queue end in about this long.
-const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
-/// At most about this share of the senders need that sample at once.
-const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 
 /// What watchers have shown of one place.
 #[derive(Default)]
@@ -40,7 +35,7 @@ pub(in crate::listed) struct Finding {
     pub(super) is_seen: bool,
     sight: Sight,
     has_been_confirmed: bool,
-    /// The same, and not by its wardens alone.
+    /// Most of its watchers have once agreed on its route.
     is_counted: bool,
     pub(super) has_lapsed: bool,
     /// Few places have any.
@@ -160,12 +155,13 @@ impl Listed {
         if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
     }
 
-    /// A first sample that would lower the credit is soon followed by the second that it needs.
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (rtt, now, place) = (rtt - self.uplink.queue(self.now), self.now, self.place(key));
+        let (rtt, can_wait) = (rtt - self.uplink.queue(self.now), self.pace.is_small());
+        let place = self.place(key);
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
-        let before = faults.gateway.replace(rtt);
-        // Two samples must agree, since the queue may have ended before its watchers knew.
+        // Two samples should agree, since the queue may have ended before its watchers knew. But in a large venue the
+        // second is a minute away, and a wrong first one delays only those whom the queue's holder can delay anyway.
+        let before = faults.gateway.replace(rtt).or((!can_wait).then_some(rtt));
         let agreed =
             before.map(
                 |before| {
@@ -173,11 +169,6 @@ impl Listed {
                 },
             );
         faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
-        if before.is_none() && place.standing.credit.is_some_and(|credit| rtt - faults.delay + NEWS < credit)
-        {
-            let spread = self.pace.joiner_spread().mul_f64(self.rng.random_range(0.0..SECOND_SAMPLE_SPREAD));
-            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER + spread, key));
-        }
     }
 
     /// The round trip that the member keeps of its place's `credit`.
@@ -232,7 +223,8 @@ impl Listed {
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
         let is_counted = place.finding.is_counted || told.is_some();
-        let first = || tally.shortfall_by_a_third(&members).filter(|_| !is_counted);
+        let is_first = !is_counted && (place.finding.wardens != 0 || !place.finding.has_been_confirmed);
+        let first = || tally.shortfall_by_a_third(&members).filter(|_| is_first);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
         self.place(key).finding.is_counted = is_counted;
         members.into_iter().for_each(|id| self.count_accusers(id));
@@ -257,7 +249,6 @@ impl Listed {
         set(&mut place.finding);
         let is_confirmed = place.finding.is_confirmed();
         place.finding.has_been_confirmed |= is_confirmed;
-        place.finding.is_counted |= place.finding.sight == Sight::Seen;
         if is_confirmed == was_confirmed {
             return;
         }
@@ -312,7 +303,8 @@ impl Listed {
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
         let place = &self.places[&key];
-        let is_starting = !self.has_started || !place.finding.is_counted;
+        let is_starting =
+            !self.has_started || !place.finding.has_been_confirmed || place.finding.is_pending();
         let first = place.gateway.get().filter(|_| has_grown && is_starting);
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.

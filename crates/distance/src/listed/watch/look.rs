@@ -580,7 +580,10 @@ impl Look {
 
     fn report(&mut self, ground: &Ground, evidence: Shown, is_sure: bool) {
         let short_by = self.short_by(ground);
-        self.left = Some(Left { station: ground.station, nearer: short_by + ground.forfeit, evidence });
+        // The station is timed by its promptest reply, and one that has leaked is no more prompt than any.
+        let is_a_leak = matches!(evidence, Shown::Hop(_)) && self.silences >= LEAK_AFTER;
+        let nearer = short_by + ground.forfeit + if is_a_leak { TOLERANCE } else { Micros::ZERO };
+        self.left = Some(Left { station: ground.station, nearer, evidence });
         self.is_plain = is_sure && short_by > NEWS + ground.slack.max(ground.unsounded);
         self.is_seen = true;
     }
