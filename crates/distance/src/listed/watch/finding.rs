@@ -156,7 +156,7 @@ impl Listed {
     }
 
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (rtt, can_wait) = (rtt - self.uplink.queue(self.now), self.pace.is_small());
+        let (rtt, can_wait) = (rtt - self.uplink.standing_queue(), self.pace.is_small());
         let place = self.place(key);
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
         // Two samples should agree, since the queue may have ended before its watchers knew. But in a large venue the

@@ -7,7 +7,7 @@ use evencast_types::{Instant, NodeId};
 /// Probes a second from all of them together. The second is for a tiny venue, whose senders leave more room.
 const CALM_POOLS: [f64; 2] = [30.0, 60.0];
 /// The same once replies have leaked through a flood, which gives the router hundreds of times as much to do.
-const FLOOD_POOLS: [f64; 2] = [210.0, 270.0];
+const FLOOD_POOLS: [f64; 2] = [190.0, 270.0];
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
 const CALM_LEASE: f64 = 1000.0;
 /// It stops the second number of one watcher's once in 20 times. One that cannot hear the others needs the first.
@@ -171,6 +171,6 @@ mod tests {
 
     #[test]
     fn word_of_a_leak_from_a_few_hardly_raises_the_pace_and_the_lease_never_takes_over_a_minute() {
-        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (48, 44), (210, 44), (210, 44)]);
+        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (46, 49), (190, 49), (190, 49)]);
     }
 }

@@ -289,11 +289,7 @@ impl Look {
                 let witness = (Query::closed_port(ground.station, 0), Role::Witness);
                 return [Some((flow.at(first), Role::Press)), Some(witness)];
             }
-            Step::Press if ground.wants_echo && !ground.has_died => (echo, Role::Station),
-            Step::Press if seeks_branches => {
-                self.branches.1 += 1;
-                (probe_of(ground.gateway, false, dice).at(hop), Role::Branch)
-            }
+            Step::Press if seeks_branches => self.try_branch(ground, hop, dice),
             Step::Press => {
                 let is_slow = self.has_lapsed && !ground.is_flooded;
                 self.due = if is_slow { now + LAPSED_GAPS[0] } else { now };
@@ -305,7 +301,16 @@ impl Look {
                 (flow.at(first + dice % (last.hops_past(first) + 1)), Role::Press)
             }
         };
-        [Some(probe), None]
+        // A slow branch can also make another router seem as far as the anchor.
+        let is_other =
+            ground.way.is_none() && self.hop.is_some_and(|way| way.hop != ground.station && !way.is_last);
+        let is_due = has_branches && is_other && probe.1 == Role::Hop && self.branches.1 < OTHER_FLOWS;
+        [Some(probe), is_due.then(|| self.try_branch(ground, hop, dice))]
+    }
+
+    fn try_branch(&mut self, ground: &Ground, hop: Ttl, dice: u8) -> (Query, Role) {
+        self.branches.1 += 1;
+        (probe_of(ground.gateway, false, dice).at(hop), Role::Branch)
     }
 
     /// Whether the route is to be walked again, as the lease lapses and now and then afterwards.
@@ -423,9 +428,9 @@ impl Look {
 
     fn handle_branch(&mut self, ground: &Ground, heard: Option<Heard>) {
         let heard = heard.filter(|it| it.expired() && self.hop.is_some_and(|way| way.hop == it.from));
-        let Some((heard, left)) = heard.zip(self.left) else { return };
+        let Some(heard) = heard else { return };
         self.branches.0.sample(heard.rtt);
-        if !matches!(left.evidence, Shown::Hop(_)) {
+        if let Some(left) = self.left.filter(|it| !matches!(it.evidence, Shown::Hop(_))) {
             self.report(ground, left.evidence, true);
         }
     }

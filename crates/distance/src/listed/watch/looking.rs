@@ -176,12 +176,23 @@ impl Listed {
 
     /// A look may press on for minutes, and a queue at its gateway must be told meanwhile.
     fn glance_past_silence(&mut self, nth: usize) {
-        for Site { key, look, .. } in &mut self.watch.duties[nth].sites {
-            let is_due = look.is_pressing() && self.now >= look.glance_at && look.gateway.get().is_some();
-            if is_due && self.places[key].anchor().is_some() {
-                let query = look.glance(self.now + REST, *key, self.rng.random());
-                let errand = Errand { site: *key, job: Job::Look(Role::Glance) };
-                self.prober.send(self.now, query, PATIENCE, Task::Watch(errand));
+        let (now, Duty { sites, echoes, .. }) = (self.now, &mut self.watch.duties[nth]);
+        for Site { key, look, .. } in sites {
+            let is_due = look.is_pressing() && now >= look.glance_at && look.gateway.get().is_some();
+            let Some(anchor) = is_due.then(|| self.places[key].anchor()).flatten() else { continue };
+            let mut send = |query, role| {
+                self.prober.send(
+                    now,
+                    query,
+                    PATIENCE,
+                    Task::Watch(Errand { site: *key, job: Job::Look(role) }),
+                );
+            };
+            send(look.glance(now + REST, *key, self.rng.random()), Role::Glance);
+            let echoes = echoes.entry(anchor.address).or_default();
+            if now >= echoes.due {
+                echoes.due = now + ECHO_GAP;
+                send(Query::echo(anchor.address).repeated(self.rng.random()), Role::Station);
             }
         }
     }
