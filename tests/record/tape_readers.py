@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 
 from rig import BINARY, WebLink
+from run import OPTIONS
 
 # isort: split
 import evencast
@@ -33,7 +34,20 @@ def note_orders(note, orders):
     return digest
 
 
+def note_writers(note, block):
+    """All that a block says of writers."""
+    orders = [
+        (it.data.decode(), it.void, it.time_ns, it.expires_ns, it.publisher)
+        + ((it.writer.number, it.writer.turn) if hasattr(it.writer, "turn") else (None, it.writer.standby))
+        for it in block.orders
+        if it.writer
+    ]
+    note("writers", block.number, [it.number for it in block.lapsed], orders)
+
+
 def note_block(note, it):
+    if OPTIONS["writers"] == "1":
+        note_writers(note, it)
     orders = [
         (o.publisher, o.sequence, f"{o.id:032x}", mark(o.data), o.instant_ns, o.time_ns, o.late)
         for o in it.orders
@@ -162,7 +176,7 @@ def prove(n, number):
     """The exit code and the output of `verify`, for a proof that node n gives."""
     with open("block.proof", "wb") as file:
         asked = [BINARY, "tape", "--proof", str(number), "--api", f"unix:{n}.sock"]
-        done = subprocess.run(asked, stdout=file, stderr=subprocess.PIPE)
+        done = subprocess.run(["timeout", OPTIONS["tape_wait"], *asked], stdout=file, stderr=subprocess.PIPE)
     if done.returncode == 0:
         done = subprocess.run([BINARY, "verify", "block.proof"], capture_output=True)
     return done.returncode, ((done.stdout or b"") + done.stderr)[:400].decode(errors="replace")

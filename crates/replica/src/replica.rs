@@ -14,9 +14,10 @@ use crate::archive::{Archive, Reader, Resumed};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
-use crate::mender::Mender;
 use crate::note::{Form, Note};
+use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
+use crate::second_copy::SecondCopy;
 use crate::transfer::{Piece, Transfer};
 use crate::{Entry, Outbox};
 
@@ -27,6 +28,8 @@ const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const DISK_REST: Duration = Duration::from_secs(1);
+/// Retired blocks never come back, so none is given up for a disk that is full only for a moment.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
 /// In place of a checkpoint's number: the last that the peer has.
 const LATEST: u64 = u64::MAX;
@@ -77,12 +80,12 @@ pub struct Replica<S> {
     base_committee: u32,
     follower: Follower,
     feeder: Feeder,
+    second_copy: SecondCopy,
     foresight: Foresight,
     foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
     jump: Option<Jump>,
-    mender: Option<Mender>,
-    mended_at: Instant,
+    repairs: Repairs,
     is_caught_up: bool,
     grown_at: Instant,
     is_fed_here: bool,
@@ -92,6 +95,7 @@ pub struct Replica<S> {
     /// Since when the next entry has waited for the stream.
     lacking_since: Option<Instant>,
     rest_until: Instant,
+    full_since: Option<Instant>,
     hold_us: Option<u32>,
     trouble: Option<Trouble>,
     appended: Vec<Arc<Certified>>,
@@ -102,15 +106,19 @@ pub struct Replica<S> {
 impl<S: Suite> Replica<S> {
     pub fn open(
         now: Instant,
+        me: NodeId,
         reader: Reader,
         retention_bytes: u64,
         roster: Arc<Roster>,
         seed: [u8; 32],
     ) -> io::Result<Self> {
+        reader.withhold(0);
         let mut archive = Archive::open(reader, retention_bytes)?;
         let Resumed { ledger, base_committee, hold_us } = archive.resume(&roster)?;
-        Ok(Self {
+        archive.keep_spare(&ledger.encode());
+        let mut replica = Self {
             follower: Follower::new(now, ledger.blocks(), seed),
+            second_copy: SecondCopy::new(me, ledger.blocks()),
             roster,
             ledger,
             archive,
@@ -120,8 +128,7 @@ impl<S: Suite> Replica<S> {
             foreseen: None,
             roll_call: None,
             jump: None,
-            mender: None,
-            mended_at: Instant::ZERO,
+            repairs: Repairs::default(),
             is_caught_up: false,
             grown_at: now,
             is_fed_here: false,
@@ -129,12 +136,15 @@ impl<S: Suite> Replica<S> {
             is_level_with_feed: false,
             lacking_since: None,
             rest_until: now,
+            full_since: None,
             hold_us,
             trouble: None,
             appended: Vec::new(),
             out: Vec::new(),
             suite: std::marker::PhantomData,
-        })
+        };
+        replica.show(now);
+        Ok(replica)
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -196,6 +206,16 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.appended)
     }
 
+    /// Whether blocks are kept from readers only because they are not synced.
+    pub fn awaits_sync(&self) -> bool {
+        self.second_copy.awaits_sync
+    }
+
+    /// Give it the result of each [`Reader::sync`].
+    pub fn handle_synced(&mut self, next: u64) {
+        self.second_copy.synced = self.second_copy.synced.max(next);
+    }
+
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: Note<'_>) {
         let (wanted, out) = (self.ledger.blocks(), &mut self.out);
         let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
@@ -208,13 +228,12 @@ impl<S: Suite> Replica<S> {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
                 match jump {
                     Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
-                    _ if form == Form::Whole && next <= wanted => {
-                        if let Some(mender) = &mut self.mender {
-                            mender.handle_piece(from, piece);
-                        }
-                    }
+                    _ if form == Form::Whole && next <= wanted => self.repairs.handle_piece(from, piece),
                     _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => self.foresight.handle_piece(from, piece),
+                    _ => {
+                        self.repairs.handle_piece(from, piece.clone());
+                        self.foresight.handle_piece(from, piece)
+                    }
                 }
             }
             Note::End { next, will_feed } => {
@@ -223,7 +242,7 @@ impl<S: Suite> Replica<S> {
                 {
                     jump.transfer.ask(now, jump.number, Form::Start, false, out);
                 }
-                self.mender.iter_mut().for_each(|it| it.handle_end(from));
+                self.repairs.handle_end(from);
                 self.foresight.handle_end(now, from, next, out);
                 self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
                 self.follower.handle_end(now, from, next, will_feed, out);
@@ -233,9 +252,7 @@ impl<S: Suite> Replica<S> {
                     self.follower.try_peer(now, peer, out);
                 }
             }
-            Note::TooOld { first } if first <= wanted => {
-                self.mender.iter_mut().for_each(|it| it.handle_too_old(from))
-            }
+            Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from),
             Note::TooOld { first } => {
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
                     jump.number = LATEST;
@@ -246,6 +263,16 @@ impl<S: Suite> Replica<S> {
                     self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
                 }
                 self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
+            }
+            Note::AskSynced => {
+                let (next, awaited) = (self.second_copy.synced, self.archive.reader().awaited());
+                out.push((
+                    from,
+                    Note::Synced { next, awaited: (awaited.start, awaited.end) }.encode().into(),
+                ));
+            }
+            Note::Synced { next, awaited } => {
+                self.second_copy.handle_synced(next.min(wanted), awaited.0..awaited.1)
             }
             Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
         }
@@ -265,7 +292,8 @@ impl<S: Suite> Replica<S> {
         self.call_the_roll(now, stream);
         self.fetch_checkpoint(now);
         // The next reader to meet the damage has it tried again.
-        let _ = self.mend(now);
+        let tape = (&mut self.archive, &self.ledger, &*self.roster);
+        let _ = self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
         self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
         match self.foresight.take::<S>(&self.roster) {
             Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
@@ -273,37 +301,29 @@ impl<S: Suite> Replica<S> {
             }
             end => self.foreseen = end.or(self.foreseen.take()),
         }
+        self.show(now);
         has_more
+    }
+
+    fn show(&mut self, now: Instant) {
+        let tape = (&self.ledger, &*self.roster);
+        self.archive.reader().withhold(self.second_copy.withheld(
+            now,
+            tape,
+            &mut self.follower,
+            &mut self.out,
+        ));
     }
 
     fn leap(&mut self, now: Instant, end: Ledger) {
         let (awaited, next) = (self.archive.reader().awaited(), end.blocks());
         let first = if awaited.is_empty() { self.ledger.blocks() } else { awaited.start };
         self.archive.set_awaited(first..next);
+        self.repairs.wants_newest = true;
         self.skip_to(now, end);
         if self.ledger.blocks() < next {
             self.archive.set_awaited(awaited);
         }
-    }
-
-    fn mend(&mut self, now: Instant) -> io::Result<()> {
-        if let Some(mender) = self.mender.take() {
-            self.mender = mender.advance::<S>(now, &mut self.archive, &self.roster, &mut self.out)?;
-        } else if now >= self.mended_at + DISK_REST
-            && let Some(damaged) = self.archive.take_damaged()
-        {
-            self.mended_at = now;
-            if self.archive.firsts().last() <= Some(&damaged) {
-                self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
-            }
-            self.mender = Mender::begin(&self.archive, damaged, self.follower.sample(OTHERS_CALLED))?;
-        } else if now >= self.mended_at + DISK_REST
-            && let Some(first) = self.archive.reader().awaited().next()
-        {
-            self.mended_at = now;
-            self.mender = Mender::begin(&self.archive, first, self.follower.sample(OTHERS_CALLED))?;
-        }
-        Ok(())
     }
 
     /// Goes on from where this node's own clerk remembers that the tape ended. Nobody has the blocks in between.
@@ -321,6 +341,7 @@ impl<S: Suite> Replica<S> {
         self.base_committee = ledger.tip().committee;
         (self.is_caught_up, self.is_level_with_feed) = (false, false);
         self.has_jumped = true;
+        self.handle_synced(ledger.blocks());
         self.appended.clear();
         self.move_to(now, ledger, None, Duration::ZERO);
     }
@@ -417,11 +438,13 @@ impl<S: Suite> Replica<S> {
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
         (self.ledger, self.grown_at) = (ledger, now);
-        (self.trouble, self.lacking_since, self.jump) = (None, None, None);
+        (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 
     fn fail(&mut self, now: Instant, error: &io::Error) {
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            && now >= *self.full_since.get_or_insert(now) + FULL_PATIENCE
+        {
             let _ = self.archive.make_room();
         }
         (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
