@@ -1,8 +1,9 @@
 //! Every form of `all` against a listed venue. `hide-address` still pays, and one test holds it to that.
 
-use evencast_colluders::{Attack, Trick, seat};
+use evencast_colluders::{Attack, Trick, cast, seat};
 use evencast_measure::{Quantiles, Report, Variant, twin_runs};
-use evencast_sim::{SimOptions, run_variant};
+use evencast_netmodel::{Change, HostId};
+use evencast_sim::{Config, SimOptions, Simulation, StandIn, run_variant};
 use evencast_world::{ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run, twins};
@@ -140,6 +141,30 @@ fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced(part: 
     }
 }
 in_parts!(no_address_that_has_moved_from_the_start_pays_once_senders_have_traced: a b c);
+
+/// To any one watcher this looks like ECMP.
+#[test]
+fn an_address_that_moves_with_half_of_its_controls_is_credited_nothing() {
+    let options = listed("far-address+false-watch:form=floats-with-a-control");
+    let (mut venue, coalition) = cast(&options, Variant::Attacked).unwrap();
+    let (movers, sender) = (venue.colluders(), venue.busiest());
+    for host in movers.iter().map(|&it| HostId::from(it)) {
+        let (subnet, router) = (venue.network.host(host).subnet, venue.network.host(host).router);
+        // It rents the rest of its /28, and takes the even addresses along.
+        for _ in 0..11 {
+            let host = venue.network.rent_in(host, subnet);
+            if venue.network.host(host).address.to_bits().is_multiple_of(2) {
+                venue.network.apply(&Change::MoveAddress { host, router });
+            }
+        }
+    }
+    let config = Config::new(&venue);
+    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    simulation.warm_up_within(TIME_TO_TRACE_S.into()..=TIME_TO_TRACE_S.into(), |_, _| ());
+    let estimator = simulation.core(sender).unwrap().estimator();
+    let credits: Vec<_> = movers.iter().map(|&it| estimator.one_way(it).unwrap()).collect();
+    assert!(credits.iter().all(|it| it.is_zero()), "{credits:?}");
+}
 
 fn head_start_fault(name: &str, head_start_us: Quantiles) -> Option<String> {
     let p99 = head_start_us.p99.unwrap_or(f64::INFINITY);

@@ -195,11 +195,11 @@ impl Tally {
         self.splitters(id, split).count_ones() as usize > (self.watchers.len() / 3).max(2)
     }
 
-    /// The most watchers for whom they are split alike, if chance would seldom make so many.
-    pub fn alike_splitters(&self, id: NodeId) -> Seats {
+    /// Its accusers, and the most watchers for whom its controls are split alike, if chance would seldom make so many.
+    pub fn suspecters(&self, id: NodeId) -> Seats {
         let (splits, _) = self.said(&[id], |word| if let Word::Split(it) = word { Some(it) } else { None });
         let most = splits.into_iter().map(|it| self.splitters(id, it)).max_by_key(|it| it.count_ones());
-        most.filter(|it| it.count_ones() >= 3).unwrap_or(0)
+        most.filter(|it| it.count_ones() >= 3).unwrap_or(0) | self.accusers(id, Parting::AtLastRouter)
     }
 
     pub fn parting(&self, id: NodeId) -> Count<Option<Parting>> {

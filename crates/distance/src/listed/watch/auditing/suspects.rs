@@ -20,7 +20,7 @@ impl Listed {
     /// that it accuses in any lot, so accusing everyone hides nobody.
     pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
         let tally = &self.watch.lots[&duty.lot].tally;
-        let accusers = tally.accusers(ward.id, Parting::AtLastRouter);
+        let accusers = tally.suspecters(ward.id);
         let accusers = tally.watchers.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
         let votes = accusers.map(|it| ONE_VOTE / self.watch.accusations.get(it.0).map_or(1, |&it| it.max(1)));
         (self.is_half_found(ward), ward.is_odd, votes.sum())
@@ -42,7 +42,7 @@ impl Listed {
         let duty = &mut self.watch.duties[nth];
         duty.accusations = Default::default();
         for ward in duty.sites.iter().flat_map(|site| &site.wards).filter(|it| it.astray.is_none()) {
-            let accusers = self.watch.lots[&duty.lot].tally.accusers(ward.id, Parting::AtLastRouter);
+            let accusers = self.watch.lots[&duty.lot].tally.suspecters(ward.id);
             duty.accusations
                 .iter_mut()
                 .zip(0..)
@@ -82,8 +82,7 @@ impl Listed {
         let tally = &self.watch.lots[&duty.lot].tally;
         let own: Seats = self.me.and_then(|me| tally.seat_of(me)).map_or(0, |seat| 1 << seat);
         let ward = &mut duty.sites[site].wards[ward];
-        let accusers = tally.accusers(id, Parting::AtLastRouter) | tally.alike_splitters(id);
-        let fresh = accusers & !own & !duty.doubted.0 & !ward.heeded;
+        let fresh = tally.suspecters(id) & !own & !duty.doubted.0 & !ward.heeded;
         ward.heeded |= fresh;
         if fresh != 0 && ward.due[Level::Upper as usize] != Instant::ZERO {
             ward.suspect();
