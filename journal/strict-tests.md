@@ -25,6 +25,7 @@ The colluder loads that gateway by the depth of its queue, so every reply is the
 
 Two mends were weighed, and neither was built. Crediting nothing when the gateway answers later than 700 us would probably pass this run, but a queue of 400 us would then win about as much. Allowing nothing for access would close the hole,
 but every sender's neighbours would be late by twice its access link in a calm venue, which is about 300 us of a target of 600. Only a vouched length for the access link can close it for nothing. The form is new since 0.2.0, so no earlier assertion was lost.
+[Watchers have since seen the load](landing-the-watchers.md#three-tests-that-turned-on-the-dice), and the run is held to 50 us like the rest.
 
 In an open venue `standing-queue-in` showed 54 us, with a harm of -39 us to the worst-off outsider. The members that are held back move the median, so everybody else seems to gain. For those eight forms the test takes off what even the
 worst-off outsider gains. The gain on one publisher's orders, which 0.2.0 did not test, stays at 500 us.

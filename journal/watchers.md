@@ -1,6 +1,7 @@
 # Watchers: a few members look, and senders only time
 
 [docs/watchers.md](../crates/distance/WATCHERS.md) describes what was built. Figures are simulated, and from one run each unless they say otherwise.
+[Landing the watchers](landing-the-watchers.md) has the later mends and figures.
 
 ## The problem
 Among 4,000 listed nodes under `host-only`, a hidden shorter route still paid 15 ms on over a tenth of orders, 200 s after it began. One router got 16,800 probes a second, and 156,000 under `subnet-moves-home`.
