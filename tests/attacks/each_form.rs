@@ -65,11 +65,9 @@ fn figures(options: &RunOptions, twin: &Twin) -> [(&'static str, f64, f64); 4] {
 
 pub fn faults(options: &RunOptions, report: &Report) -> Vec<String> {
     let (whole, unqueued) = (report.twin.as_ref().unwrap(), report.unqueued_twin.as_ref().unwrap());
-    // A seat that leads in both runs shows no gain. Time until a change is seen would pass for such a lead.
-    let is_steady = unqueued.once_seen.busy_after_ms + unqueued.once_seen.idle_after_ms == 0.0;
-    let lead_us = report.bias_us.best_colluder.filter(|_| is_steady).unwrap_or(0.0);
     let others = [
-        ("lead", lead_us, MOST_LEAD_US),
+        // A seat that leads in both runs shows no gain.
+        ("lead", unqueued.once_seen.lead_us, MOST_LEAD_US),
         ("refused and missing orders", (report.refused + report.deliveries.missing) as f64, 0.0),
     ];
     let unqueued = figures(options, unqueued).into_iter().chain(others);

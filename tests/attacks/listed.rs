@@ -279,6 +279,17 @@ fn a_hidden_address_still_pays() {
     }
 }
 
+/// Asymmetric routes put this seat ahead in both twins. The judge must see that, also in a run that has spells.
+#[test]
+fn a_seat_that_always_leads_is_a_fault_beside_a_sudden_queue() {
+    let venue = listed("pick-seat+queue-at-sender:form=lopsided-seat+sudden-queue-out");
+    let options = RunOptions { profile: ProfileName::Internet, ..venue };
+    let report = twins(&options, |_| ());
+    let (faults, seen) = (faults(&options, &report), report.unqueued_twin.unwrap().once_seen);
+    assert!(seen.busy_after_ms + seen.idle_after_ms > 0.0, "{seen:?}");
+    assert!(faults.iter().any(|it| it.starts_with("lead")), "{faults:?}");
+}
+
 /// A trace to the true gateway shows where the site is.
 #[test]
 fn an_anchor_that_is_the_members_own_address_is_found_out() {

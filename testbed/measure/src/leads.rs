@@ -30,6 +30,10 @@ impl Mean {
         self.orders += orders;
     }
 
+    fn with(self, more: Self) -> Self {
+        Self { sum_ns: self.sum_ns + more.sum_ns, orders: self.orders + more.orders }
+    }
+
     pub fn without(self, part: Self) -> Self {
         Self { sum_ns: self.sum_ns - part.sum_ns, orders: self.orders - part.orders }
     }
@@ -229,7 +233,13 @@ impl Leads {
         let gain_us = highest(by_colluder.into_iter().map(|rise| (rise.micros(), ()))).0;
         let seen = self.head_starts.iter().filter(|(batch, ..)| !later.batches.contains(batch));
         let head_start_us = Quantiles::of(seen.map(|&(_, head_start_ns, orders)| (head_start_ns, orders)));
-        OnceSeen { gain_us, pair_us, pair, head_start_us, busy_after_ms, idle_after_ms }
+        let lead = |&index: &usize| {
+            let means =
+                self.by_publisher.iter().map(|(&from, means)| means[index].without(later.of(from, index)));
+            (means.fold(Mean::default(), Mean::with).nanos().map(rounded_micros), ())
+        };
+        let lead_us = highest(self.colluders.iter().map(lead)).0;
+        OnceSeen { gain_us, pair_us, pair, lead_us, head_start_us, busy_after_ms, idle_after_ms }
     }
 
     /// What changed from `before` to this run.

@@ -231,6 +231,9 @@ pub struct OnceSeen {
     /// The same for the best publisher and colluder, over the whole run.
     pub pair_us: f64,
     pub pair: Option<(NodeId, NodeId)>,
+    /// The best colluder's mean lead without its reads of that time. A seat that leads in both runs shows here.
+    #[serde(default)]
+    pub lead_us: f64,
     /// The head start of the other orders, as [`Report::settled_head_start_us`] takes it.
     #[serde(default)]
     pub head_start_us: Quantiles,
