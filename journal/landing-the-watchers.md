@@ -23,6 +23,8 @@ Any change to the watchers draws other random numbers, and three tests then fail
 | A lead of 475 to 519 us in five builds, where 500 are allowed | Five orders are already booked when `queue-that-turns` turns, and are 30 ms early. Their spell lasts 0 ms, so the run passes for steady, and jitter decides how many reads their sum is divided by | No sender can avoid those five |
 
 Three rehearsed venues of under 40 members also failed with audits aside, and passed without them. They also passed with another change undone instead, so that may be luck. Such a venue is short of errors, so it sets no audit aside.
+A later draw of one of them left a member 30 ms late, 13 s after a cut. Its watcher was walking up from the cut, at one error a second. It now tries the anchor's depth first.
+And a sender took the longest queue that it *remembered* off a delayed gateway's round trip, which counted one detour twice. It now takes only a standing one.
 
 ## The cold start
 It had not grown worse since the first build, as was thought. It turns on the seed: `fair` allows a fifth of the peers to be unconfirmed, and on seed 4302 floods hid 24%.

@@ -62,6 +62,7 @@ impl Walk {
         let downwards = || first.to(self.arrives.map_or(self.start, |arrives| arrives - 1)).rfind(is_new);
         match self.deepest {
             _ if self.tried == 0 => Some(self.start),
+            Some(way) if self.start > way.depth && is_new(&self.start) => Some(self.start),
             Some(way) => upwards(way.depth),
             None if self.reach > Ttl::ZERO => upwards(self.start).or_else(downwards),
             None => downwards(),

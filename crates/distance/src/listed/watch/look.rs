@@ -456,7 +456,9 @@ impl Look {
 
     /// One probe at a depth that was known has ended. Unless it shows what it should, a walk goes on from there.
     fn handle_hop(&mut self, now: Instant, ground: &Ground, query: Query, heard: Option<Heard>) {
-        let mut walk = self.start_walk(ground, Some(query.ttl));
+        // If the gateway was silent too, a cut may have ended, and one probe at the station's depth would show that.
+        let has_parted = self.left.is_some_and(|it| it.evidence == Shown::Parted) && self.arrives.is_none();
+        let mut walk = self.start_walk(ground, Some(query.ttl).max(ground.depth.filter(|_| has_parted)));
         walk.handle(query.ttl, heard);
         if let Some(way) = walk.deepest {
             self.meet(way);
