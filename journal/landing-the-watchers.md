@@ -20,7 +20,7 @@ Any change to the watchers draws other random numbers, and three tests then fail
 |---|---|---|
 | A gain of 56 to 68 us under fifteen forms | The *honest* twin was late. A cap lay right at the tolerance of 200 us, so jitter tossed half of the senders' credits by that much | A cap counts by degrees from 200 to 400 us, and the test passes |
 | `queue-behind-load` gained 131 us, where an exception allowed 125 | A loaded gateway passes for a long access link. But no outsider's probe crosses that link, and watchers already tell of a gateway's delay | A sender whose gateway is delayed credits no access link. The gain is 36 us, and the exception is gone. Subtracting an estimate of the load gave only 111 us |
-| A lead of 475 to 519 us in five builds, where 500 are allowed | Five orders are already booked when `queue-that-turns` turns, and are 30 ms early. Their spell lasts 0 ms, so the run passes for steady, and jitter decides how many reads their sum is divided by | No sender can avoid those five |
+| A lead of 475 to 519 us in five builds, where 500 are allowed | Five orders are already booked when `queue-that-turns` turns, and are 30 ms early. Their spell lasts 0 ms, so the run passes for steady, and jitter decides how many reads their sum is divided by | No sender can avoid those five, so the check was wrong. Its replacement leaves out the reads inside spells, and holds in every run. A second reader, a model, found it as strict |
 
 Three rehearsed venues of under 40 members also failed with audits aside, and passed without them. They also passed with another change undone instead, so that may be luck. Such a venue is short of errors, so it sets no audit aside.
 A later draw of one of them left a member 30 ms late, 13 s after a cut. Its watcher was walking up from the cut, at one error a second. It now tries the anchor's depth first.
