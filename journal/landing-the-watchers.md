@@ -40,7 +40,8 @@ On seed 4302, 250 peers were unconfirmed at 50 s before, and 197 with wardens. T
 A lot also reaches the pace of a flood sooner the more sites it has. Those two were measured only together, below.
 
 **A pressing look told of no delay.** It asked neither the anchor nor the gateway again, so `shorter-for-a-few` still had 20 ms from 39 of 85 senders at 62 s. It now asks both. My first try put the echo in the lot's budget, which stretched the leases of lots that share one.
-At 4,000 nodes, 5 of 85 senders then still gave 89 ms at 120 s. By reading, they waited for a second sample of the gateway, so a large venue now goes by the first.
+At 4,000 nodes, 5 of 85 senders then still gave 89 ms at 120 s. By reading, they waited for a second sample of the gateway, so in a large venue a node that is starting goes by the first.
+I first let every node do that, since a queue's holder can delay its neighbours anyway. A reader, a model, showed that pulses of *load* make them late through this very rule, even with two samples.
 
 ## Half of the controls
 | Option for [42.1](bugs/42.1-half-the-controls-move-along.md) | Outcome |

@@ -155,12 +155,17 @@ impl Listed {
         if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
     }
 
+    fn is_starting_at(&self, key: Key) -> bool {
+        let finding = &self.places[&key].finding;
+        !self.has_started || !finding.has_been_confirmed || finding.is_pending()
+    }
+
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (rtt, can_wait) = (rtt - self.uplink.standing_queue(), self.pace.is_small());
-        let place = self.place(key);
+        let can_wait = self.pace.is_small() || !self.is_starting_at(key);
+        let (rtt, place) = (rtt - self.uplink.standing_queue(), self.place(key));
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
         // Two samples should agree, since the queue may have ended before its watchers knew. But in a large venue the
-        // second is a minute away, and a wrong first one delays only those whom the queue's holder can delay anyway.
+        // second is a minute away, and a node that is starting would say `fair` before it.
         let before = faults.gateway.replace(rtt).or((!can_wait).then_some(rtt));
         let agreed =
             before.map(
@@ -302,10 +307,7 @@ impl Listed {
             self.hasten_gateway(key, self.pace.urgent_spread());
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
-        let place = &self.places[&key];
-        let is_starting =
-            !self.has_started || !place.finding.has_been_confirmed || place.finding.is_pending();
-        let first = place.gateway.get().filter(|_| has_grown && is_starting);
+        let first = self.places[&key].gateway.get().filter(|_| has_grown && self.is_starting_at(key));
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
         told.into_iter().for_each(|it| {
