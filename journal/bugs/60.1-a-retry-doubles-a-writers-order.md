@@ -9,6 +9,8 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 
 A writer also takes an id of the caller's, and nothing looks at it. `Writer.publish(b"buy", id=7)` twice counts twice, as does `evencast publish --writer k --id 5a buy` twice. Other bytes under the same id are not refused as `id_reused`.
 
-`clients/python/tests/test_open_bugs.py` shows the doubled retry and the doubled id.
+`clients/python/tests/test_failover_corners.py` shows the doubled retry and the doubled id.
 
 **Likely cause.** A node does not remember the ids of writers' orders.
+
+**Fixed.** A node now remembers that a writer has used an id, and refuses a plain order under it as `old_id`, so the retry stays unknown. A writer sends no id of its caller's twice in 300 s, and the command takes no `--id` with `--writer`. A retry at a node that never had the order would still publish it, and two writers do not know each other's ids.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use evencast_types::{NodeId, PrefixNote};
+use evencast_types::{NodeId, PrefixNote, Roster};
 use serde::{Deserialize, Serialize};
 
 /// How far apart two sites are is judged from this many of the hosts that are nearest to one of them.
@@ -22,6 +22,15 @@ const NO_POST_US: u32 = 200_000;
 /// A site goes by its outermost listed router. Subnets that share it are served alike from outside.
 pub fn site_name(note: &PrefixNote) -> Option<Ipv4Addr> {
     note.anchors.last().map(|anchor| anchor.address).or(note.last_router).or(note.gateway)
+}
+
+/// The members that the roster puts behind the same last router as `address`.
+pub fn neighbours(roster: &Roster, address: Ipv4Addr) -> impl Iterator<Item = NodeId> {
+    let own = roster.site_at(address).filter(|own| own.gateway.is_some());
+    let is_shared = |(own, site): (&PrefixNote, &PrefixNote)| {
+        own.prefix == site.prefix || (own.last_router.is_some() && own.last_router == site.last_router)
+    };
+    roster.ids().iter().copied().filter(move |&id| own.zip(roster.site(id)).is_some_and(is_shared))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +48,8 @@ pub struct SiteReport {
     /// One member's name for each site.
     pub names: Vec<String>,
     pub posts: usize,
+    /// In the order of each site's legs.
+    pub post_names: Vec<String>,
     /// The sites at which the roster lists those posts.
     pub taken: Vec<Ipv4Addr>,
     /// The longest leg that the fleet credits once it is dense.
@@ -143,7 +154,6 @@ impl<'a> Siting<'a> {
         let mut steps = Vec::new();
         while steps.len() < count {
             let gain = |guesses: &[u32]| -> u64 {
-                let square = |us: u32| u64::from(us).pow(2);
                 self.legs()
                     .map(|(site, us, members)| (square(us) - square(us.min(guesses[site]))) * members as u64)
                     .sum()
@@ -174,6 +184,31 @@ impl<'a> Siting<'a> {
     }
 }
 
+/// The posts to give up so that `kept` are left, by their places in the fleet, each with how the rest would serve. Unlike a
+/// plan this needs no guess, so a fleet does best if it tries more posts than it keeps.
+pub fn surplus(sites: &[Site], kept: usize, credit_us: u32) -> Vec<(usize, Reach)> {
+    let (mut sites, mut given_up) = (sites.to_vec(), Vec::new());
+    let mut hosts = Vec::from_iter(1..sites.first().map_or(0, |site| site.legs_us.len()));
+    while hosts.len() > kept {
+        let mut losses = vec![0; hosts.len()];
+        for site in &sites {
+            let legs =
+                hosts.iter().enumerate().filter_map(|(place, &host)| Some((site.legs_us[host]?, place)));
+            let Some((best_us, best)) = legs.clone().min() else { continue };
+            let next_us = legs.filter(|it| it.1 != best).map(|it| it.0).min().unwrap_or(NO_POST_US);
+            losses[best] += square(next_us).saturating_sub(square(best_us)) * site.members.len() as u64;
+        }
+        let host = hosts.remove((0..hosts.len()).min_by_key(|&place| losses[place]).expect("some are left"));
+        sites.iter_mut().for_each(|site| site.legs_us[host] = site.legs_us[host].map(|_| NO_POST_US));
+        given_up.push((host - 1, Siting::new(&sites, credit_us).reach()));
+    }
+    given_up
+}
+
+fn square(us: u32) -> u64 {
+    u64::from(us).pow(2)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -201,6 +236,18 @@ mod tests {
         assert_eq!(siting.reach(), Reach { late_members: 18, p99_leg_us: 100_300 });
         let late: Vec<_> = siting.plan(4, |_| false).iter().map(|step| step.reach.late_members).collect();
         assert_eq!(late, [15, 10, 1, 0]);
+    }
+
+    #[test]
+    fn of_two_posts_that_stand_in_for_each_other_only_one_is_given_up() {
+        // The posts stand at the first four sites, and one of them has not timed the rest.
+        let site = |(place, &(ms, count)): (usize, &(u32, u16))| {
+            let leg = |post: usize| (post != 3 || place == 3).then(|| SITES[post].0.abs_diff(ms) * 1000);
+            let legs_us = [None].into_iter().chain((0..4).map(leg)).collect();
+            Site { router: Ipv4Addr::from(ms), members: (0..count).map(NodeId).collect(), legs_us }
+        };
+        let given_up = surplus(&Vec::from_iter(SITES.iter().enumerate().map(site)), 2, 1500);
+        assert!(given_up.iter().map(|(post, reach)| (*post, reach.late_members)).eq([(2, 4), (3, 9)]));
     }
 
     #[test]

@@ -21,14 +21,33 @@ impl<S: Suite> Fleet<S> {
     /// A post that is out is no fault while a spare stands beside it.
     pub(super) fn finds_fault(&self, now: Instant) -> bool {
         let has_spare = |out: &Outpost<S>| {
-            let fit = self.posts.iter().filter(|post| post.standing == Fitness::Fit);
+            let fit =
+                self.posts.iter().filter(|it| it.standing == Fitness::Fit && !it.is_set_aside(self.is_dense));
             fit.filter_map(|post| self.geometry.between_us(post.number, out.number)).any(|us| us <= METRO_US)
         };
         let is_at_fault = |post: &Outpost<S>| match post.serves() {
-            true => post.has_loose_clock() || post.queue().is_some() || post.sends_late(),
-            false => post.is_out(now) && !has_spare(post),
+            true => post.is_impaired() || post.sends_late(),
+            false => (post.is_out(now) || post.is_set_aside(self.is_dense)) && !has_spare(post),
         };
         self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
+    }
+
+    /// Some host cannot do its part. The owner sees that by itself, so no member can feign it. A post that only sends late
+    /// does not count: its batches may have come late, and only further batches can clear it.
+    pub(super) fn finds_ailment(&self) -> bool {
+        let ails =
+            |post: &Outpost<S>| !post.is_joining && (post.standing != Fitness::Fit || post.is_impaired());
+        is_many(self.left_peers, self.wards.len()) || self.posts.iter().any(ails)
+    }
+
+    /// How many peers it does not serve on time over a short leg. Those that may only be hiding count while it ails.
+    pub fn missed(&self) -> usize {
+        let late = |causes: &[Lateness]| causes.iter().map(|&cause| self.late[cause as usize]).sum::<usize>();
+        let far = late(&[Lateness::Far, Lateness::Lopsided, Lateness::Unlisted]).max(self.far_peers);
+        let slow = self.posts.iter().filter(|post| post.is_impaired()).map(|post| post.peers);
+        let unserved =
+            if self.is_ailing { late(&[Lateness::Fault, Lateness::Rough, Lateness::Unreached]) } else { 0 };
+        far + slow.sum::<usize>() + unserved + self.left_peers
     }
 
     pub fn serving_posts(&self) -> usize {
@@ -71,6 +90,8 @@ impl<S: Suite> Fleet<S> {
                 address: post.delegation.address,
                 standing: post.standing,
                 joining: post.is_joining,
+                neighbour: post.neighbour.and_then(|id| Some(context.roster.member(id)?.name.clone())),
+                is_set_aside: post.is_set_aside(self.is_dense),
                 expires_s: post.delegation.expires.as_nanos() / 1_000_000_000,
                 clock: post.pulse.map(|pulse| pulse.clock).unwrap_or_default(),
                 clock_moved_us: post.moved_ns / 1000,
