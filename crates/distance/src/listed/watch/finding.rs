@@ -4,18 +4,21 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::NodeId;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
 use super::tally::{Seats, Shortfall};
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
-use crate::listed::Listed;
-use crate::listed::credit::Evidence;
+use super::{Errand, Job};
+use crate::listed::credit::{Evidence, TOLERANCE};
 use crate::listed::places::{Key, Place};
 use crate::listed::scouts::NEWS;
-use crate::listed::walk::is_local;
-use crate::{Cause, Micros};
+use crate::listed::walk::{is_local, probe_of};
+use crate::listed::{Listed, Task};
+use crate::probe::Heard;
+use crate::{Cause, Micros, Ttl};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
@@ -174,6 +177,31 @@ impl Listed {
                 },
             );
         faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
+        let cap = rtt - faults.delay;
+        self.check_own_route(key, cap);
+    }
+
+    /// A member can end the delay just before this node's samples, to make its neighbours late. So a sample that would
+    /// lower the credit is followed by a probe that should expire at the anchor, and is void if that does.
+    fn check_own_route(&mut self, key: Key, cap: Micros) {
+        let place = &self.places[&key];
+        let Some(station) = place.anchor().map(|it| &self.stations[&it.address]) else { return };
+        let is_lower = station.floor().is_some_and(|floor| cap + Micros::NOISE < floor + place.length());
+        if let Some(depth) = station.depth.or(place.depth.map(|it| it - 1)).filter(|_| is_lower) {
+            let query = probe_of(key, place.by_echo, self.rng.random()).at(depth.max(Ttl::FIRST));
+            self.send(query, Task::Watch(Errand { site: key, job: Job::OwnRoute }));
+        }
+    }
+
+    pub(super) fn handle_own_route(&mut self, key: Key, heard: Option<Heard>) {
+        let anchor = self.places.get(&key).and_then(Place::anchor).map(|it| it.address);
+        let Some((anchor, heard)) = anchor.zip(heard.filter(Heard::expired)) else { return };
+        let reach = heard.rtt + TOLERANCE - self.uplink.queue(self.now) - self.census.widest(heard.rtt);
+        let is_as_far = heard.from == anchor || self.stations[&anchor].floor().is_some_and(|it| it <= reach);
+        if let Some(faults) = self.place(key).finding.faults.as_mut().filter(|_| is_as_far) {
+            (faults.gateway, faults.sounded) = (None, None);
+            self.review_place(key);
+        }
     }
 
     /// The round trip that the member keeps of its place's `credit`.

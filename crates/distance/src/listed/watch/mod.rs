@@ -52,6 +52,8 @@ enum Job {
     /// With the number of the audit at that level's desk.
     Audit(Level, u16),
     Member(NodeId),
+    /// A sender's check that its own route to a delayed gateway still passes the anchor.
+    OwnRoute,
 }
 
 /// Each has a budget of its own, since its probes end at other routers.
@@ -321,6 +323,7 @@ impl Listed {
             (Job::Look(role), Some(at)) => self.handle_look(at, role, query, heard),
             (Job::Audit(level, serial), Some(at)) => self.handle_audit(level, serial, at, query, heard),
             (Job::Member(id), _) => self.handle_ward(id, heard),
+            (Job::OwnRoute, _) => self.handle_own_route(site, heard),
             (_, None) => {}
         }
         self.plan_watch();
