@@ -22,8 +22,7 @@ pub(super) const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
 #[derive(Clone, Copy)]
 pub(super) struct Crew {
     pub seats: usize,
-    /// Most of the lot's watchers, and whether so many have been heard from.
-    pub quorum: usize,
+    /// Most of the lot's watchers have been heard from.
     pub has_quorum: bool,
     /// How many such lanes are taken to be pressing on alike, each of which would tell of a leak.
     pub tellers: usize,
@@ -82,7 +81,7 @@ impl Lane {
     /// The pool for pressing on. It grows with the square of the watchers that tell of leaks, so that a few liars
     /// cannot raise it far for each site that they own. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
-        let told = leaks.iter().filter(|it| now < it.1).count() as f64 / crew.quorum as f64;
+        let told = leaks.iter().filter(|it| now < it.1).count() as f64 / (crew.seats / 3 + 1) as f64;
         let (calm, flood) = (CALM_POOLS[usize::from(crew.is_tiny)], FLOOD_POOLS[usize::from(crew.is_tiny)]);
         let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
         calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
@@ -154,7 +153,7 @@ mod tests {
     use super::*;
 
     const CREW: Crew =
-        Crew { seats: 31, quorum: 16, has_quorum: true, tellers: 26, share: 1.0, sites: 1, is_tiny: false };
+        Crew { seats: 31, has_quorum: true, tellers: 26, share: 1.0, sites: 1, is_tiny: false };
 
     /// The probes a second of all 31 while they press on, and the seconds until the lease lapses.
     fn press(told_by: u16) -> (u32, u64) {
@@ -170,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn word_of_a_leak_from_a_few_hardly_raises_the_pace_and_the_lease_never_takes_over_a_minute() {
-        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (46, 49), (190, 49), (190, 49)]);
+    fn word_of_a_leak_from_a_few_only_doubles_the_pace_and_the_lease_never_takes_over_a_minute() {
+        assert_eq!([0, 5, 16, 30].map(press), [(30, 40), (63, 49), (190, 49), (190, 49)]);
     }
 }

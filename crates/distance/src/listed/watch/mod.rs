@@ -243,7 +243,6 @@ impl Listed {
         let tellers = seekers.max(sought.map(|it| it.seekers)).map_or(tally.heard(), |it| it - 1) * lots;
         Crew {
             seats: seekers.unwrap_or(tally.watchers.len()),
-            quorum: tally.quorum(),
             has_quorum: tally.heard() >= tally.quorum(),
             tellers,
             share: 1.0 / sharers as f64,
