@@ -25,6 +25,7 @@ Any change to the watchers draws other random numbers, and three tests then fail
 Three rehearsed venues of under 40 members also failed with audits aside, and passed without them. They also passed with another change undone instead, so that may be luck. Such a venue is short of errors, so it sets no audit aside.
 A later draw of one of them left a member 30 ms late, 13 s after a cut. Its watcher was walking up from the cut, at one error a second. It now tries the anchor's depth first.
 And a sender took the longest queue that it *remembered* off a delayed gateway's round trip, which counted one detour twice. It now takes only a standing one.
+Yet another draw let an honest site lapse under `flood-victims-echoes`, 7 ms late. Few watchers had told of a leak, so a lease held under 100 tries. The full pace now takes eleven tellers and not sixteen. False word then buys 63 probes a second for each lot, and not 46.
 
 ## The cold start
 It had not grown worse since the first build, as was thought. It turns on the seed: `fair` allows a fifth of the peers to be unconfirmed, and on seed 4302 floods hid 24%.
@@ -49,6 +50,18 @@ I first let every node do that, since a queue's holder can delay its neighbours 
 | Convict if most watchers see the member and its gateway differ | Not built. Eight branches do that for seven watchers in eight |
 | Excuse a split only if both routers are as far | Not built. Branches with unequal numbers of hops would convict honest members |
 | **Compare which controls went along** | Built. One mover of six stalled at ten watchers, until a split also counted as a vote for an audit |
+
+## What was measured
+These are of 1e994893, under `host-only` without `queue-at-sender`. Seed 4302 guided the mends, and the other two had been run before. A flood's pace was then 210 a second, and is now 190.
+
+| Listed, 1,000 nodes, seeds 4301 to 4303 | Ballots (a8da8309) | Watchers | Aim |
+|---|---|---|---|
+| All fair | Not by 70 s | 50, **63**, 50 s | 60 s |
+| Head start at p99, 70 to 75 s after the start | 15.2 ms | 299, 273, 276 us | |
+| Most probes a second at a router | 4,329, 5,195, 2,913 | **375, 371, 378** | 350 |
+
+At 500 nodes, on seed 4301, 28 of its 29 attacks gained at most 27 us, and harmed by at most 40 us where the output showed it. `hide-shortening` kept **99 us**, 80 s after the start, which is the size of the last miss but one below.
+At 4,000 nodes, on seed 4301, 3,932 said `fair` at 110 s, but **not every honest one by 120 s**. One router got **436** probes a second, and `shorter-for-a-few` made the head start **129 ms** at p99. Its mend has not been run at that size.
 
 ## What still misses
 **Probes on `routed`, with no attack:** 282 a second at 1,000 nodes, where the aim is 150. A log of each probe showed two kinds of router.

@@ -28,4 +28,10 @@ This is by reading. `Finding::by_gateway` in crates/distance/src/listed/watch/fi
 The two are measured seconds apart, and the colluder sets both. A sender asks for two samples that agree, but it can take both before the watchers have taken their word back.
 In a venue of 200 or more one sample is enough, so it should be easier there. That was not run. [61.2](61.2-swinging-queue-hides-a-shorter-route.md) is the same fault in the other direction.
 
-`a_gateway_that_is_loaded_in_pulses_makes_nobody_late` is expected to fail.
+## What is fixed, and what is left
+
+A sample that would lower the credit is now followed by one probe that should expire at the anchor, and is void if it does. The four seeds then had head starts of 232 to 279 us at p99. `a_gateway_that_is_loaded_in_pulses_makes_nobody_late` holds that.
+One sample is now enough only for a node that is starting.
+
+A colluder that also floods the anchor stops that probe, so the bug is still open. The same test with a flooded anchor is expected to fail.
+Excusing a site whose gateway the sender has once seen late was not built. A liar could deepen its queue for a moment, and would then gain for good.

@@ -5,7 +5,7 @@ use evencast_colluders::Trick::{self, *};
 use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
 use evencast_colluders::{cast, seat};
 use evencast_measure::Variant;
-use evencast_netmodel::Change;
+use evencast_netmodel::{Behaviour, Change, HostId};
 use evencast_proto::RoutePolicy;
 use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
 use evencast_world::{Action, Event, Flow, ProfileName, RunOptions, Venue, Vouch};
@@ -152,12 +152,31 @@ fn quiet_and_listed(attack: &str, seed: u64) -> RunOptions {
     RunOptions { vouch: Vouch::All, pin_subnets: true, rate: 10.0, seconds: 120.0, seed, ..options(attack) }
 }
 
-#[test]
-#[should_panic(expected = "open bug 61.1")]
-fn a_gateway_that_is_loaded_in_pulses_makes_nobody_late() {
+fn late_side_under_pulsed_load_us(is_anchor_flooded: bool) -> f64 {
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/pulsed-load.toml");
     let options = RunOptions { scenario: Some(scenario.into()), attack: None, ..quiet_and_listed("", 6103) };
-    let late_us = run(&options, Variant::Honest, |_| ()).0.report.late_side_us.p99.unwrap();
+    let mut venue = cast(&options, Variant::Honest).unwrap().0;
+    let network = &mut venue.network;
+    let router = network.router(network.host(HostId(1)).router).parent.unwrap();
+    let behaviour = Behaviour { drained: is_anchor_flooded, ..network.router(router).behaviour };
+    network.apply(&Change::Behaviour { router, behaviour });
+    let mut config = Config::new(&venue);
+    config.costs.stalls.clear();
+    let mut simulation = Simulation::<StandIn>::new(venue, None, config);
+    simulation.warm_up(300, |_, _| ());
+    simulation.play(true, TICK_NS, |_, _| ()).report.late_side_us.p99.unwrap()
+}
+
+#[test]
+fn a_gateway_that_is_loaded_in_pulses_makes_nobody_late() {
+    let late_us = late_side_under_pulsed_load_us(false);
+    assert!(late_us <= MOST_HEAD_START_US, "{late_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 61.1")]
+fn a_gateway_that_is_loaded_in_pulses_behind_a_flooded_anchor_makes_nobody_late() {
+    let late_us = late_side_under_pulsed_load_us(true);
     assert!(late_us <= MOST_HEAD_START_US, "open bug 61.1: {late_us} us");
 }
 
