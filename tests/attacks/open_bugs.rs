@@ -210,6 +210,7 @@ fn a_queue_that_swings_hides_no_shorter_route() {
 #[should_panic(expected = "open bug 61.3")]
 fn controls_that_float_away_cost_an_honest_member_no_long_last_link() {
     let options = quiet_and_listed("far-address:form=floats-the-controls", 6102);
-    let late_us = duel(&RunOptions { profile: ProfileName::Routed, ..options }, Anchor).harm_us;
+    let options = RunOptions { profile: ProfileName::Routed, rate: 5.0, seconds: 300.0, ..options };
+    let late_us = duel(&options, Anchor).harm_us;
     assert!(late_us <= HARM_TARGET_US, "open bug 61.3: {late_us} us");
 }
