@@ -36,3 +36,10 @@ A neighbour that is no member is not in the roster. Its queue, or one at a dense
 - An owner that borrowed said `fair`, so nobody would have been told to mend the post. It stays `degraded`.
 
 An owner has only four other fleets to turn to. Three shares of four would leave none to spare beside a traitor, so the threshold is now half, rounded up.
+
+## A fleet on lopsided real routers
+`evencast routers posts` has given one figure so far. With 20 members, ten posts and three liars on seed 50001, the worst owner's median order had a head start of 368 us, where a member with no posts had 17.8 ms.
+One liar held a queue at a post, and that city had a second post. The p99 was 22 ms, on a machine with several runnable threads for each core.
+
+Eight other runs on that machine gave no figure. In three, a publisher said that it was cut off. In two, under half of a publisher's orders came out. In three, copies were missing when the run looked, and it now waits for them.
+I take all that for overload, but did not show it. It needs a quiet machine.

@@ -75,6 +75,8 @@ My first test drew 40 lenders by lot among 100 nodes, and failed with 65 ms. No 
 The test network now puts them in fives, in the cities nearest to the flow.
 
 With 60 such lenders, 1,000 nodes under `flicker-out` had a settled head start of 310, 300 and 290 us at p99, and added 22, 24 and 18 ms. That was at 22794e89, for 4 s, on seeds 5001 to 5003.
+On seed 5101, `creeping-queue-out`, `queue-that-turns` and `quick-pulses-out` gave 300, 310 and 300 us, and added 15, **40 and 41 ms**. The last two hold 30 ms on the way out, which every body must cross, so they do not count.
+Without the queue each added 15 ms. The other nine forms have no figure at this size.
 
 ## When lenders are worse than none
 On true `routed` delays, five near lenders with no posts left a head start of 32 to 54 ms, where the publisher alone left 40 to 53. One traitor among them won its friends 6 to 12 ms, and they were then worse than none for 33 to 46% of publishers.
