@@ -57,8 +57,8 @@ pub struct Plan {
     pub keep_leads: bool,
     /// Each owner's posts, by the ids under which [`Truth`] knows their hosts.
     pub fleets: BTreeMap<NodeId, Vec<NodeId>>,
-    /// Every honest publisher can send through lenders, and so may add as much delay as an owner.
-    pub has_lenders: bool,
+    /// In order of id, those that send through lenders, always or for a queue in their link. They may add as much delay as an owner.
+    pub borrowers: Vec<NodeId>,
 }
 
 /// What only the model knows.

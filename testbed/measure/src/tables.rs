@@ -126,10 +126,12 @@ impl Tables {
         let sum = |count: fn(&Line) -> u16| lines.iter().map(|line| u64::from(count(line))).sum();
         let added_delay_us = quantiles(lines, |line| Some(line.added_delay_ns));
         let is_prompt = |is_posted: bool, most_us: f64| {
-            let delays =
-                quantiles(lines.iter().filter(|it| (it.is_posted || plan.has_lenders) == is_posted), |it| {
-                    Some(it.added_delay_ns)
-                });
+            let delays = quantiles(
+                lines.iter().filter(|it| {
+                    (it.is_posted || plan.borrowers.binary_search(&it.publisher).is_ok()) == is_posted
+                }),
+                |it| Some(it.added_delay_ns),
+            );
             delays.count == 0 || delays.p99.is_some_and(|p99| p99 <= most_us)
         };
         Slice {

@@ -85,13 +85,15 @@ impl Plan {
         };
         let fleet =
             |owner| venue.posts.iter().filter(|post| post.owner == owner).map(|post| post.id()).collect();
+        let borrows =
+            |&node: &NodeId| venue.has_lenders() && (venue.lenders.is_empty() || peer(node).shares_queue);
         Self {
             peers: venue.ids().map(peer).collect(),
             span: origin..at(venue.duration_ns),
             phases: venue.phases.iter().map(phase).collect(),
             expected_orders: venue.orders.len() as u64,
             keep_leads,
-            has_lenders: venue.has_lenders(),
+            borrowers: venue.ids().filter(borrows).collect(),
             fleets: venue.owners().into_iter().map(|owner| (owner, fleet(owner))).collect(),
         }
     }

@@ -32,7 +32,7 @@ fn plan(nodes: usize, colluders: &[usize]) -> Plan {
     let peer = |index| Peer { colluder: colluders.contains(&index), prompt: true, ..Peer::default() };
     Plan {
         fleets: Default::default(),
-        has_lenders: false,
+        borrowers: Vec::new(),
         peers: (0..nodes).map(peer).collect(),
         span: us(0)..us(30_000_000),
         phases: Vec::new(),
