@@ -35,7 +35,29 @@ In seed 1007 the search for a quicker cable got none for 20 s. Its probes left i
 
 Without any one of three parts of the fourth step, 2 to 6 sets had a gain. The search now also holds back `fair` for 28 s, and not 22. Of 24 new sets, one has a gain.
 
+## On new seeds
+**Most of that gain did not carry over.** These were run once, after the last change.
+
+| Rehearsed, seeds from 42001 | Unfair before | After | A liar gains before | After |
+|---|---|---|---|---|
+| 600 venues of 8 | 27 | 29 | 2 | 3 |
+| 200 venues of 20 | 39 | 29 | 6 | 5 |
+
+The three greatest gains were 3.8, 4.4 and 8.2 ms, both before and after. They were not traced.
+
+On real routers, each commit had 335 s of 32 quiet cores, for seeds 41001-41064 with 8 members and 41001-41016 with 20.
+
+| Real | a8da8309 | 8c7cfd05 |
+|---|---|---|
+| Fair, of 64 venues of 8 | 61 | 62 |
+| Fair, of the venues of 20 that ended in time | 3 of 15, and the wires were behind in the other 12 | 11 of 14 |
+| A liar gains | 0 | 0 |
+
+So only the venues of 8 compare. In each of the five misses a member was 3.8 to 8.9 ms late: 41019 and 41046 with 8 members, and 41004, 41009 and 41010 with 20.
+In 41019 its sender said `fair`, and in 41046 it did not. That was not recorded for the others, and none was traced. Both commits passed the 22 real-time trials, in a release build.
+
 ## Wrong guesses
+- **That 800 venues were enough to work on.** The misses have many rare causes, and the next 800 had others.
 - **That a quicker cable's replies pass no fewer routers.** That kept one earlier router from passing for a rival. But the routes back can have branches of unequal length, and it gave seed 1007 its gain back.
 - **That a site should take what another behind the same hop has found.** It changed no count in 48 sets of dice, and is gone.
 - **That signers should excuse an anchor's slower cable, as they do a hop's.** More sites kept their anchors, and the count of unfair venues did not move.

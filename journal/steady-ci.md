@@ -96,7 +96,7 @@ A first run with no check of signatures included the unit tests, and had not end
 - **A false `fair`.** Once liars could no longer keep their neighbours `degraded`, a node of seed 6 said `fair` while two of its seven peers read 10.4 ms late, with 3 of 24 dice. Their anchor had changed after the start, and nothing counted such peers. They now count as yet to be timed, and all 24 are fair. The paper rehearsal saw it too.
 - **My own test could fail.** The 14 drawn venues ran 20 times each, 28 at once on 10 cores of a machine whose load was 100 to 160. Two of the 280 failed, in the same two minutes, when `publish` got no confirmation for 60 s. Their neighbours took 150 s in place of 80, and a build had just linked some thirty programs, so a stalled disk is the likely cause. It is not proven.
   The test now publishes until 20 orders of each member are confirmed, and wants each of those at every member.
-- **A rig can still be starved.** With the tape, a venue's wires take up to 12% of a core. I ran 28 venues and the whole benchmark at once on 10 shared cores, and the machine's load reached 340. The wires were then behind on up to 91% of frames, and 14 runs gave up waiting for a start.
+- **A rig can still be starved.** With the tape, a venue's wires take up to 12% of a core. I ran 28 venues and the whole benchmark at once on 10 shared cores, and the machine's load reached 340. The wires were then behind on up to 91% of frames, and 14 runs gave up waiting for a start. A drawn venue's start now counts only the time in which the wires keep up. `slower_branches` then passed in 371 s, on one core beside 25 busy loops that ran for 340 s.
   The benchmark failed 12 of 22 there, as it may. None of the gate's failures was an early read or a lost order. The gate runs ten such venues at once, on all its cores.
 
 ## The other tests of real processes

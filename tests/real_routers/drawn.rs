@@ -13,7 +13,7 @@ use evencast_routers::star::LIE;
 use evencast_routers::{Daemons, Facts, Rig, TRIALS, World, asymmetry, path};
 use serde_json::Value;
 
-use crate::venue::eventually;
+use crate::venue::{await_start, eventually};
 
 const ORDERS: usize = 20;
 /// Orders begin once every honest node says `fair`, or after this long. What is asked holds either way.
@@ -37,7 +37,7 @@ impl Venue {
         (0..world.members.len()).for_each(|id| daemons.start(id, "info").unwrap());
 
         let (venue, began) = (Self { world, daemons, _rig: rig }, Instant::now());
-        eventually("every honest node takes orders", || {
+        await_start("every honest node takes orders", || {
             let is_ready = |id| {
                 let health = &venue.status(id)["health"];
                 if began.elapsed() > 4 * SETTLING && !health["refusal"].is_null() {

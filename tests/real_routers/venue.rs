@@ -12,18 +12,27 @@ use evencast_routers::{Daemons, Rig, overdue_frames};
 /// It only ends a test that hangs. Surveys wait out Linux's limit of one reply a second.
 const PATIENCE: Duration = Duration::from_secs(300);
 
-/// Wires that wait for a core are a cut to the venue, so only the time in which they keep up counts. If they never do,
+pub fn eventually<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    wait(what, || 0, attempt)
+}
+
+/// No venue can start while its wires wait for a core, so only the time in which they keep up counts. If they never do,
 /// the test runner ends the test.
-pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+pub fn await_start<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    wait(what, overdue_frames, attempt)
+}
+
+/// A turn in which `excuses` grows takes none of the patience.
+fn wait<T>(what: &str, excuses: fn() -> u64, mut attempt: impl FnMut() -> Option<T>) -> T {
     let mut waited = Duration::ZERO;
     loop {
-        let (began, overdue) = (Instant::now(), overdue_frames());
+        let (began, excused) = (Instant::now(), excuses());
         if let Some(found) = attempt() {
             return found;
         }
         assert!(waited < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(500));
-        if overdue_frames() == overdue {
+        if excuses() == excused {
             waited += began.elapsed();
         }
     }
