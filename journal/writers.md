@@ -39,11 +39,13 @@ Only the node that took an order knows its id, so a trader could not move to ano
 
 When only the writer's node failed, its next order had a place within 1.01 s in every trial with a lease of 1 s.
 
-Four writers also ran for 250 s on five nodes, through 66 kills, pauses and lost disks, with bursts over the rate limit. Each of 230,948 confirmed orders stood once and in turn, and none that ended as expired, fenced or not sent stood. The tape voided 13,320 repeats.
+At 4118ab5f, 24 more trials in one city gave the standby a place in 1.14 to 1.31 s, and a moving writer in 0.69 s at most.
+
+Four writers also ran for 370 s on five nodes, through 100 kills, pauses and lost disks, with bursts over the rate limit. Each of 341,779 confirmed orders stood once and in turn, and none that ended as expired, fenced or not sent stood. The tape voided 19,894 repeats.
 
 ## Wrong guesses
 
-1. **That a writer could drop its node and then dial the next.** When the tape stalled because the spare node hung, the writer left its good node for 0.4 s. It now keeps a connection until the next answers. The figures above are from before that change.
+1. **That a writer could drop its node and then dial the next.** When the tape stalled because the spare node hung, the writer left its good node for 0.4 s. It now keeps a connection until the next answers. The table is from before that change.
 2. **That a node need not know a writer's ids.** A trader who settled an unknown order with a plain retry doubled it (60.1).
 3. **That several endpoints were harmless to a plain publisher.** Its retry could reach another node than the first attempt had. Such a retry now only asks.
 4. **That an order submitted after the fault was ordered came after the fault.** The benchmark showed moves in 0.02 s, from a node that had yet to be paused.

@@ -79,7 +79,11 @@ impl Server {
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
-            health: Health::STARTING,
+            // Clients know an archive by this, from its first connection on.
+            health: Health {
+                refusal: is_archive.then_some(evencast_types::Refusal::ReadOnly).or(Health::STARTING.refusal),
+                ..Health::STARTING
+            },
             marks: Watermarks::default(),
             now: Instant::now(),
             clocks: (settings.tape.clock)(),

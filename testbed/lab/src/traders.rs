@@ -186,7 +186,10 @@ impl Traders {
                 Ok(confirmed) => Step::Confirmed(confirmed.sequence),
                 Err(PublishError::Refused(refusal)) => Step::Refused(refusal),
                 Err(PublishError::NotSent) => Step::NotSent,
-                Err(_) => Step::Unknown,
+                Err(PublishError::Unknown { .. }) => Step::Unknown,
+                Err(void @ (PublishError::Expired { .. } | PublishError::Fenced)) => {
+                    panic!("an order with no conditions ended as {void}")
+                }
             };
             book.note(index, outcome);
         });

@@ -112,7 +112,10 @@ impl Writer {
             Ok(confirmed) => Step::Confirmed(confirmed.sequence),
             Err(PublishError::Refused(reason)) => Step::Refused(reason),
             Err(PublishError::NotSent) => Step::NotSent,
-            Err(_) => Step::Unknown,
+            Err(PublishError::Unknown { .. }) => Step::Unknown,
+            Err(void @ (PublishError::Expired { .. } | PublishError::Fenced)) => {
+                panic!("an order with no conditions ended as {void}")
+            }
         }
     }
 }
