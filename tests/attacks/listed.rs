@@ -1,9 +1,10 @@
 //! Every form of `all` against a listed venue. `hide-address` still pays, and one test holds it to that.
 
-use evencast_colluders::{Attack, Trick, seat};
+use evencast_colluders::{Attack, Trick, cast, seat};
 use evencast_measure::{Quantiles, Report, Variant, twin_runs};
-use evencast_sim::{SimOptions, run_variant};
-use evencast_world::{RunOptions, Venue, Vouch};
+use evencast_netmodel::{Change, HostId};
+use evencast_sim::{Config, SimOptions, Simulation, StandIn, run_variant};
+use evencast_world::{ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run, twins};
 use crate::each_form::{SMEAR, alone, assert_none_pays, deepest_queue_us, each_form, faults};
@@ -141,6 +142,30 @@ fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced(part: 
 }
 in_parts!(no_address_that_has_moved_from_the_start_pays_once_senders_have_traced: a b c);
 
+/// To any one watcher this looks like ECMP.
+#[test]
+fn an_address_that_moves_with_half_of_its_controls_is_credited_nothing() {
+    let options = listed("far-address+false-watch:form=floats-with-a-control");
+    let (mut venue, coalition) = cast(&options, Variant::Attacked).unwrap();
+    let (movers, sender) = (venue.colluders(), venue.busiest());
+    for host in movers.iter().map(|&it| HostId::from(it)) {
+        let (subnet, router) = (venue.network.host(host).subnet, venue.network.host(host).router);
+        // It rents the rest of its /28, and takes the even addresses along.
+        for _ in 0..11 {
+            let host = venue.network.rent_in(host, subnet);
+            if venue.network.host(host).address.to_bits().is_multiple_of(2) {
+                venue.network.apply(&Change::MoveAddress { host, router });
+            }
+        }
+    }
+    let config = Config::new(&venue);
+    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    simulation.warm_up_within(TIME_TO_TRACE_S.into()..=TIME_TO_TRACE_S.into(), |_, _| ());
+    let estimator = simulation.core(sender).unwrap().estimator();
+    let credits: Vec<_> = movers.iter().map(|&it| estimator.one_way(it).unwrap()).collect();
+    assert!(credits.iter().all(|it| it.is_zero()), "{credits:?}");
+}
+
 fn head_start_fault(name: &str, head_start_us: Quantiles) -> Option<String> {
     let p99 = head_start_us.p99.unwrap_or(f64::INFINITY);
     (p99 >= MOST_HEAD_START_US).then(|| format!("{name} {p99}"))
@@ -220,6 +245,18 @@ fn a_shortening_of_under_a_millisecond_does_not_pay() {
     assert_eq!(faults(&options, &report), [""; 0]);
 }
 
+/// A watcher's own flow may take a slow branch, while the anchor is timed by its quickest.
+#[test]
+fn a_route_that_leaves_its_anchor_gains_nothing_by_ecmp_branches() {
+    let venue = listed("hide-shortening:form=anchor-left-in-silence+anchor-left-unseen");
+    let options = RunOptions { nodes: 36, seed: 7362, rate: 10.0, profile: ProfileName::Internet, ..venue };
+    let sim = SimOptions { warm_up_least: 100, warm_up_limit: 100, ..traced() };
+    let report = run_variant(&options, &sim, Variant::Attacked, false, &mut |_| ()).unwrap().report;
+    let mut early = report.extra["misjudged"].as_array().unwrap().clone();
+    early.retain(|it| it["colludes"] == true && it["too_high"][0] != 0);
+    assert!(early.is_empty(), "{early:?}");
+}
+
 /// This one is a stated limit, not a defence. It shows that the tests above could tell a lie that pays.
 #[test]
 fn a_false_fact_wins_its_whole_lie() {
@@ -240,6 +277,17 @@ fn a_hidden_address_still_pays() {
         let is_seen = attack.forms().any(|it| it.1 == Trick::FloatsFarPastAMuteHop);
         assert!(if is_seen { gain_us < 50.0 } else { gain_us > 10_000.0 }, "{attack}: {gain_us}");
     }
+}
+
+/// Asymmetric routes put this seat ahead in both twins. The judge must see that, also in a run that has spells.
+#[test]
+fn a_seat_that_always_leads_is_a_fault_beside_a_sudden_queue() {
+    let venue = listed("pick-seat+queue-at-sender:form=lopsided-seat+sudden-queue-out");
+    let options = RunOptions { profile: ProfileName::Internet, ..venue };
+    let report = twins(&options, |_| ());
+    let (faults, seen) = (faults(&options, &report), report.unqueued_twin.unwrap().once_seen);
+    assert!(seen.busy_after_ms + seen.idle_after_ms > 0.0, "{seen:?}");
+    assert!(faults.iter().any(|it| it.starts_with("lead")), "{faults:?}");
 }
 
 /// A trace to the true gateway shows where the site is.
