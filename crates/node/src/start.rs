@@ -31,6 +31,9 @@ use crate::venue_watch::VenueWatch;
 
 /// The tape keeps one byte for this many of the log's retention.
 const TAPE_SHARE: u64 = 4;
+/// A running node outlasts a disk that fails for a moment, and so does one that is starting.
+const DISK_TRIES: u32 = 10;
+const EIO: i32 = 5;
 
 pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
@@ -149,5 +152,14 @@ fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch)
         node,
         retention_bytes: config.log.retention_bytes(),
     };
+    for _ in 0..DISK_TRIES {
+        match Log::open(options.clone(), dispatch.on_durable()) {
+            Err(evencast_store::OpenError::Io { cause, .. }) if cause.raw_os_error() == Some(EIO) => {
+                tracing::warn!("the log cannot be opened yet: {cause}");
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
+            opened => return Ok(opened?),
+        }
+    }
     Ok(Log::open(options, dispatch.on_durable())?)
 }

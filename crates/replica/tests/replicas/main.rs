@@ -197,6 +197,17 @@ fn a_member_far_behind_goes_on_from_the_end_and_fetches_the_rest_across_a_restar
 }
 
 #[test]
+#[should_panic(expected = "open bug 55.10")]
+fn restarts_do_not_keep_a_member_from_fetching_the_blocks_that_it_leapt_over() {
+    let mut venue = leapt();
+    for _ in 0..30 {
+        venue.start(2);
+        venue.run(SECOND);
+    }
+    assert!(venue.nodes[2].reader.awaited().is_empty(), "open bug 55.10");
+}
+
+#[test]
 fn blocks_that_were_leapt_over_are_too_old_once_no_peer_has_them() {
     let mut venue = leapt();
     for node in 0..2 {
