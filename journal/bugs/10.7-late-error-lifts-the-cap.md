@@ -51,3 +51,8 @@ In a venue of over 32 a beacon still stands in until the way is traced, since th
 ## Tests
 `track::tests::forgery` plays six forgeries on three shortcuts. `a_slow_gateway_does_not_win_a_beacon_that_lies_off_the_way` and the rehearsal's `unlisted` hold the sibling.
 `a_replay_pays_nothing_where_ip_ids_can_be_predicted` is expected to fail.
+
+## With one tracker
+[The listed tracker](../one-tracker.md) now times unlisted members, and its watchers see a shorter route. Forged hops then paid for 3 s where the gateway answers, and 35 s where it is mute (simulated, 8 and 40 members, one seed). The survey's `shortcuts` tests replace `track::tests::forgery`, and play one forgery where it played six.
+
+One form stays open, by reasoning, and has no test: a sender whose route does not pass the anchor that the watchers found is capped only by the gateway's echo, which the member can slow.

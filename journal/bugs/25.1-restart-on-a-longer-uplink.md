@@ -46,3 +46,6 @@ On real routers the stamp was then within 3 ms of the peers' in both kinds of ve
 The test is `own_subscribers_wait_for_an_uplink_that_has_grown_and_their_node_is_not_fair` in testbed/sim.
 
 `an_own_anchor_that_answers_only_by_the_spare_uplink_leaves_no_old_cap` had required `fair` of a sender on a spare uplink that is 25 ms longer, which is this bug. It now requires the same credits whenever that is the only trouble, or there is none.
+
+## With one tracker
+[The listed tracker](../one-tracker.md) now times unlisted members, so both kinds of venue share its rule, and the open venue's own is deleted.

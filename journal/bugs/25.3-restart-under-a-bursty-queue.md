@@ -44,3 +44,6 @@ With 3,000 seeds, 19 of 54,000 such looks found the peer 10 ms late, and none fo
 While the bursts last, copies meet different queues, and a credit can be off by half of one. A venue of over 256 does not time a flow again. A floor is given back only as far as the quickest reply since the node's start, so a route that has grown since waits its minute.
 `a_credit_is_right_soon_after_bursts_that_have_passed_for_branches` has one of those seeds. It passes since [a branch must recur](../odd-replies.md).
 The same 54,000 looks then found 7 wrong credits where there had been 19, but all 7 were 10 ms **early**, where none had been. I did not trace them. `no_peer_is_early_soon_after_bursts` has one, and is expected to fail.
+
+## With one tracker
+[The listed tracker](../one-tracker.md) now times unlisted members. The code that took bursts for branches is deleted, with its tests of single seeds, which closes this. `bursts_in_the_uplink_leave_no_mark_on_a_credit` was ported, and passes. The 3,000 seeds and the script on real routers were not run again.

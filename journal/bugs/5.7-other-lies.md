@@ -137,3 +137,6 @@ Four lies that still pay are expected failures in tests/attacks/open_bugs.rs, an
 ## The check of ids broke honest routers again
 As first restored, it ignored the id of any reply whose TTL began above 64. So a router that reports expiries with a TTL of 255, and closed ports with 64, was taken for forged, and the members behind it earned no credit.
 The script that had first shown that fault found it, on the last run of all scripts. An expiry's id now counts whatever its TTL, since a host cannot guess it either way. `routers_that_report_expiries_with_a_ttl_of_255_are_not_taken_for_forged` shows it.
+
+## With one tracker
+[The listed tracker](../one-tracker.md) now times unlisted members, and races ports, so a member gains nothing by its choice of one. A routed block can still pay.

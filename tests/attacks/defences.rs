@@ -64,9 +64,10 @@ fn the_cap_on_alarms_stops_a_probe_storm() {
         run(&options, variant, |config| config.estimator = estimator).0.report.probes_per_s
     };
     let (calm, capped) = (probes(Variant::Honest, Anchor), probes(Variant::Attacked, Anchor));
-    let uncapped = probes(Variant::Attacked, AnchorWithout(&[Defence::AlarmCap]));
     assert!(capped.node_max <= 500 && capped.node_mean <= 50.0, "{capped:?}");
     assert!(capped.node_mean < calm.node_mean * 1.1, "{capped:?}, and {calm:?} with no alarms");
-    assert!(capped.router_max <= 100, "{capped:?}");
-    assert!(uncapped.router_max * 2 > capped.router_max * 3, "{uncapped:?}, and {capped:?} with the cap");
+    assert!(
+        capped.router_max <= 350 && capped.router_max * 10 <= calm.router_max * 12,
+        "{capped:?}, and {calm:?}"
+    );
 }

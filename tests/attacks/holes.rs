@@ -115,11 +115,10 @@ fn a_route_that_shortens_cannot_be_hidden_for_long() {
     assert_nobody_is_credited_too_much(&RunOptions { seconds: 10.0, ..playing(ShorterLastLink) });
 }
 
-/// A slow branch earns half of what it adds, so the quick one is still worth the other half.
 #[test]
-fn picking_a_port_still_wins_half_a_branch() {
-    let twin = duel(&RunOptions { profile: ProfileName::Internet, ..playing(QuickestPort) }, Anchor);
-    assert!((250.0..2500.0).contains(&twin.best_colluder_us), "{twin:?}");
+fn an_unlisted_member_gains_nothing_by_its_port() {
+    let options = RunOptions { profile: ProfileName::Internet, ..playing(QuickestPort) };
+    assert_holds(&options, &duel(&options, Anchor));
 }
 
 /// Each paid only in such a venue.

@@ -33,12 +33,6 @@ fn a_routed_block_with_a_second_site_gains_nothing() {
 
 #[test]
 #[should_panic(expected = "open bug 5.7")]
-fn an_unlisted_member_gains_nothing_by_its_port() {
-    assert_gains_nothing(QuickestPort, ProfileName::Internet);
-}
-
-#[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_sudden_queue_beside_a_publisher_gains_nothing_before_it_is_seen() {
     let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(SuddenQueueOut) };
     let unseen = duel(&options, Anchor).once_seen;
@@ -112,6 +106,16 @@ fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
     };
     let (held, unheld) = (overtaken(Variant::Honest), overtaken(Variant::Attacked));
     assert!(unheld <= held + 0.05, "open bug 5.13: {held} of peers when held, and {unheld} when not");
+}
+
+#[test]
+#[should_panic(expected = "open bug 43.1")]
+fn an_open_venue_that_starts_under_floods_is_fair_in_three_minutes() {
+    let options = RunOptions { nodes: 100, ..playing(NothingBefore) };
+    let venue = cast(&options, Variant::Attacked).unwrap().0;
+    let config = Config::new(&venue);
+    let start = Simulation::<StandIn>::new(venue, None, config).warm_up(180, |_, _| ());
+    assert!(start.all_fair_s.is_some(), "open bug 43.1: a share of {} is fair", start.fair_share);
 }
 
 fn rare_pulses() -> RunOptions {

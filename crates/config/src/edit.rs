@@ -151,7 +151,7 @@ impl VenueEdit {
         self.save()
     }
 
-    /// Draws a fresh seed, and so new panels and assessors.
+    /// Draws a fresh seed, and so new watchers and assessors.
     pub fn reseed(mut self) -> Result<(), FileError> {
         set(&mut self.document["seed"], hex::encode(rand::random::<[u8; 32]>()).into());
         self.save()

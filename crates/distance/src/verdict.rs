@@ -27,7 +27,7 @@ pub struct Verdict {
     /// The peer's pinned prefix, or else the one that its blind addresses imply.
     pub subnet: Option<Ipv4Net>,
     pub gateway: Option<Ipv4Addr>,
-    /// As most of the peer's panel saw it.
+    /// As most of the peer's watchers saw it.
     pub last_router: Option<Ipv4Addr>,
     /// One way from the anchor on, as probes show it. A held queue adds to this.
     pub last_link_us: Option<u64>,
@@ -44,7 +44,6 @@ pub enum Cause {
     Filtered,
     Silent,
     Hidden,
-    Disputed,
     AnchorSilent,
     AnchorLeft,
     FalseLink,
@@ -85,9 +84,6 @@ impl Cause {
             Self::Hidden => {
                 "its path hides every router near it; let ICMP through the firewall, or name an anchor in the \
                  venue file"
-            }
-            Self::Disputed => {
-                "its panel does not agree; pin the subnet's prefix or name an anchor in the venue file"
             }
             Self::AnchorSilent => {
                 "its anchor does not answer; check the provider's ICMP limits, or name an anchor"

@@ -145,11 +145,7 @@ impl Reporter {
             served: core.estimator().verdict(me),
             arrivals: core.fairness(now),
             members: roster.ids().len(),
-            members_surveyed: roster
-                .ids()
-                .iter()
-                .filter(|&&id| evencast_survey::is_surveyed(roster, id))
-                .count(),
+            members_surveyed: roster.ids().iter().filter(|&&id| roster.needs_survey(id)).count(),
             // A removed node's sessions are dead, though no echo has yet shown that.
             peers_up: peers()
                 .filter_map(|id| view.peer(id))

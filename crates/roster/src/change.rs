@@ -229,7 +229,7 @@ impl fmt::Display for Change {
                  max_orders_per_s = {max_orders_per_s} and max_bytes_per_s = {max_bytes_per_s}"
             ),
             Self::Reseed { seed } => {
-                write!(f, "draws new panels and assessors, by the seed {}", hex::encode(seed))
+                write!(f, "draws new watchers and assessors, by the seed {}", hex::encode(seed))
             }
             Self::SetClerks { ids } => {
                 f.write_str("names as the clerks the nodes")?;

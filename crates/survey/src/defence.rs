@@ -6,14 +6,10 @@ pub enum Defence {
     BlindAddress,
     /// Believe a hop only if a trace to its own address takes the same path.
     SamePath,
-    /// Accept a finding only from enough of a panel to include an honest member.
+    /// Accept a finding only from enough watchers to include an honest member.
     Quorum,
     /// Credit a last link only with what the venue vouches for.
     LinkCap,
-    /// Time the ECMP branch that each peer's orders take.
-    OwnFlow,
-    /// Let alarms and prompts spend only the sender's share of a router's budget.
-    AlarmCap,
     /// Credit no long link that ends just before a last router, where few members have one.
     Rise,
 }

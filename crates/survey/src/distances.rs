@@ -1,247 +1,188 @@
-//! The production estimator, which hands each peer to the one that suits what the roster says of it.
+//! The production estimator: the tracker, and the discovery that gives it the sites which the roster does not list.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Listed, NOTICEABLE, Output, ProbeId, Readiness, Verdict};
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId, PrefixNote, Roster};
 use ipnet::Ipv4Net;
 
-use crate::surveyed::Surveyed;
+use crate::discovery::Discovery;
+use crate::lead;
+use crate::note::Note;
 
-/// Whether the member's credit rests on a survey: the roster lists no site for it, and does not deny it credit.
-pub fn is_surveyed(roster: &Roster, id: NodeId) -> bool {
-    roster.site(id).is_none() && !roster.bars(id)
-}
-
-/// What a survey that starts later must be told.
-enum Host {
-    Node { me: NodeId, peers_up: BTreeSet<NodeId> },
-    Post { source: SocketAddrV4, probes_per_s: f64, leads: BTreeMap<NodeId, Vec<u8>> },
-}
-
-/// Times members with a listed site by [`Listed`], and surveys the rest. A venue that lists every site runs no
-/// survey, vote or panel.
+/// Times every member by [`Listed`]. A venue that lists every site makes no survey.
 pub struct Distances {
-    host: Host,
+    me: Option<NodeId>,
     roster: Arc<Roster>,
-    seed: [u8; 32],
-    own_subnet: Option<Ipv4Net>,
     listed: Listed,
-    surveyed: Option<Box<Surveyed>>,
-    /// The node took orders before its survey began, so it goes on doing so.
-    had_started: bool,
-    /// Counts rosters, and what the surveys that have ended had counted.
-    revision: u64,
+    /// The roster that the tracker has, with the sites that have been found.
+    sites: Arc<Roster>,
+    /// A post has none.
+    discovery: Option<Box<Discovery>>,
+    /// At a post: its owner's leads, and since when the tracker has lacked some of their sites.
+    leads: BTreeMap<NodeId, Vec<u8>>,
+    stale_since: Option<Instant>,
 }
 
 impl Distances {
-    /// `seed` must be secret, and fresh at every start. `saved` is what [`Estimator::save`] gave; if it
-    /// cannot be read, the node surveys afresh.
+    /// `seed` must be secret, and fresh at every start. `saved` is what [`Estimator::save`] gave. If it
+    /// cannot be read, the node asks the watchers afresh.
     pub fn new(me: NodeId, roster: Arc<Roster>, seed: [u8; 32], saved: Option<&[u8]>, now: Instant) -> Self {
+        let discovery = Some(Box::new(Discovery::new(me, roster.clone(), seed, saved, now)));
         let listed = Listed::new(me, roster.clone(), seed, now);
-        Self::join(Host::Node { me, peers_up: BTreeSet::new() }, listed, roster, seed, saved, now)
+        let mut node = Self { me: Some(me), discovery, ..Self::around(listed, roster) };
+        node.discover(now, |_, _| ());
+        node
     }
 
     /// For a post at `source`, which surveys nothing and times only the peers that it follows.
     pub fn for_post(source: SocketAddrV4, roster: Arc<Roster>, seed: [u8; 32], now: Instant) -> Self {
-        let listed = Listed::for_post(source, roster.clone(), seed, now);
-        Self::join(
-            Host::Post { source, probes_per_s: 0.0, leads: BTreeMap::new() },
-            listed,
+        Self::around(Listed::for_post(source, roster.clone(), seed, now), roster)
+    }
+
+    fn around(listed: Listed, roster: Arc<Roster>) -> Self {
+        Self {
+            me: None,
+            sites: roster.clone(),
             roster,
-            seed,
-            None,
-            now,
-        )
+            listed,
+            discovery: None,
+            leads: BTreeMap::new(),
+            stale_since: None,
+        }
     }
 
     /// Tells a node the subnet of the link that its address is on. Behind address translation it has none.
     pub fn set_own_subnet(&mut self, now: Instant, subnet: Ipv4Net) {
         // A mask with no room for a broadcast address says nothing of who else is behind the router.
         if subnet.prefix_len() <= 30 {
-            self.own_subnet = Some(subnet);
-            self.surveyed.iter_mut().for_each(|surveyed| surveyed.set_own_subnet(now, subnet));
+            self.discover(now, |it, _| it.set_own_subnet(subnet));
         }
     }
 
-    /// For tests of attacks. It weakens only the survey that is running.
+    /// For tests of attacks.
     #[cfg(feature = "testbed")]
     pub fn without(mut self, defence: crate::Defence) -> Self {
-        self.surveyed.iter_mut().for_each(|surveyed| surveyed.remove(defence));
+        self.discovery.iter_mut().for_each(|it| it.remove(defence));
         self
     }
 
-    fn join(
-        host: Host,
-        listed: Listed,
-        roster: Arc<Roster>,
-        seed: [u8; 32],
-        saved: Option<&[u8]>,
-        now: Instant,
-    ) -> Self {
-        let mut joined = Self {
-            host,
-            roster,
-            seed,
-            own_subnet: None,
-            listed,
-            surveyed: None,
-            had_started: false,
-            revision: 0,
-        };
-        joined.surveyed = joined.needs_survey().then(|| joined.start_survey(now, saved));
-        joined
+    /// Gives discovery an input, and the tracker whatever comes of it.
+    fn discover(&mut self, now: Instant, input: impl FnOnce(&mut Discovery, &Listed)) {
+        let Some(discovery) = &mut self.discovery else { return };
+        input(discovery, &self.listed);
+        if !Arc::ptr_eq(&self.sites, discovery.sites_to_time()) {
+            self.sites = discovery.sites_to_time().clone();
+            self.listed.set_roster(now, self.sites.clone());
+        }
+        self.listed.set_surveys(now, discovery.surveys());
     }
 
-    fn needs_survey(&self) -> bool {
-        self.roster.ids().iter().any(|&id| is_surveyed(&self.roster, id))
-    }
-
-    fn start_survey(&mut self, now: Instant, saved: Option<&[u8]>) -> Box<Surveyed> {
-        // An earlier survey's probes have shown their tags to the members.
-        let next = blake3::derive_key("evencast next survey", &self.seed);
-        let (seed, roster) = (std::mem::replace(&mut self.seed, next), self.roster.clone());
-        Box::new(match &self.host {
-            Host::Node { me, peers_up } => {
-                let mut surveyed = Surveyed::new(*me, roster, seed, saved, now);
-                self.own_subnet.into_iter().for_each(|subnet| surveyed.set_own_subnet(now, subnet));
-                peers_up.iter().for_each(|&peer| surveyed.handle_peer_up(now, peer));
-                surveyed
-            }
-            Host::Post { source, probes_per_s, leads } => {
-                let mut surveyed = Surveyed::for_post(*source, roster, seed, now);
-                surveyed.borrow(now, *probes_per_s);
-                leads.iter().for_each(|(&peer, lead)| surveyed.follow(now, peer, Some(lead)));
-                surveyed
-            }
-        })
-    }
-
-    fn tell_both(&mut self, mut input: impl FnMut(&mut dyn Estimator)) {
-        input(&mut self.listed);
-        if let Some(surveyed) = &mut self.surveyed {
-            surveyed.set_listed_neighbours(self.listed.has_listed_neighbours());
-            input(&mut **surveyed);
+    /// The site that a lead brings, if the peer needs one, and the tracker's own part of it.
+    fn read<'a>(&self, peer: NodeId, lead: &'a [u8]) -> Option<(Option<PrefixNote>, &'a [u8])> {
+        match self.roster.needs_survey(peer) {
+            true => lead::decode(*self.roster.member(peer)?.address.ip(), lead).map(|it| (Some(it.0), it.1)),
+            false => Some((None, lead)),
         }
     }
 
-    /// `None` for a member that earns no credit, where no survey runs.
-    fn in_charge_of(&self, peer: NodeId) -> Option<&dyn Estimator> {
-        match self.roster.site(peer) {
-            Some(_) => Some(&self.listed),
-            None => Some(self.surveyed.as_deref()?),
+    fn follow_leads(&mut self, now: Instant) {
+        let leads: Vec<_> = self.leads.iter().map(|(&peer, lead)| (peer, self.read(peer, lead))).collect();
+        let mut sites = vec![None; self.roster.id_limit()];
+        for (peer, site) in leads.iter().filter_map(|it| Some((it.0, it.1.as_ref()?.0.clone()?))) {
+            sites[peer.index()] = Some(Arc::new(site));
         }
+        self.listed.set_roster(now, Arc::new((*self.roster).clone().with_sites(sites)));
+        leads.into_iter().for_each(|(peer, lead)| self.listed.follow(now, peer, lead.map(|it| it.1)));
+        self.stale_since = None;
     }
 
-    /// By how much the margin, which only peers beyond the uplink get, leaves `peer` behind them.
-    fn setback(&self, peer: NodeId) -> Duration {
-        let widest = self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.margin_beyond(Duration::MAX));
-        let is_me = matches!(self.host, Host::Node { me, .. } if me == peer);
-        let widest = widest.max(self.listed.margin_outside());
-        if is_me { Duration::ZERO } else { widest.saturating_sub(self.margin(peer)) }
-    }
-
-    fn has_own_gateway(&self) -> bool {
-        matches!(self.host, Host::Node { me, .. } if self.roster.site(me).is_some_and(|it| it.gateway.is_some()))
+    fn is_barred(&self, peer: NodeId) -> bool {
+        self.roster.member(peer).is_some() && self.roster.bars(peer)
     }
 }
 
 impl Estimator for Distances {
     fn set_roster(&mut self, now: Instant, roster: Arc<Roster>) {
-        let (old, readiness) = (std::mem::replace(&mut self.roster, roster.clone()), self.readiness());
-        self.revision += 1;
-        if !self.needs_survey() {
-            self.revision += self.surveyed.take().map_or(0, |ended| ended.revision());
+        let old = std::mem::replace(&mut self.roster, roster.clone());
+        if self.discovery.is_some() {
+            return self.discover(now, |it, _| it.set_roster(now, roster));
         }
-        self.tell_both(|it| it.set_roster(now, roster.clone()));
         let address_in = |roster: &Roster, id| roster.member(id).map(|member| *member.address.ip());
-        if let Host::Post { leads, .. } = &mut self.host {
-            leads.retain(|&peer, _| address_in(&old, peer) == address_in(&roster, peer));
-            // The owner's lead may have come before the roster that it goes with.
-            let changed = leads.iter().filter(|it| old.site(*it.0).is_some() != roster.site(*it.0).is_some());
-            for (&peer, lead) in changed {
-                self.surveyed.iter_mut().for_each(|surveyed| surveyed.follow(now, peer, Some(lead)));
-            }
-        }
-        if self.surveyed.is_none() && self.needs_survey() {
-            self.had_started = readiness != Readiness::Surveying;
-            self.surveyed = Some(self.start_survey(now, None));
-        }
+        self.leads.retain(|&peer, _| address_in(&old, peer) == address_in(&roster, peer));
+        // The owner's lead may have come before the roster that it goes with.
+        self.follow_leads(now);
     }
 
-    // Each has its own secret tags, and ignores the other's probes and notes.
     fn handle_icmp(&mut self, arrived: Instant, packet: &[u8]) {
-        self.tell_both(|it| it.handle_icmp(arrived, packet));
+        if !self.discovery.as_mut().is_some_and(|it| it.handle_icmp(arrived, packet)) {
+            self.listed.handle_icmp(arrived, packet);
+        }
     }
 
     fn handle_probe_sent(&mut self, id: ProbeId, left: Instant) {
-        self.tell_both(|it| it.handle_probe_sent(id, left));
+        self.discovery.iter_mut().for_each(|it| it.handle_probe_sent(id, left));
+        self.listed.handle_probe_sent(id, left);
     }
 
     fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
-        if let Host::Node { peers_up, .. } = &mut self.host {
-            peers_up.insert(peer);
-        }
-        self.tell_both(|it| it.handle_peer_up(now, peer));
+        self.discovery.iter_mut().for_each(|it| it.handle_peer_up(peer));
+        self.listed.handle_peer_up(now, peer);
     }
 
     fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
-        self.tell_both(|it| it.handle_note(now, from, note));
+        match Note::decode(note).zip(self.discovery.as_mut()) {
+            Some((note, discovery)) => discovery.handle_note(now, from, note),
+            None => self.listed.handle_note(now, from, note),
+        }
     }
 
     fn handle_arrival(&mut self, now: Instant, publisher: NodeId, orders: u16, offset_ns: i64) {
-        self.tell_both(|it| it.handle_arrival(now, publisher, orders, offset_ns));
+        self.listed.handle_arrival(now, publisher, orders, offset_ns);
     }
 
     fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
-        self.tell_both(|it| it.handle_round_trip(now, peer, rtt));
+        self.listed.handle_round_trip(now, peer, rtt);
     }
 
     fn handle_demand(&mut self, now: Instant) {
-        self.tell_both(|it| it.handle_demand(now));
+        self.listed.handle_demand(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
-        self.tell_both(|it| it.handle_timeout(now));
+        if self.stale_since.is_some() {
+            self.follow_leads(now);
+        }
+        self.discover(now, |it, listed| it.handle_timeout(now, listed));
+        self.listed.handle_timeout(now);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.listed
-            .poll_timeout()
-            .into_iter()
-            .chain(self.surveyed.as_ref().and_then(|it| it.poll_timeout()))
-            .min()
+        let discovery = self.discovery.as_ref().and_then(|it| it.poll_timeout());
+        [self.listed.poll_timeout(), discovery, self.stale_since].into_iter().flatten().min()
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.listed.poll_output().or_else(|| self.surveyed.as_mut()?.poll_output())
+        self.listed.poll_output().or_else(|| self.discovery.as_mut()?.poll_output())
     }
 
     fn one_way(&self, peer: NodeId) -> Option<Duration> {
-        match self.in_charge_of(peer) {
-            Some(estimator) => estimator.one_way(peer),
-            None => self.roster.member(peer).map(|_| Duration::ZERO),
-        }
+        self.listed.one_way(peer).or_else(|| self.is_barred(peer).then_some(Duration::ZERO))
     }
 
     fn margin(&self, peer: NodeId) -> Duration {
-        let own = self.in_charge_of(peer).map_or(Duration::ZERO, |it| it.margin(peer));
-        // Only the survey allows for a standing queue in an uplink that nothing vouches for.
-        match self.surveyed.as_ref().filter(|_| !self.has_own_gateway()).zip(self.one_way(peer)) {
-            Some((surveyed, credit)) => own.max(surveyed.margin_beyond(credit)),
-            None => own,
-        }
+        self.listed.margin(peer)
     }
 
     fn uplink_queue(&self) -> Duration {
-        self.listed.uplink_queue().max(self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.uplink_queue()))
+        self.listed.uplink_queue()
     }
 
     fn uplink_lag(&self) -> Duration {
-        self.listed.uplink_lag().max(self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.uplink_lag()))
+        self.listed.uplink_lag()
     }
 
     fn uplink_swing(&self) -> Duration {
@@ -249,82 +190,90 @@ impl Estimator for Distances {
     }
 
     fn revision(&self) -> u64 {
-        self.revision + self.listed.revision() + self.surveyed.as_ref().map_or(0, |it| it.revision())
+        self.listed.revision()
     }
 
     fn trouble(&self) -> Option<&'static str> {
-        self.listed.trouble().or_else(|| self.surveyed.as_ref()?.trouble())
+        self.discovery.as_ref().and_then(|it| it.census.trouble).or(self.listed.trouble())
     }
 
     fn readiness(&self) -> Readiness {
-        match (self.listed.readiness(), self.surveyed.as_ref().map_or(Readiness::Fair, |it| it.readiness())) {
-            (Readiness::Fair, Readiness::Fair) => Readiness::Fair,
-            (Readiness::Surveying, _) => Readiness::Surveying,
-            (_, Readiness::Surveying) if !self.had_started => Readiness::Surveying,
-            _ => Readiness::Degraded,
+        match self.listed.readiness() {
+            Readiness::Fair if self.trouble().is_some() => Readiness::Degraded,
+            readiness => readiness,
         }
     }
 
     fn verdict(&self, peer: NodeId) -> Verdict {
-        let verdict = self.in_charge_of(peer).map(|it| it.verdict(peer)).unwrap_or_else(|| Verdict {
-            one_way_us: Some(0),
-            evidence: "the roster does not list its site".into(),
-            late_because: Some(Cause::NotPinned.advice().into()),
-            cause: Some(Cause::NotPinned),
-            ..Verdict::default()
-        });
-        let setback = self.setback(peer);
-        let verdict = Verdict { held_back_us: setback.as_micros() as u64, ..verdict };
-        match verdict.cause {
-            None if setback > NOTICEABLE.whole() => Verdict {
-                late_because: Some(Cause::Uplink.advice().into()),
-                cause: Some(Cause::Uplink),
-                ..verdict
+        let timed = self.listed.verdict(peer);
+        let verdict = match &self.discovery {
+            _ if self.is_barred(peer) => Verdict {
+                one_way_us: Some(0),
+                evidence: "the roster does not list its site".into(),
+                cause: Some(Cause::NotPinned),
+                ..Verdict::default()
             },
-            _ => verdict,
+            Some(discovery) if self.roster.needs_survey(peer) => discovery.explain(peer, timed),
+            _ => timed,
+        };
+        let trouble = self.trouble().filter(|_| self.me == Some(peer));
+        let verdict = Verdict { evidence: trouble.map_or(verdict.evidence, String::from), ..verdict };
+        // Only peers beyond the uplink get the margin.
+        let widest = if self.me == Some(peer) { Duration::ZERO } else { self.listed.margin_outside() };
+        let setback = widest.saturating_sub(self.margin(peer));
+        let cause = verdict.cause.or((setback > NOTICEABLE.whole()).then_some(Cause::Uplink));
+        Verdict {
+            held_back_us: setback.as_micros() as u64,
+            late_because: cause.map(|it| it.advice().into()),
+            cause,
+            ..verdict
         }
     }
 
     fn lead(&self, peer: NodeId) -> Option<Vec<u8>> {
-        self.in_charge_of(peer)?.lead(peer)
+        let rest = self.sites.site(peer).filter(|it| it.is_site()).and(self.listed.lead(peer))?;
+        match self.sites.found_site(peer) {
+            // Its site may be only this node's own, on a netmask's word.
+            Some(site) if !site.prefix.contains(self.roster.member(peer)?.address.ip()) => None,
+            Some(site) => Some(lead::encode(site, &rest)).filter(|it| it.len() <= lead::MAX_BYTES),
+            None => Some(rest),
+        }
     }
 
     fn lend(&mut self, share: f64, is_new: bool) -> f64 {
-        let mut least = f64::INFINITY;
-        self.tell_both(|it| least = least.min(it.lend(share, is_new)));
-        least
+        self.listed.lend(share, is_new)
     }
 
     fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
-        if let Host::Post { leads, .. } = &mut self.host {
-            match lead.filter(|_| self.roster.member(peer).is_some()) {
-                Some(lead) => leads.insert(peer, lead.to_vec()),
-                None => leads.remove(&peer),
-            };
+        let old = match lead.filter(|_| self.roster.member(peer).is_some()) {
+            Some(lead) => self.leads.insert(peer, lead.to_vec()),
+            None => self.leads.remove(&peer),
+        };
+        if !self.roster.needs_survey(peer) {
+            self.listed.follow(now, peer, lead);
+        } else if old.as_deref() != lead {
+            // A post is told of many peers at once.
+            self.stale_since.get_or_insert(now);
         }
-        self.tell_both(|it| it.follow(now, peer, lead));
     }
 
     fn is_lopsided(&self, peer: NodeId) -> bool {
-        self.in_charge_of(peer).is_some_and(|it| it.is_lopsided(peer))
+        self.listed.is_lopsided(peer)
     }
 
     fn is_rough(&self, peer: NodeId) -> bool {
-        self.in_charge_of(peer).is_some_and(|it| it.is_rough(peer))
+        self.listed.is_rough(peer)
     }
 
     fn is_checking(&self) -> bool {
-        self.listed.is_checking()
+        self.listed.is_checking() || self.discovery.as_ref().is_some_and(|it| it.census.is_pressing)
     }
 
     fn borrow(&mut self, now: Instant, probes_per_s: f64) {
-        if let Host::Post { probes_per_s: borrowed, .. } = &mut self.host {
-            *borrowed = probes_per_s;
-        }
-        self.tell_both(|it| it.borrow(now, probes_per_s));
+        self.listed.borrow(now, probes_per_s);
     }
 
     fn save(&self) -> Vec<u8> {
-        self.surveyed.as_ref().map(|it| it.save()).unwrap_or_default()
+        self.discovery.as_ref().map(|it| it.save()).unwrap_or_default()
     }
 }

@@ -1,24 +1,21 @@
-//! Finds the distance of a member whose site the roster does not list, with no socket or clock.
+//! Finds the site of a member that the roster does not list, with no socket or clock.
 //!
-//! A `survey` finds an address that is routed like a member's and that no host can see. A `panel` of
-//! members agrees on it for everyone. Each sender then `track`s the last router but one on its own way
-//! there, the member's *anchor*, and `credit` turns what it has measured into a delay. `surveyed` does all
-//! of this for a node. [`Distances`], the production estimator, runs it beside the one for listed sites.
+//! A `survey` finds an address that is routed like a member's and that no host can see, and the router before the last.
+//! In `discovery`, a few watchers make that survey for everyone. [`Distances`], the production estimator, has what they
+//! find timed as a listed site is. Signers use [`admission`] to check a site before they list it.
 
 pub mod admission;
-mod credit;
+mod claim;
 mod defence;
+mod discovery;
 mod distances;
-mod finding;
+mod lead;
 pub mod note;
-mod panel;
 mod survey;
-mod surveyed;
-mod track;
 
+pub use claim::{Blind, Claim, Door, Gap, Hints, Proof, Shortfall};
 #[cfg(feature = "testbed")]
 pub use defence::Defence;
-pub use distances::{Distances, is_surveyed};
-pub use finding::{Blind, Claim, Door, Hints, Proof, Shortfall};
-pub use panel::{Draw, PANEL_SIZE};
+pub use discovery::watchers_of;
+pub use distances::Distances;
 pub use survey::{HopReport, Report, Standing, Survey};

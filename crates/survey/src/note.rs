@@ -1,26 +1,25 @@
-//! What estimators say to each other.
+//! What the watchers of unlisted members tell the venue.
 
 use std::net::Ipv4Addr;
 
-use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Claim;
 
-/// The listed estimator hears every note too, and its own begin with another byte.
+/// The tracker hears every note too, and its own begin with another byte.
 const KIND: u8 = 2;
 /// As many as always fit in [`MAX_NOTE_BYTES`](evencast_distance::MAX_NOTE_BYTES).
-pub const MAX_VOTES: usize = 29;
+pub const MAX_WORDS: usize = 18;
 
-/// A panel member's claim for the addresses from `first` to `last`, which lie in one /24.
+/// A watcher's claim for the addresses from `first` to `last`, which lie in one /24.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
+pub struct Word {
     pub first: Ipv4Addr,
     pub last: Ipv4Addr,
     pub claim: Claim,
 }
 
-impl Vote {
+impl Word {
     pub(crate) fn covers(&self, address: Ipv4Addr) -> bool {
         (self.first..=self.last).contains(&address)
     }
@@ -28,14 +27,9 @@ impl Vote {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
-    /// `fair` says that the sender has finished surveying, which leaves its probe budget to newcomers.
-    Votes { fair: bool, votes: Vec<Vote> },
-    /// Send your votes again.
-    Ask,
-    /// Your copies have begun to arrive earlier or later than they did.
-    Alarm,
-    /// My way to this member has shortened, so yours may have.
-    Prompt(NodeId),
+    Found(Vec<Word>),
+    /// I lack a finding for these members. Tell me your words again, and survey them if you have none.
+    Wanted(Vec<Ipv4Addr>),
 }
 
 impl Note {
@@ -52,10 +46,9 @@ impl Note {
 mod tests {
     use super::*;
 
-    /// Both once began with 3, so an alarm about a listed site had the survey send all its votes again.
     #[test]
-    fn notes_begin_as_the_wire_format_says_and_none_of_the_listed_estimators_is_read() {
-        assert_eq!(Note::Ask.encode(), [2, 1]);
-        assert_eq!(Note::decode(&[3, 1]), None);
+    fn notes_begin_as_the_wire_format_says_and_none_of_the_trackers_is_read() {
+        assert_eq!(Note::Wanted(Vec::new()).encode(), [2, 1, 0]);
+        assert_eq!(Note::decode(&[3, 1, 0]), None);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::Ipv4Net;
@@ -131,6 +132,8 @@ pub struct Roster {
     /// By id, the place in `prefixes` of the longest one that holds the member.
     notes: Vec<Option<u32>>,
     lists_most: bool,
+    /// By id, what stands in for the sites that are not listed. See [`Self::with_sites`].
+    found: Vec<Option<Arc<PrefixNote>>>,
     former_keys: Vec<(NodeId, PublicKey)>,
     retired_ids: Vec<NodeId>,
     departures: Vec<Departure>,
@@ -149,7 +152,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// `seed` draws panels and witnesses. It must be fixed after the members are.
+    /// `seed` draws watchers and witnesses. It must be fixed after the members are.
     pub fn new(
         name: String,
         seed: [u8; 32],
@@ -207,6 +210,7 @@ impl Roster {
             ids,
             prefixes,
             notes,
+            found: Vec::new(),
             former_keys: Vec::new(),
             retired_ids: Vec::new(),
             departures: Vec::new(),
@@ -411,7 +415,23 @@ impl Roster {
 
     /// The member's site, if the roster names its gateway or an anchor. Such a member is never surveyed.
     pub fn site(&self, id: NodeId) -> Option<&PrefixNote> {
-        self.note_on(id).filter(|note| note.is_site())
+        self.found_site(id).or_else(|| self.note_on(id).filter(|note| note.is_site()))
+    }
+
+    /// Whether the member's credit rests on a survey: the roster lists no site for it, and does not deny it credit.
+    pub fn needs_survey(&self, id: NodeId) -> bool {
+        self.member(id).is_some() && self.site(id).is_none() && !self.bars(id)
+    }
+
+    /// An estimator's own copy, in which the sites that surveys have found stand beside the listed ones. They go by id.
+    #[must_use]
+    pub fn with_sites(self, found: Vec<Option<Arc<PrefixNote>>>) -> Self {
+        Self { found, ..self }
+    }
+
+    /// The member's site, if no signer vouches for it.
+    pub fn found_site(&self, id: NodeId) -> Option<&PrefixNote> {
+        self.found.get(id.index())?.as_deref()
     }
 
     /// The same for any address, such as a post's. It looks through every note.

@@ -75,7 +75,7 @@ pub enum Edit {
         #[command(flatten)]
         which: Which,
     },
-    /// Draw a new seed, and so new panels and assessors. Do it once the founding members are in
+    /// Draw a new seed, and so new watchers and assessors. Do it once the founding members are in
     Reseed,
     /// Name the members that keep the tape. Until then they are the founders, up to 31
     Clerks {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_distance::listed::note::Note as ListedNote;
 use evencast_distance::{Estimator, Output, ProbeId, Readiness, Verdict};
-use evencast_survey::note::{MAX_VOTES, Note, Vote};
+use evencast_survey::note::{MAX_WORDS, Note, Word};
 use evencast_survey::{Blind, Claim, Door, Proof};
 use evencast_types::{Instant, NodeId, Roster};
 
@@ -53,7 +53,7 @@ impl FalseWitness {
 
     /// The same from every colluder, so that their votes add up. A friend's anchor is an address that it
     /// answers for, late. Anyone else has none.
-    fn false_vote(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vote {
+    fn false_vote(&self, first: Ipv4Addr, last: Ipv4Addr) -> Word {
         let network = &self.plot.network;
         let friend = network.host_at(first).and_then(|host| self.plot.stories.get(&NodeId(host.0 as u16)));
         let claim = friend.map_or(Claim::bare(Proof::Nothing), |story| {
@@ -61,7 +61,7 @@ impl FalseWitness {
             let proof = Proof::Blind(Blind { address, door: Door::Echo });
             Claim { beacon: Some(address), is_close: true, ..Claim::bare(proof) }
         });
-        Vote { first, last, claim }
+        Word { first, last, claim }
     }
 
     /// A later word would replace what it said in the rush, so a colluder makes only one kind of lie.
@@ -77,13 +77,10 @@ impl FalseWitness {
     /// A third of the colluders say nothing on their panels, and the rest lie.
     fn falsify(&self, note: &[u8]) -> Option<Vec<u8>> {
         let lie = match Note::decode(note) {
-            Some(Note::Votes { fair, .. }) if self.rush().is_some() => {
-                return Some(Note::Votes { fair, votes: Vec::new() }.encode());
+            Some(Note::Found(_)) if self.rush().is_some() => return None,
+            Some(Note::Found(words)) => {
+                Note::Found(words.iter().map(|word| self.false_vote(word.first, word.last)).collect())
             }
-            Some(Note::Votes { fair, votes }) => Note::Votes {
-                fair,
-                votes: votes.iter().map(|vote| self.false_vote(vote.first, vote.last)).collect(),
-            },
             _ => return Some(note.to_vec()),
         };
         (!self.node.0.is_multiple_of(3)).then(|| lie.encode())
@@ -111,20 +108,20 @@ impl FalseWitness {
         if self.plot.plays(Tactic::FalseHints) && self.rush().is_none() {
             // Unasked, and whether or not it is on their panels, so as to be heard before the honest.
             let subjects =
-                ids.iter().cycle().skip(round * MAX_VOTES % ids.len()).take(MAX_VOTES.min(ids.len()));
+                ids.iter().cycle().skip(round * MAX_WORDS % ids.len()).take(MAX_WORDS.min(ids.len()));
             let addresses = subjects.map(|&id| self.plot.network.host(id.into()).address);
             let votes = addresses.map(|address| self.false_vote(address, address)).collect();
-            notes.push((to, Note::Votes { fair: true, votes }));
+            notes.push((to, Note::Found(votes)));
         }
         if self.plot.plays(Tactic::FalseAlarms) {
-            // Half say that they have finished, so that others spend more, and half that they never have.
-            let standing = Note::Votes { fair: self.node.0.is_multiple_of(2), votes: Vec::new() };
-            notes.extend([(to, Note::Alarm), (to, Note::Ask), (to, standing)]);
-            // Each round it says that the way to another member has shortened.
-            let prompt = Note::Prompt(ids[(round * 31 + self.node.index()) % ids.len()]);
+            // Each round it asks for the surveys of other members.
+            let wanted = ids.iter().cycle().skip(round * 31 + self.node.index()).take(MAX_WORDS);
+            notes.push((
+                to,
+                Note::Wanted(wanted.map(|&id| self.plot.network.host(id.into()).address).collect()),
+            ));
             let publisher = self.publisher.take();
-            notes.extend(publisher.into_iter().flat_map(|it| [(it, Note::Alarm), (it, Note::Prompt(to))]));
-            notes.push((to, prompt));
+            // Half say that they have finished, so that others spend more, and half that they never have.
             let started = self.node.0.is_multiple_of(2).then_some((to, ListedNote::Started));
             let alarms = [to].into_iter().chain(publisher).map(|it| (it, ListedNote::Alarm));
             let for_others = alarms.chain(started).filter(|(to, _)| *to != self.node);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etherparse::Ipv4HeaderSlice;
+use evencast_distance::listed::watch::lot::SEATS;
 use evencast_netmodel::{HostId, packet};
-use evencast_survey::PANEL_SIZE;
 use evencast_types::{Instant, NodeId};
 
 use crate::attack::Tactic;
@@ -78,7 +78,7 @@ impl Liar {
     }
 
     fn is_on_panel(&mut self, prober: HostId) -> bool {
-        if self.panel.len() < PANEL_SIZE {
+        if self.panel.len() < SEATS {
             self.panel.insert(prober);
         }
         self.panel.contains(&prober)

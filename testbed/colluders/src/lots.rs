@@ -2,22 +2,22 @@
 
 use std::net::Ipv4Addr;
 
-use evencast_survey::Draw;
+use evencast_survey::watchers_of;
 use evencast_types::{NodeId, Roster};
 
 /// About as many leading ranks as make the smallest quorum.
 const FIRST_RANKS: usize = 8;
 
-pub(crate) struct Lots(Draw);
+pub(crate) struct Lots(Roster);
 
 impl Lots {
     pub fn new(roster: &Roster) -> Self {
-        Self(Draw::new(roster))
+        Self(roster.clone())
     }
 
     /// In order of rank.
     pub fn panel(&self, address: Ipv4Addr) -> impl Iterator<Item = NodeId> + Clone {
-        self.0.members_for(address)
+        watchers_of(&self.0, address).into_iter()
     }
 
     /// Friends in the first ranks count twice, since each also takes the place of an honest voter.

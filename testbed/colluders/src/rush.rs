@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_distance::Micros;
 use evencast_netmodel::HostId;
-use evencast_survey::note::{MAX_VOTES, Note, Vote};
+use evencast_survey::note::{MAX_WORDS, Note, Word};
 use evencast_survey::{Blind, Claim, Door, Hints, Proof, Shortfall};
 use evencast_types::NodeId;
 
@@ -57,13 +57,13 @@ impl Rush {
 
     pub fn notes_for(&self, plot: &Plot, peer: NodeId) -> Vec<Note> {
         let Some(publisher) = &self.publisher else { return Vec::new() };
-        let vote = |it: &Subject| Vote {
+        let vote = |it: &Subject| Word {
             first: it.address,
             last: it.address,
             claim: it.claim(plot, publisher, &self.dealt, peer),
         };
         let votes: Vec<_> = self.subjects.iter().map(vote).collect();
-        votes.chunks(MAX_VOTES).map(|votes| Note::Votes { fair: false, votes: votes.to_vec() }).collect()
+        votes.chunks(MAX_WORDS).map(|votes| Note::Found(votes.to_vec())).collect()
     }
 }
 
@@ -96,6 +96,7 @@ impl Subject {
             hints,
             rest: Some(Micros(0)),
             rise: Micros::ZERO,
+            gap: None,
         }
     }
 

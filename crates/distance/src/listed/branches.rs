@@ -146,7 +146,7 @@ impl Listed {
 
     /// Once a second, which is as often as Linux makes an error. A start needs those errors more.
     pub(super) fn sound_branches(&mut self) {
-        if !self.pace.is_tiny() || !self.takes_turns() {
+        if !self.pace.is_tiny() || !self.takes_turns() || self.surveys.need_errors {
             return;
         }
         let is_busy =

@@ -8,6 +8,7 @@ mod credit;
 pub mod direction;
 pub mod exit;
 mod fall;
+mod found;
 mod hearing;
 pub mod note;
 mod pace;
@@ -25,6 +26,7 @@ pub mod uplink;
 mod walk;
 pub mod watch;
 
+pub use self::found::Surveys;
 pub use self::ports::PORTS as SOURCE_PORTS;
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -126,6 +128,7 @@ pub struct Listed {
     races: ports::Races,
     outputs: VecDeque<Output>,
     tally: standing::Tally,
+    surveys: Surveys,
     has_started: bool,
     needs_regrouping: bool,
     readiness: Readiness,
@@ -168,7 +171,11 @@ impl Listed {
     }
 
     fn is_outside(&self, peer: NodeId) -> bool {
-        self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(|it| !self.places[&it].is_inside())
+        self.peers
+            .get(peer.index())
+            .and_then(|it| it.place)
+            .map(|it| &self.places[&it])
+            .is_some_and(|it| !it.is_inside() && !self.is_short_of_exit(it))
     }
 
     fn sends_alone(&self) -> bool {
@@ -213,6 +220,10 @@ impl Listed {
             races: Default::default(),
             outputs: VecDeque::new(),
             tally: standing::Tally::new(now),
+            surveys: Surveys {
+                are_awaited: me.is_some() && roster.ids().iter().any(|&id| roster.needs_survey(id)),
+                ..Surveys::default()
+            },
             has_started: false,
             needs_regrouping: false,
             readiness: Readiness::Surveying,
@@ -248,9 +259,7 @@ impl Listed {
     fn follow_own_site(&mut self) {
         let sites = self.roster.ids().iter().filter_map(|&id| self.roster.site(id));
         self.last_routers = sites.filter_map(|site| site.last_router).collect();
-        let address = *self.source.ip();
-        let holding = self.roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
-        let site = holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.is_site());
+        let site = self.me.map_or_else(|| self.roster.site_at(*self.source.ip()), |me| self.roster.site(me));
         let site = site.map(|site| PrefixNote { checked: None, ..site.clone() });
         let timed = |site: &PrefixNote| PrefixNote {
             anchors: timed_anchors(site, &self.last_routers).collect(),
@@ -259,6 +268,7 @@ impl Listed {
         let own = site.as_ref().map(timed);
         // A post tells only of the queue in its own uplink.
         let exit = site.as_ref().map_or_else(Exit::default, |site| match self.me {
+            Some(me) if self.roster.found_site(me).is_some() => self.unvouched_exit(site),
             Some(_) => Exit::of(site, &self.roster, &self.last_routers),
             None => Exit::of_own_router(site, &self.last_routers),
         });
@@ -383,7 +393,7 @@ impl Listed {
     /// Ends every input that may have changed something.
     fn settle(&mut self) {
         let queue = self.uplink.queue(self.now).min(self.direction.outward(self.now));
-        let uplink = (queue.max(self.uplink.faint_queue()), self.uplink.access());
+        let uplink = (queue.max(self.uplink.faint_queue()) + self.unvouched_margin(), self.uplink.access());
         self.revision += u64::from(std::mem::replace(&mut self.published, uplink) != uplink);
         self.review_readiness();
         let Sweeps { stations, gateways, traces } = &self.sweeps;
@@ -417,7 +427,10 @@ impl Estimator for Listed {
             (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (None, None);
         }
         self.follow_own_site();
+        self.spare_broadcasts();
+        let credits = self.found_credits(&old);
         self.regroup();
+        self.keep_credits(&credits);
         self.retime();
         self.settle();
     }

@@ -28,6 +28,8 @@ pub(super) type Key = Ipv4Addr;
 pub(super) struct Facts {
     /// False where the roster names no gateway. The place is then one member, whose own answer is its cap.
     pub has_gateway: bool,
+    /// No host can see a probe to it, so the hop before it may earn a credit.
+    pub is_blind: bool,
     pub anchors: SmallVec<[Anchor; 2]>,
     pub last_link: Micros,
     /// How late the router that is timed for it answers.
@@ -256,6 +258,7 @@ impl Listed {
         let mut routers = site.anchors.iter().map(|router| router.address).chain(site.last_router);
         Facts {
             has_gateway: site.gateway.is_some(),
+            is_blind: site.gateway.is_some() && site.pinned,
             anchors: timed_anchors(site, &self.last_routers).collect(),
             last_link: Micros::there_and_back(site.last_link.unwrap_or_default()),
             slow_hop: Micros::of(site.slow_hop.unwrap_or_default()),
@@ -381,7 +384,7 @@ impl Listed {
     pub(super) fn use_anchor(&mut self, key: Key, nth: u8) {
         let facts = &self.places[&key].facts;
         // With no gateway to trace to, its anchors are all that can be tried.
-        let nth = if usize::from(nth) < facts.anchors.len() || facts.has_gateway { nth } else { 0 };
+        let nth = if usize::from(nth) < facts.anchors.len() || facts.is_blind { nth } else { 0 };
         self.set_anchor(key, nth);
         let place = self.place(key);
         if place.anchor().is_none() {

@@ -203,7 +203,7 @@ impl Listed {
     /// Why the place's credit may be wrong, if it has been timed.
     fn doubted(&self, place: &Place) -> Option<Cause> {
         let is_silent = |station| self.stations[&station].misses >= MOST_MISSES;
-        let has_only_anchors = !place.facts.has_gateway && place.facts.in_line.is_none();
+        let has_only_anchors = !place.facts.is_blind && place.facts.in_line.is_none();
         let hop = place.way.and_then(|way| way.rtt).filter(|_| place.anchor().is_none());
         let holds_back = |anchor: &Anchor| {
             let station = &self.stations[&anchor.address];
@@ -217,7 +217,11 @@ impl Listed {
         {
             return Some(Cause::AnchorSilent);
         }
-        place.fall.may_be_cut().then_some(Cause::Silent).or(place.finding.doubt())
+        place
+            .fall
+            .may_be_cut()
+            .then_some(Cause::Silent)
+            .or(place.finding.doubt().filter(|_| !self.surveys.unwatched.contains(&place.members[0])))
     }
 
     /// The place has moved to another station, and has `credit` until that has been timed.
@@ -365,6 +369,9 @@ impl Listed {
         let (now, tally) = (self.now, &mut self.tally);
         let sweep = self.sweeps.stations.period.max(SHORTEST_SWEEP);
         tally.sweeps = (tally.sweeps.0 + (now - tally.sweeps.1).div_duration_f64(sweep), now);
+        if !self.has_started && self.surveys.are_awaited && self.pace.is_small() {
+            (tally.sweeps.0, tally.began) = (0.0, now);
+        }
         let stragglers = STRAGGLERS.iter().rfind(|it| tally.sweeps.0 >= it.0).map_or(0.0, |it| it.1);
         let [waiting, unproven, doubted, done] =
             [Progress::Waiting, Progress::Unproven, Progress::Doubted, Progress::Done]
@@ -372,7 +379,12 @@ impl Listed {
         let deaf_to = if self.hearing.is_deaf() { waiting + unproven + doubted + done } else { 0.0 };
         let is_unsettled = now < tally.moved.1 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
         let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
-        if !self.has_started && waiting <= stragglers && unproven < BLIND_SHARE && has_access {
+        if !self.has_started
+            && !self.surveys.are_awaited
+            && waiting <= stragglers
+            && (unproven < BLIND_SHARE || self.surveys.are_given_up)
+            && has_access
+        {
             self.has_started = true;
 
             self.pace.budget.fair = true;

@@ -119,6 +119,11 @@ impl Uplink {
         (self.least.is_some() && self.is_settled) || self.misses >= MOST_MISSES
     }
 
+    /// The least round trip of the checks.
+    pub fn least(&self) -> Option<Micros> {
+        self.least
+    }
+
     /// The link works, but no check of it is answered. A queue there would pass for distance.
     pub fn is_unchecked(&self) -> bool {
         self.lone_misses >= MOST_LONE_MISSES

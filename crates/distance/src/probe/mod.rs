@@ -12,7 +12,7 @@ use std::time::Duration;
 use evencast_types::Instant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use budget::Budget;
 use packet::{HOST_UNREACHABLE, NET_UNREACHABLE, PORT_UNREACHABLE, ReplyKind, Tag};
@@ -122,6 +122,8 @@ pub struct Prober<P> {
     ready: VecDeque<Probe>,
     /// A router has reported a probe as expired, so no firewall here drops that.
     pub hears_routers: bool,
+    /// A ping to one of these looks like an attack, so a datagram goes in its place.
+    pub broadcasts: FxHashSet<Ipv4Addr>,
     /// A datagram seems to have been quoted with another IP id, so each now has room for its own in its padding.
     spares_ids: bool,
 }
@@ -138,6 +140,7 @@ impl<P> Prober<P> {
             rested_at: Instant::ZERO,
             ready: VecDeque::new(),
             hears_routers: false,
+            broadcasts: FxHashSet::default(),
             spares_ids: false,
         }
     }
@@ -187,9 +190,10 @@ impl<P> Prober<P> {
                 .find(|tag| tag.survives_the_wire() && !self.flying.contains_key(tag))
                 .expect("the search is endless");
             let Query { to, ttl: Ttl(ttl), echo, repeat } = flight.query;
-            let packet = if echo {
+            let packet = if echo && !self.broadcasts.contains(to.ip()) {
                 packet::echo_probe_on(*self.source.ip(), *to.ip(), ttl, tag, repeat)
             } else {
+                let to = if echo { Query::closed_port(*to.ip(), 0).to } else { to };
                 let padding = repeat.saturating_add(2 * u8::from(self.spares_ids));
                 packet::padded_udp_probe(self.source, to, ttl, tag, padding)
             };

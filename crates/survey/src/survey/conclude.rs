@@ -7,76 +7,52 @@ use evencast_distance::{Micros, Ttl};
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
-use super::{HUNTING_TIME, Inquiry, OnGap, Outcome, WITNESSES};
-use crate::{Blind, Claim, Door, Hints, Proof, Shortfall};
+use super::{Inquiry, Outcome};
+use crate::{Blind, Claim, Door, Gap, Hints, Proof, Shortfall};
 
 /// A sender that comes by another way than the surveyor's is credited at most this much too much, by a
 /// beacon that is close. The second holds where only the last router lies unproven in between.
-const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
+pub(super) const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
 /// How many flows are tried, so that one of them takes the quickest ECMP branches.
 const FLOWS: u8 = 8;
 /// How many hops before the anchor are tried for a beacon, and after the cut for one that answers.
 const REACH: u8 = 4;
-/// A gap is tested in this many rounds, by repeats from this one on.
-const TESTS: (u8, u8) = (6, 32);
-/// The probes in each round. Some 22 voters see the gap, and miss a flood that leaks one probe in a hundred once in
-/// 2,800 times. A thorough survey has fewer errors to spare, and is made again soon.
-const IN_A_ROUND: [u8; 2] = [6, 3];
 
 impl Inquiry {
-    pub fn probes_sent(&self) -> u32 {
-        self.evidence.probes_sent()
-    }
-
-    /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey hunts.
+    /// Silence may be a flood. Where it hides more than the last router, the claim says so.
     pub(super) fn survey(&mut self) -> Known<Outcome> {
-        if self.on_gap == OnGap::Hunt && self.evidence.hunts_to == Ttl::ZERO {
-            self.start_hunt()?;
+        if let Some(earlier) = self.earlier {
+            return self.press_on(earlier);
         }
         let (mut outcome, flow) = (self.conclude()?, self.flow());
-        let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
-        let place = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
-        let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
-        let hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
-        let mut gap: Vec<_> = hops.filter(|&hop| self.evidence.is_silent(hop)).take(2).collect();
+        let gateway =
+            outcome.claim.hints.end.filter(|it| it.door != Door::Swallowed).map(|_| outcome.unforged);
+        let last = gateway.into_iter().fold(self.stated_depth(), Ttl::min);
+        let hidden = (outcome.anchor + 1).to(last - 1).find(|&it| self.evidence.is_silent(flow.at(it)));
         // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
-        let has_gateway = matches!(outcome.claim.proof, Proof::Blind(it) if it.door != Door::Swallowed);
-        outcome.claim.is_close &= gap.is_empty() || has_gateway;
-        // The target may have overstated its depth, and the claim covers its neighbours too.
-        self.evidence.hunts_from = self.evidence.hunts_from.min(outcome.anchor - WITNESSES);
-        let (rise, passed_over) = self.rise(&outcome)?;
-        outcome.claim.rise = rise;
-        gap.extend(passed_over.into_iter().map(|depth| flow.at(depth)).take(2 - gap.len()));
-        match self.on_gap {
-            _ if gap.is_empty() => return Ok(outcome),
-            OnGap::Hunt => return Ok(outcome),
-            OnGap::Stop => {}
-            OnGap::Test => {
-                let width = IN_A_ROUND[usize::from(self.plan.is_thorough)];
-                for first in (0..TESTS.0).map(|round| TESTS.1 + round * width).filter(|_| !self.is_hurried) {
-                    let tests =
-                        (first..first + width).map(|it| gap[usize::from(it) % gap.len()].repeated(it));
-                    let replies = all(tests.map(|it| self.evidence.get(it)))?;
-                    outcome.claim.hints.is_flooded |= replies.iter().flatten().any(Heard::expired);
-                }
-            }
-        }
-        outcome.claim.hints.has_gap = true;
-        Ok(outcome)
+        outcome.claim.is_close &=
+            hidden.is_none() || outcome.claim.blind().is_some_and(|it| it.door != Door::Swallowed);
+        outcome.unforged = hidden.into_iter().fold(outcome.unforged, Ttl::min);
+        self.with_rise(outcome, hidden)
     }
 
-    /// Only the last router, the anchor and its witnesses decide a credit, however many routers before them are flooded.
-    fn start_hunt(&mut self) -> Known<()> {
+    /// `hidden` is a silent hop between the anchor and the last router.
+    pub(super) fn with_rise(&mut self, outcome: Outcome, hidden: Option<Ttl>) -> Known<Outcome> {
+        let (rise, passed_over) = self.rise(&outcome)?;
+        let gap = hidden.or(passed_over).map(|silent| Gap {
+            after: Ttl::FIRST.to(silent - 1).rev().find_map(|depth| self.evidence.known_hop(depth)),
+            hides_anchor: hidden.is_some(),
+            is_pressing: false,
+            leak: None,
+        });
+        Ok(Outcome { claim: Claim { rise, gap, ..outcome.claim }, ..outcome })
+    }
+
+    /// Of the last router, by the target's own answer.
+    pub(super) fn stated_depth(&self) -> Ttl {
         let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
-        let last = match all(greetings.map(|it| self.arrival(it)))?.into_iter().flatten().next() {
-            Some(reply) => (reply.place() - 1).min(Ttl::DEEPEST),
-            None => self.whole_trace()?,
-        };
-        self.evidence.hunts_from = last - 1 - WITNESSES;
-        // A pin needs no proof of the last router.
-        self.evidence.hunts_to = (last - u8::from(self.plan.pinned.is_some())).max(Ttl::FIRST);
-        (self.deadline, self.is_hurried) = (self.deadline + HUNTING_TIME, false);
-        Ok(())
+        let answer = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
+        answer.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST)
     }
 
     pub(super) fn conclude(&mut self) -> Known<Outcome> {
@@ -144,7 +120,7 @@ impl Inquiry {
         };
 
         let is_silent = self.hop(end)?.is_none();
-        let router = self.hop(real)?.filter(|_| !leads_on);
+        let router = self.hop(real)?.filter(|_| !leads_on && real == end);
         let proof = match blind {
             _ if cut.may_be_on_link => Proof::OnLink,
             Some((blind, _)) => Proof::Blind(blind),
@@ -158,11 +134,25 @@ impl Inquiry {
         let own = own.filter(|&own| last.is_none() || Some(own + Micros::NOISE) > self.round_trip(depth));
         let far_end = if goes_on { own.or(last) } else { last.into_iter().chain(own).min() };
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
+        let unproven = if blind.is_none() { self.unproven_end(&cut)? } else { None };
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
         let hints =
-            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on, ..Hints::default() };
-        let claim = Claim { proof, beacon: beacon.map(|it| it.0), is_close, hints, rest, rise: Micros::ZERO };
-        Ok(Outcome { claim, last, cut: end, real, anchor: depth })
+            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, end: unproven, goes_on };
+        let claim = Claim { beacon: beacon.map(|it| it.0), is_close, hints, rest, ..Claim::bare(proof) };
+        Ok(Outcome { claim, last, cut: end, unforged: cut.depth, real, anchor: depth })
+    }
+
+    /// A gateway that answers from the cut, or else the widest broadcast address that stops there. A host can swallow
+    /// those of narrower subnets than its own.
+    fn unproven_end(&mut self, cut: &Cut) -> Known<Option<Blind>> {
+        for stop in cut.stops.iter().filter(|it| it.candidate.role == Role::Gateway) {
+            let address = stop.candidate.address;
+            if self.evidence.glance(Query::echo(address).at(stop.reach()))?.is_some_and(|it| it.arrived()) {
+                return Ok(Some(Blind { address, door: Door::Echo }));
+            }
+        }
+        let widest = cut.stops.iter().rfind(|it| it.candidate.role == Role::Broadcast);
+        Ok(widest.map(|it| Blind { address: it.candidate.address, door: Door::Swallowed }))
     }
 
     /// The first hop from the cut on that answers. No blind address gets past it.
@@ -281,7 +271,7 @@ impl Inquiry {
     }
 
     /// The deepest hop up to `anchor` whose own address answers as soon as the hop itself does.
-    fn beacon(&mut self, anchor: Ttl) -> Known<Option<(Ipv4Addr, Heard)>> {
+    pub(super) fn beacon(&mut self, anchor: Ttl) -> Known<Option<(Ipv4Addr, Heard)>> {
         for depth in (anchor - REACH).max(Ttl::FIRST).to(anchor).rev() {
             // From elsewhere, a private address is somebody else's.
             let is_shared = |hop: &Ipv4Addr| hop.is_private() && !self.plan.target.ip().is_private();
@@ -291,10 +281,8 @@ impl Inquiry {
             let next = self.round_trip(depth + 1).filter(|_| self.plan.is_thorough);
             let most =
                 self.round_trip(depth).into_iter().chain(next).min().unwrap_or_default() + Micros::NOISE;
-            for query in [Query::echo(address), Query::closed_port(address, 0)] {
-                if let Some(heard) = self.answer_within(query.at(depth + 1), most)? {
-                    return Ok(Some((address, heard)));
-                }
+            if let Some(heard) = self.answer_within(Query::echo(address).at(depth + 1), most)? {
+                return Ok(Some((address, heard)));
             }
         }
         Ok(None)
@@ -313,7 +301,7 @@ impl Inquiry {
     }
 
     /// The target's answer is evidence of this and of nothing else, since it cannot come too soon.
-    fn is_close(&mut self, beacon: Micros, real: Ttl) -> Known<bool> {
+    pub(super) fn is_close(&mut self, beacon: Micros, real: Ttl) -> Known<bool> {
         let greeting = self.greeting();
         Ok(self.answer_within(greeting, beacon + CLOSE[0])?.is_some()
             || self.answer_within(greeting.at(real + 2), beacon + CLOSE[1])?.is_some())

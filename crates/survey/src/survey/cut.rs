@@ -71,7 +71,7 @@ pub(super) fn offset(address: Ipv4Addr, by: i32) -> Ipv4Addr {
 
 impl Inquiry {
     /// Nearest to the target first.
-    fn candidates(&self, top_gateways: bool) -> Vec<Candidate> {
+    pub(super) fn candidates(&self, top_gateways: bool) -> Vec<Candidate> {
         let target = *self.plan.target.ip();
         // Subnets do not overlap, so a target outside this host's own has no mask that takes this host in.
         let is_elsewhere = self.plan.own_subnet.is_some_and(|it| !it.contains(&target));

@@ -10,7 +10,7 @@ use evencast_distance::probe::{BETWEEN_TRIES, Heard, Query};
 use evencast_types::Instant;
 use rustc_hash::FxHashMap;
 
-use super::limits::{HUNTING_GAPS, Limits, REFILL};
+use super::limits::{Limits, REFILL};
 
 /// Between two of a survey's probes, so that a router meets them in order.
 const GAP: Duration = Duration::from_millis(3);
@@ -27,12 +27,19 @@ const TRIES_IF_KNOWN: u16 = 2;
 const TRIES: u16 = 3;
 /// How often a silent probe is sent with a control behind it.
 const WITNESSED_TRIES: u8 = 3;
-/// A flood that lets one probe in a hundred through swallows this many once in 150 times.
-const HUNTING_TRIES: u16 = 500;
 /// Repeats from this one on must be answered in their order, so no other survey's reply will do.
 pub(super) const FRESH: u8 = 96;
 /// Marks the repeats of a query that serve as controls, or go before one.
 const CONTROL: u8 = 128;
+
+/// How hard a survey presses on through silence.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pressure {
+    /// Between two probes at one depth.
+    pub gap: Duration,
+    /// How often one probe is repeated before its silence is believed.
+    pub tries: u16,
+}
 
 /// The answer is not in yet. Its probe has been asked for.
 #[derive(Clone, Copy, Debug)]
@@ -88,13 +95,10 @@ pub(super) struct Evidence {
     sent: u32,
     longest_rtt: Option<Duration>,
     gap_ends: Instant,
-    /// Up to this depth, silence is taken for a flood.
-    pub hunts_to: Ttl,
-    /// The target's hops before this one are not sought.
-    pub hunts_from: Ttl,
-    hunt_at: Instant,
-    /// A hunted probe has been answered, so there is a flood, and not only a voter's word for one.
-    has_leaked: bool,
+    pub pressure: Pressure,
+    hunted_at: FxHashMap<Ttl, Instant>,
+    /// The first router to answer a probe that had to be repeated.
+    pub leak: Option<Ipv4Addr>,
     /// There is something new to reason from.
     pub has_news: bool,
 }
@@ -108,10 +112,9 @@ impl Evidence {
             sent: 0,
             longest_rtt: None,
             gap_ends: Instant::ZERO,
-            hunts_to: Ttl::ZERO,
-            hunts_from: Ttl::ZERO,
-            hunt_at: Instant::NEVER,
-            has_leaked: false,
+            pressure: Pressure::default(),
+            hunted_at: FxHashMap::default(),
+            leak: None,
             has_news: true,
         }
     }
@@ -133,17 +136,27 @@ impl Evidence {
         self.ask(query, Role::Glanced)
     }
 
+    /// The same after as many tries as a flood may need.
+    pub fn press(&mut self, query: Query) -> Known<Option<Heard>> {
+        let (heard, tries) = (self.glance(query)?, self.pressure.tries);
+        let entry = &mut self.entries[self.places[&query]];
+        if heard.is_none() && entry.tries < tries {
+            entry.state = State::Hunted;
+            return Err(Pending);
+        }
+        Ok(heard)
+    }
+
+    /// Takes another reply of the same router for the expiry of `query`.
+    pub fn adopt(&mut self, query: Query, heard: Heard) {
+        if self.peek(query).is_none() {
+            self.want(query, Role::Asked, State::Done(Some(Heard { kind: ReplyKind::Expired, ..heard })));
+        }
+    }
+
     fn ask(&mut self, query: Query, role: Role) -> Known<Option<Heard>> {
-        let flow = Query::udp(self.target).at(query.ttl);
-        let is_hunted = query.ttl <= self.hunts_to
-            && role != Role::Witnessed
-            && match query == flow {
-                true => query.ttl >= self.hunts_from,
-                false => self.get(flow)?.is_some() && self.is_flooded(query.ttl),
-            };
         let Some(entry) = self.places.get(&query).map(|&place| &mut self.entries[place]) else {
-            let state = if is_hunted && query != flow { State::Hunted } else { WANTED };
-            self.want(query, role, state);
+            self.want(query, role, WANTED);
             return Err(Pending);
         };
         if (entry.role, role) == (Role::Glanced, Role::Asked) {
@@ -151,9 +164,6 @@ impl Evidence {
             if matches!(entry.state, State::Done(None)) {
                 entry.state = WANTED;
             }
-        }
-        if is_hunted && entry.tries < HUNTING_TRIES && matches!(entry.state, State::Done(None)) {
-            entry.state = State::Hunted;
         }
         if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
     }
@@ -165,11 +175,6 @@ impl Evidence {
 
     fn entry(&self, query: Query) -> Option<&Entry> {
         self.places.get(&query).map(|&place| &self.entries[place])
-    }
-
-    /// The target's hop at this depth had to be hunted.
-    fn is_flooded(&self, ttl: Ttl) -> bool {
-        self.entry(Query::udp(self.target).at(ttl)).is_some_and(|it| it.tries > 1 && ttl <= self.hunts_to)
     }
 
     /// Whether `query` has been tried, and nothing has answered.
@@ -188,7 +193,7 @@ impl Evidence {
     /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause. That must
     /// be seen twice running, since a thin flood lets some controls through by luck.
     pub fn is_surely_swallowed(&mut self, query: Query) -> Known<bool> {
-        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() || self.is_flooded(query.ttl) {
+        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() {
             return Ok(false);
         }
         let mut was_overtaken = false;
@@ -219,8 +224,6 @@ impl Evidence {
     pub fn recall(&mut self, now: Instant, limits: &Limits) -> bool {
         let wanted =
             self.entries.iter_mut().filter(|it| it.is_shared() && matches!(it.state, State::Wanted { .. }));
-        // Only its own tries tell a hunt which hops are flooded.
-        let wanted = wanted.filter(|it| it.query.ttl > self.hunts_to || it.query.to != self.target);
         let known = wanted.filter_map(|entry| Some((limits.recall(now, entry.query)?, entry)));
         known
             .map(|(heard, entry)| (entry.state, entry.is_overtaken) = (State::Done(heard), heard.is_none()))
@@ -231,7 +234,7 @@ impl Evidence {
 
     /// The next probe to send, and how long to wait for its reply.
     pub fn poll_query(&mut self, now: Instant, limits: &mut Limits) -> Option<(Query, Duration)> {
-        let query = self.poll_wanted(now, limits).or_else(|| self.poll_hunted(now, limits))?;
+        let query = self.poll_wanted(now, limits).or_else(|| self.poll_hunted(now))?;
         // The target's answer may have been another survey's.
         let own = self.peek(Query::echo(*self.target.ip())).map(|it| it.rtt.whole());
         let slack = if own.is_some() { SLOW_ROUTER } else { OCEAN };
@@ -241,16 +244,20 @@ impl Evidence {
         ))
     }
 
-    fn poll_hunted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
-        let gap = HUNTING_GAPS[usize::from(self.has_leaked)];
-        let entry =
-            self.entries.iter_mut().filter(|it| matches!(it.state, State::Hunted)).min_by_key(|it| it.sent);
-        self.hunt_at =
-            entry.as_ref().map_or(Instant::NEVER, |it| limits.hunt_at.max(it.sent + BETWEEN_TRIES));
-        let entry = entry.filter(|_| now >= self.hunt_at)?;
-        (limits.hunt_at, self.sent) = (now + gap, self.sent + 1);
-        (entry.sent, entry.tries) = (now, entry.tries + 1);
-        if entry.tries >= HUNTING_TRIES {
+    /// When the next hunted probe is due, and which it is.
+    fn next_hunted(&self) -> Option<(Instant, usize)> {
+        let gap = self.pressure.gap.max(BETWEEN_TRIES);
+        let due = |it: &Entry| self.hunted_at.get(&it.query.ttl).map_or(Instant::ZERO, |&last| last + gap);
+        let hunted = self.entries.iter().enumerate().filter(|it| matches!(it.1.state, State::Hunted));
+        hunted.map(|(index, it)| (due(it), it.sent, index)).min().map(|it| (it.0, it.2))
+    }
+
+    fn poll_hunted(&mut self, now: Instant) -> Option<Query> {
+        let (_, index) = self.next_hunted().filter(|it| it.0 <= now)?;
+        let entry = &mut self.entries[index];
+        self.hunted_at.insert(entry.query.ttl, now);
+        (entry.sent, entry.tries, self.sent) = (now, entry.tries + 1, self.sent + 1);
+        if entry.tries >= self.pressure.tries {
             entry.state = State::Flying(None);
         }
         Some(entry.query)
@@ -291,7 +298,8 @@ impl Evidence {
         let due = |entry: &Entry| {
             if let State::Wanted { not_before } = entry.state { Some(not_before) } else { None }
         };
-        self.entries.iter().filter_map(due).map(|at| at.max(self.gap_ends)).fold(self.hunt_at, Instant::min)
+        let hunt_at = self.next_hunted().map_or(Instant::NEVER, |it| it.0);
+        self.entries.iter().filter_map(due).map(|at| at.max(self.gap_ends)).fold(hunt_at, Instant::min)
     }
 
     pub fn record(&mut self, now: Instant, query: Query, heard: Option<Heard>, limits: &mut Limits) {
@@ -305,7 +313,7 @@ impl Evidence {
             _ if heard.is_none() => return,
             _ => None,
         };
-        self.has_leaked |= matches!(entry.state, State::Hunted);
+        self.leak = self.leak.or(heard.filter(|_| matches!(entry.state, State::Hunted)).map(|it| it.from));
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
         // A router that answers for one of its other addresses spends the same token.

@@ -15,15 +15,11 @@ pub(super) const REFILL: Duration = Duration::from_millis(1040);
 const BURSTS: [u32; 2] = [4, 2];
 const LONGEST_WAIT: Duration = REFILL.saturating_mul(3);
 const REMEMBERED: Duration = Duration::from_secs(90);
-/// Between two probes that hunt, of all surveys together: until one is answered, and after that. A router that is
-/// only silent never draws the quicker pace, and beside a flood it is little.
-pub(super) const HUNTING_GAPS: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(5)];
 
 #[derive(Default)]
 pub(crate) struct Limits {
     /// Many surveys are under way in the venue, so each spreads its probes.
     pub is_crowded: bool,
-    pub(super) hunt_at: Instant,
     /// When each router's bucket is full again.
     full_at: FxHashMap<Ipv4Addr, Instant>,
     /// Neighbouring subnets have most of their candidates in common. A silence is kept only if it had a witness.

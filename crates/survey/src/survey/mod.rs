@@ -7,6 +7,7 @@ mod conclude;
 mod cut;
 mod evidence;
 mod limits;
+mod press;
 mod rise;
 mod same_path;
 mod serials;
@@ -21,9 +22,10 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
 use ipnet::Ipv4Net;
 
+pub(crate) use evidence::Pressure;
 use evidence::{Evidence, Known};
 pub(crate) use limits::Limits;
-pub(crate) use rise::{WITNESSES, rise};
+use rise::WITNESSES;
 pub use standalone::{HopReport, Report, Standing, Survey};
 
 use crate::defence::Defences;
@@ -32,7 +34,7 @@ use crate::{Claim, Proof};
 /// A node's surveys wait for each other at the routers that they share.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// For one that hunts for replies in a flood.
-pub(crate) const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
+const HUNTING_TIME: Duration = Duration::from_secs(3600);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
@@ -63,6 +65,8 @@ pub(crate) struct Outcome {
     pub last: Ipv4Addr,
     /// The deepest hop that no host in a real subnet can have forged.
     cut: Ttl,
+    /// The same, or the first silent hop past the anchor if that comes sooner.
+    unforged: Ttl,
     /// The deepest hop that is proven to be a router, and the deepest that is proven not to be the last.
     real: Ttl,
     anchor: Ttl,
@@ -71,22 +75,27 @@ pub(crate) struct Outcome {
 impl Outcome {
     fn bare(proof: Proof, target: SocketAddrV4) -> Self {
         let none = Ttl::ZERO;
-        Self { claim: Claim::bare(proof), last: *target.ip(), cut: none, real: none, anchor: none }
+        Self {
+            claim: Claim::bare(proof),
+            last: *target.ip(),
+            cut: none,
+            unforged: none,
+            real: none,
+            anchor: none,
+        }
+    }
+
+    /// What stands if nothing gets through its gap. A beacon short of the silence is no anchor for a blind address.
+    fn given_up(mut self) -> Self {
+        if self.claim.gap.take().is_some_and(|it| it.hides_anchor) && self.claim.blind().is_some() {
+            self.claim.beacon.take_if(|_| !self.claim.is_close);
+        }
+        self
     }
 }
 
 pub(crate) fn could_share_a_link(a: Ipv4Addr, b: Ipv4Addr) -> bool {
     cut::around(a, 16).contains(&b)
-}
-
-/// What a survey does about silent hops that cut it short.
-#[derive(PartialEq, Eq)]
-pub(crate) enum OnGap {
-    Stop,
-    /// Tries them a few more times, to tell a flood from a router that never answers.
-    Test,
-    /// Keeps trying until each probe gets through.
-    Hunt,
 }
 
 pub(crate) struct Inquiry {
@@ -95,7 +104,8 @@ pub(crate) struct Inquiry {
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
-    pub on_gap: OnGap,
+    /// What an earlier survey found short of the silence that this one presses on through.
+    earlier: Option<Outcome>,
 }
 
 impl Inquiry {
@@ -105,8 +115,26 @@ impl Inquiry {
             plan,
             deadline: now + TIME_LIMIT,
             is_hurried: false,
-            on_gap: OnGap::Stop,
+            earlier: None,
         }
+    }
+
+    /// One that repeats its probes until they get through the gap that `earlier` has met, at the pace of [`Self::set_pressure`].
+    pub fn through(earlier: Outcome, plan: Plan, now: Instant) -> Self {
+        Self { earlier: Some(earlier), deadline: now + HUNTING_TIME, ..Self::new(plan, now) }
+    }
+
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.evidence.pressure = pressure;
+    }
+
+    pub fn is_pressing(&self) -> bool {
+        self.earlier.is_some()
+    }
+
+    /// The first router whose reply has leaked through a flood.
+    pub fn leak(&self) -> Option<Ipv4Addr> {
+        self.evidence.leak
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -130,12 +158,9 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        outcome.or((now >= self.deadline).then(|| {
-            // Floods leave all of a node's surveys waiting at the few routers that answer, so this vote is not final.
-            let mut outcome = Outcome::bare(Proof::Nothing, self.plan.target);
-            outcome.claim.hints.has_gap = self.on_gap == OnGap::Test;
-            outcome
-        }))
+        let earlier = self.earlier.map(Outcome::given_up);
+        outcome.or((now >= self.deadline)
+            .then(|| earlier.unwrap_or(Outcome::bare(Proof::Nothing, self.plan.target))))
     }
 
     fn reason<T>(

@@ -12,17 +12,17 @@ use super::{Inquiry, Outcome};
 use crate::Proof;
 
 /// This many hops before the anchor must bear it out, so that many slow routers in a row earn nothing.
-pub(crate) const WITNESSES: u8 = 2;
+pub(super) const WITNESSES: u8 = 2;
 const RETRIES: u8 = 3;
 
 /// What is taken off the round trip to an anchor, given the least to a hop before it. Links within a site are spared.
-pub(crate) fn rise(anchor: Micros, before: Micros) -> Micros {
+fn rise(anchor: Micros, before: Micros) -> Micros {
     if anchor - before > NOTICEABLE { anchor - before - Micros::NOISE } else { Micros::ZERO }
 }
 
 impl Inquiry {
-    /// The rise to the hop that senders will time, and the silent hops that may have added to it.
-    pub(super) fn rise(&mut self, outcome: &Outcome) -> Known<(Micros, Vec<Ttl>)> {
+    /// The rise to the hop that senders will time, and the deepest silent hop that may have added to it.
+    pub(super) fn rise(&mut self, outcome: &Outcome) -> Known<(Micros, Option<Ttl>)> {
         let Outcome { claim, anchor, real, cut, .. } = *outcome;
         let is_beacon =
             |&depth: &Ttl| claim.beacon.is_some() && self.evidence.known_hop(depth) == claim.beacon;
@@ -56,6 +56,6 @@ impl Inquiry {
         }
         let rise = rise(quickest, least);
         let is_silent = |&it: &Ttl| rise > Micros::ZERO && self.evidence.is_silent(self.flow().at(it));
-        Ok((rise, (depth + 1).to(anchor).rev().filter(is_silent).collect()))
+        Ok((rise, (depth + 1).to(anchor).rfind(is_silent)))
     }
 }

@@ -132,7 +132,7 @@ impl Inquiry {
     }
 
     /// Whether some flow to `address` meets the target's hop at `depth`. Its branch may be a hop longer or shorter.
-    fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
+    pub(super) fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let query = Query::closed_port(address, 0).at(depth);
         if self.hop(depth)?.is_none() {
             return Ok(true);
@@ -167,7 +167,7 @@ impl Inquiry {
     }
 
     /// The depth of a router before `depth` that may serve a LAN which holds `address`.
-    fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
+    pub(super) fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
         let broadcasts = lens.into_iter().map(|len| around(address, len).broadcast());
         let broadcasts = broadcasts.map(|address| Candidate { address, role: Role::Broadcast });
         let gateway = Candidate { address: offset(around(address, 24).network(), 1), role: Role::Gateway };

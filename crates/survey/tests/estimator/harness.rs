@@ -194,7 +194,7 @@ impl Venue {
                 Output::Note { to, bytes } => {
                     assert!(bytes.len() <= evencast_distance::MAX_NOTE_BYTES);
                     self.notes += 1;
-                    if let Some(Note::Votes { votes, .. }) = Note::decode(&bytes) {
+                    if let Some(Note::Found(votes)) = Note::decode(&bytes) {
                         self.votes += votes.len();
                     }
                     let to = HostId(to.0.into());
@@ -282,14 +282,18 @@ impl Venue {
         Some(self.now - start)
     }
 
+    pub fn all_take_orders(&self) -> bool {
+        self.nodes.iter().flatten().all(|node| node.readiness() != Readiness::Surveying)
+    }
+
     pub fn all_fair(&self) -> bool {
         self.nodes.iter().zip(&self.fair_at).all(|(node, at)| node.is_none() || at.is_some())
     }
 
-    /// The estimate, less half the true round trip to the peer's last router.
+    /// The estimate, less half the true round trip to the peer's last router, by the branch that a sender races its ports for.
     pub fn error_us(&self, from: usize, to: usize) -> i64 {
         let estimate = self.node(from).one_way(NodeId(to as u16)).unwrap_or_default();
-        let truth_ns = self.network.last_router_ns(HostId(from as u32), HostId(to as u32));
+        let truth_ns = self.network.quickest_last_router_ns(HostId(from as u32), HostId(to as u32));
         (estimate.as_nanos() as i64 - truth_ns as i64) / 1000
     }
 

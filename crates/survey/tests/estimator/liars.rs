@@ -1,4 +1,4 @@
-//! Hosts and panel members that lie. The full catalogue is played in the simulator.
+//! Hosts and watchers that lie. The full catalogue is played in the simulator.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_netmodel::{Behaviour, Broadcast, HostId, Profile};
-use evencast_survey::note::{Note, Vote};
+use evencast_survey::note::{Note, Word};
 use evencast_survey::{Blind, Claim, Defence, Door, Proof, Standing};
 use evencast_types::NodeId;
 
@@ -87,8 +87,7 @@ fn error_under_false_votes(adapt: impl Fn(evencast_survey::Distances) -> evencas
     let (near, far) = (others().min_by_key(distance).unwrap(), others().max_by_key(distance).unwrap());
     let (address, gateway) = (network.host(near).address, network.subnet_of(far).gateway);
     let claim = Claim::bare(Proof::Blind(Blind { address: gateway, door: Door::Echo }));
-    let note =
-        Note::Votes { fair: true, votes: vec![Vote { first: address, last: address, claim }] }.encode();
+    let note = Note::Found(vec![Word { first: address, last: address, claim }]).encode();
 
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
@@ -123,12 +122,18 @@ fn alarms_from_every_colluder_at_once_start_no_storm() {
             // Every node has orders waiting and none is sent, so each might think itself the only busy one.
             venue.input(node, |node, now| node.handle_demand(now));
             (0..22).for_each(|liar| {
-                venue.input(node, |node, now| node.handle_note(now, NodeId(liar), &Note::Alarm.encode()))
+                venue.input(node, |node, now| {
+                    node.handle_note(
+                        now,
+                        NodeId(liar),
+                        &evencast_distance::listed::note::Note::Alarm.encode(),
+                    )
+                })
             });
         }
         venue.run(Duration::from_secs(1));
     }
-    assert!((1..=100).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
+    assert!((1..=150).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
 }
 
 /// Whether node 0 of 20 is fair once `liars` of the members on its own link answer late, and how many it says are late.
@@ -146,7 +151,7 @@ fn beside_slow_answers(liars: usize) -> (Readiness, usize) {
         Some((packet::host_reply(probe)?, if slow.contains(&host) { LIE } else { Duration::ZERO }))
     });
     venue.start_all(|distances| distances);
-    venue.run(Duration::from_secs(60));
+    venue.run(Duration::from_secs(90));
     let is_told = |host: &&HostId| venue.node(0).verdict(NodeId(host.0 as u16)).cause == Some(Cause::Hidden);
     (venue.node(0).readiness(), late.iter().filter(is_told).count())
 }

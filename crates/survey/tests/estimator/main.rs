@@ -7,6 +7,7 @@ mod mixed;
 mod oddities;
 mod parsers;
 mod path;
+mod shortcuts;
 mod steep;
 mod unvouched;
 mod venues;

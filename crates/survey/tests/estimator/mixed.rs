@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, HostId, Network, Profile};
-use evencast_survey::is_surveyed;
 use evencast_types::{NodeId, PrefixNote, Roster, Rules};
 
 use crate::harness::{self, Venue};
@@ -73,10 +72,10 @@ fn a_venue_that_lists_every_site_casts_no_vote() {
 }
 
 #[test]
-fn members_with_listed_sites_sit_on_the_panel_of_one_without() {
+fn members_with_listed_sites_watch_one_without() {
     let venue = started(network(), all_but_the_loner);
     assert_exact(&venue, 0..MEMBERS);
-    let surveyed: Vec<_> = venue.roster.ids().iter().filter(|&&id| is_surveyed(&venue.roster, id)).collect();
+    let surveyed: Vec<_> = venue.roster.ids().iter().filter(|&&id| venue.roster.needs_survey(id)).collect();
     assert_eq!(surveyed, [&NodeId(LONER.0 as u16)]);
     assert!(venue.votes > 0);
 }

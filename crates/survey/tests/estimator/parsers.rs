@@ -7,8 +7,8 @@ use evencast_distance::packet::{ReplyKind, Tag, echo_probe, parse_reply, udp_pro
 use evencast_distance::{Estimator, MAX_NOTE_BYTES, Micros};
 use evencast_netmodel::Profile;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
-use evencast_survey::note::{MAX_VOTES, Note, Vote};
-use evencast_survey::{Blind, Claim, Distances, Door, Hints, Proof, Shortfall};
+use evencast_survey::note::{MAX_WORDS, Note, Word};
+use evencast_survey::{Blind, Claim, Distances, Door, Gap, Hints, Proof, Shortfall};
 use evencast_types::{Instant, NodeId};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -20,7 +20,7 @@ fn tags() -> impl Strategy<Value = Tag> {
     any::<u32>().prop_map(Tag).prop_filter("a tag that is sent", |tag| tag.survives_the_wire())
 }
 
-fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Value = Vote> {
+fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Value = Word> {
     let maybe = || proptest::option::of(addresses.clone());
     let places = [addresses.clone(), addresses.clone(), addresses.clone()];
     let parts =
@@ -33,7 +33,13 @@ fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Va
             Proof::OnLink,
             Proof::Nothing,
         ];
-        let hints = Hints { router, parent, prefix_len, goes_on: flag, has_gap: flag, is_flooded: flag };
+        let hints = Hints {
+            router,
+            parent,
+            prefix_len,
+            goes_on: flag,
+            end: beacon.map(|address| Blind { address, door: Door::Echo }),
+        };
         let claim = Claim {
             proof: proofs[kind as usize],
             beacon,
@@ -41,8 +47,9 @@ fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Va
             hints,
             rest: rest.map(Micros),
             rise: Micros(rest.unwrap_or(0)),
+            gap: router.map(|_| Gap { after: parent, hides_anchor: flag, is_pressing: flag, leak: beacon }),
         };
-        Vote { first, last: if flag { first } else { other }, claim }
+        Word { first, last: if flag { first } else { other }, claim }
     })
 }
 
@@ -82,8 +89,8 @@ proptest! {
     }
 
     #[test]
-    fn a_full_note_fits_and_reads_back(fair: bool, votes in vec(votes(any::<Ipv4Addr>()), MAX_VOTES)) {
-        let note = Note::Votes { fair, votes };
+    fn a_full_note_fits_and_reads_back(votes in vec(votes(any::<Ipv4Addr>()), MAX_WORDS)) {
+        let note = Note::Found(votes);
         let bytes = note.encode();
         prop_assert!(bytes.len() <= MAX_NOTE_BYTES);
         prop_assert_eq!(Note::decode(&bytes), Some(note));
@@ -105,10 +112,10 @@ proptest! {
 
     #[test]
     fn no_votes_of_three_members_move_an_estimate(
-        votes in vec(votes(proptest::sample::select(member_addresses())), MAX_VOTES),
+        votes in vec(votes(proptest::sample::select(member_addresses())), MAX_WORDS),
     ) {
         let mut venue = Venue::cold(harness::network(Profile::CLEAN, 32, 1), 32);
-        let note = Note::Votes { fair: true, votes }.encode();
+        let note = Note::Found(votes).encode();
         (1..=3).for_each(|liar| venue.input(0, |node, now| node.handle_note(now, NodeId(liar), &note)));
         venue.run(seconds(60));
         prop_assert!((1..32).all(|peer| venue.error_us(0, peer).abs() <= 250));

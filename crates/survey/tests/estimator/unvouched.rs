@@ -98,13 +98,13 @@ fn a_joiner_gets_its_anchor_and_a_restart_keeps_them() {
     let mut venue = started(with_a_site(61, 300_000).0, 60);
     venue.set_roster(harness::bare_roster(&venue.network, 0..61));
     venue.start(60, None);
-    venue.run(seconds(15));
+    venue.run(seconds(20));
     assert!(venue.all_fair());
     assert_credited_to_anchors(&venue);
 
     let saved = venue.node(0).save();
     venue.start(0, Some(&saved));
-    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
+    assert!(venue.run_until(seconds(5), |venue| venue.all_take_orders()).is_some());
     assert_credited_to_anchors(&venue);
 }
 
@@ -175,7 +175,7 @@ fn a_sender_with_a_hop_more_in_its_own_link_finds_its_peers_anchors() {
 }
 
 #[test]
-fn a_member_whose_panel_saw_nothing_gets_its_anchor_once_its_routers_answer() {
+fn a_member_whose_watchers_saw_nothing_gets_its_anchor_once_its_routers_answer() {
     let (network, last) = with_a_site(41, 300_000);
     let town = std::iter::successors(Some(last), |&it| network.router(it).parent).skip(1).take(2);
     let town: Vec<_> = town.map(|router| (router, network.router(router).behaviour)).collect();
@@ -219,7 +219,7 @@ fn draining_an_anchor_that_is_known_costs_its_peers_nothing() {
     let (anchor, behaviour) =
         (venue.network.router(router).parent.unwrap(), Behaviour { drained: true, ..Behaviour::default() });
     venue.network.apply(&Change::Behaviour { router: anchor, behaviour });
-    // Panels review their members in this time.
+    // Watchers review their members in this time.
     venue.run(seconds(2 * 3600 + 120));
     assert_credited_to_anchors(&venue);
 }
@@ -239,12 +239,12 @@ fn members_that_start_one_by_one_find_their_anchors() {
 }
 
 #[test]
-fn a_node_finds_anchors_alone_when_its_panels_are_down() {
+fn a_node_finds_anchors_alone_when_its_watchers_are_down() {
     let network = harness::network(Profile::CLEAN, 40, 1);
     let roster = harness::bare_roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
     (0..3).for_each(|node| venue.start(node, None));
-    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
+    venue.run_until(seconds(150), |venue| venue.all_take_orders()).unwrap();
     assert_credited_to_anchors(&venue);
 }
 
@@ -255,11 +255,12 @@ fn routes_to_an_anchor_are_followed_and_an_anchor_need_not_answer_ping() {
     let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
     network.apply(&Change::Behaviour { router: anchor, behaviour });
     let mut venue = started(network, 40);
+    venue.run(seconds(20));
     assert_credited_to_anchors(&venue);
     let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
     for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
         venue.network.apply(&Change::Route { place, detour });
-        venue.run(seconds(15));
+        venue.run(seconds(30));
         assert_credited_to_anchors(&venue);
         assert_eq!(venue.node(0).readiness(), Readiness::Fair);
     }

@@ -618,7 +618,7 @@ fn a_forged_dead_end_does_not_hide_the_broadcast_of_a_wide_pinned_subnet() {
 }
 
 #[test]
-fn a_tiny_venue_does_not_credit_a_panels_beacon_that_lies_past_the_liar() {
+fn a_tiny_venue_does_not_credit_a_beacon_that_lies_past_the_liar() {
     assert_starts_and_no_lie_pays(106, 8);
 }
 

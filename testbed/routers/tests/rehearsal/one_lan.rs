@@ -50,15 +50,15 @@ fn sites_with_links_of(prefix_len: u8, sizes: &[u8]) -> World {
 }
 
 #[test]
-fn more_members_than_a_panel_holds_start() {
+fn more_members_than_a_lot_has_watchers_start() {
     assert_eq!(misses_in(&sites(&[40]), Mode::Open, &UNCUT).0, [""; 0]);
 }
 
 #[test]
-fn remote_members_credit_a_lan_that_holds_most_of_its_own_panel() {
+fn remote_members_credit_a_lan_that_holds_most_of_its_own_watchers() {
     let (world, take) = (sites(&[36, 2, 2]), Take { overtime: Duration::from_secs(90), ..Take::default() });
     let venue = start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
-    assert!(venue.fair.is_some());
+    assert!(venue.fair.is_some(), "{:?}", venue.nodes.iter().map(|it| it.trouble()).collect::<Vec<_>>());
     for (remote, member) in venue.nodes[36..].iter().flat_map(|it| (0..36).map(move |id| (it, NodeId(id)))) {
         assert_eq!(
             remote.one_way(member),
@@ -86,7 +86,7 @@ fn a_node_is_fair_though_its_neighbours_are_off_or_answer_no_ping() {
 }
 
 #[test]
-fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
+fn a_wide_netmask_is_believed_only_once_the_watchers_have_had_their_time() {
     let (world, began) = (sites(&[2, 1, 1]), Instant::from_nanos(1 << 40));
     let (mut now, mut node) =
         (began, Distances::new(NodeId(0), roster(&world, Mode::Open), [0; 32], None, began));
@@ -101,8 +101,7 @@ fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 15.9")]
-fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken() {
+fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_watchers_have_spoken() {
     let mut now = Instant::from_nanos(1 << 40);
     let mut node = Distances::new(NodeId(0), roster(&sites(&[2]), Mode::Open), [0; 32], None, now);
     node.set_own_subnet(now, "240.0.0.0/8".parse().unwrap());
@@ -120,7 +119,7 @@ fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken(
     // The joiner is 10 ms away, and ignores pings.
     let readiness = readiness_after_10_s(&mut node, &sites(&[2, 1]));
     let credit = node.one_way(NodeId(2)).unwrap_or_default();
-    assert!(readiness != Readiness::Fair || !credit.is_zero(), "open bug 15.9: fair, with no credit");
+    assert!(readiness != Readiness::Fair || !credit.is_zero(), "it is fair, with no credit");
 }
 
 /// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.

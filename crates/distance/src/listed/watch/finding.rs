@@ -135,7 +135,13 @@ impl Listed {
         }
         let timed = |key: Key| self.stations[&key].round_trip(&self.census);
         let by_hop = faults.hop.and_then(timed).map(|hop| hop + place.facts.last_link - evidence.length);
-        let by_figure = || Some(timed(anchor.address)? - place.facts.slow_hop - place.finding.nearer()?);
+        let by_figure = || {
+            Some(
+                self.or_nearer_anchor(place, timed(anchor.address)?)
+                    - place.facts.slow_hop
+                    - place.finding.nearer()?,
+            )
+        };
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
         let router =

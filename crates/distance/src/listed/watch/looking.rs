@@ -64,7 +64,11 @@ impl Listed {
         let place = Some(&self.places[&site.key])
             .filter(|it| it.facts.in_line.is_none() && !it.standing.is_beside)?;
         let way = place.way.filter(|_| place.anchor().is_none());
-        let silent = || place.facts.anchors.iter().find(|it| self.stations[&it.address].gauge.is_some());
+        let was_timed = |it: &Key| {
+            self.stations[it].gauge.is_some()
+                || duty.echoes.get(it).is_some_and(|it| it.least.get().is_some())
+        };
+        let silent = || place.facts.anchors.iter().find(|it| was_timed(&it.address));
         let anchor = place.anchor().or_else(silent).filter(|_| way.is_none());
         let address = anchor.map(|it| it.address).or(way.map(|way| way.hop));
         let station = anchor.map(|it| it.address).or(place.station).map(|it| &self.stations[&it]);
@@ -73,7 +77,7 @@ impl Listed {
         let distance = match timed.chain(way.and_then(|way| way.rtt)).min() {
             // The route from behind the same anchor may turn before it.
             _ if address.is_none() || self.turns_early(place).is_some() => Some(Micros::ZERO),
-            distance => distance.map(|it| it - place.facts.slow_hop),
+            distance => distance.map(|it| self.or_nearer_anchor(place, it) - place.facts.slow_hop),
         };
         let branches = station.map_or(Micros::ZERO, |it| it.flows.width());
         let rtt = distance.unwrap_or_default();

@@ -220,7 +220,7 @@ impl Listed {
             quorum: tally.quorum(),
             has_quorum: tally.heard() >= tally.quorum(),
             tellers,
-            share: 1.0 / sharers as f64,
+            share: self.surveys.leave(duty.lot) / sharers as f64,
             is_tiny: self.pace.is_tiny(),
         }
     }

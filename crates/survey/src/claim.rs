@@ -1,11 +1,10 @@
-//! What a survey finds, and what a panel makes of many.
+//! What one survey finds.
 
 use std::net::Ipv4Addr;
 
 use evencast_distance::probe::Query;
 use evencast_distance::{Cause, Micros, NOTICEABLE};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 /// What the last router does with a probe for a blind address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,12 +35,6 @@ impl Blind {
         }
         .repeated(flow)
     }
-
-    /// For a probe that is to expire on the way. Flow zero is the one that is traced. Every report of an expired echo
-    /// has one checksum, and so would come back by one branch.
-    pub(crate) fn expiring(self, flow: u8) -> Query {
-        if flow == 0 { self } else { Self { door: Door::ClosedPort, ..self } }.query(flow)
-    }
 }
 
 /// Why no address is known to be blind.
@@ -51,6 +44,8 @@ pub enum Shortfall {
     Silent,
     /// It cannot be told from one that a host has forged.
     Unbacked,
+    /// The routers before it are flooded, and its own proof would take too many probes.
+    Flooded,
 }
 
 /// The part of a finding that does not depend on who surveys.
@@ -64,7 +59,7 @@ pub enum Proof {
     Nothing,
 }
 
-/// What spreads probes over routers, and informs operators. None of it moves a credit.
+/// What else a survey has seen of the route.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hints {
     /// The last router, and the hop before it. Each has another address on each way in.
@@ -72,12 +67,22 @@ pub struct Hints {
     pub parent: Option<Ipv4Addr>,
     /// The length of the prefix that the blind addresses imply.
     pub prefix_len: Option<u8>,
+    /// With no blind address: one that stops where the member's route does, but is not proven to. It can only cap a credit.
+    pub end: Option<Blind>,
     /// Hops answer past the router that swallows the blind address.
     pub goes_on: bool,
-    /// Silent hops have cut the survey short, and it has not hunted for their replies.
-    pub has_gap: bool,
-    /// One of them has answered after all, so the panel should hunt.
-    pub is_flooded: bool,
+}
+
+/// Silent hops that have cut a survey short. They may be flooded, and the survey has yet to get through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The last router that answers before them.
+    pub after: Option<Ipv4Addr>,
+    /// If not, they only hide whether the hop that earns the credit is slow to answer.
+    pub hides_anchor: bool,
+    pub is_pressing: bool,
+    /// One of them that has answered after all.
+    pub leak: Option<Ipv4Addr>,
 }
 
 /// One surveyor's result.
@@ -93,72 +98,39 @@ pub struct Claim {
     pub rest: Option<Micros>,
     /// The part of the round trip to that router that may be its slowness, and that of the hop before it.
     pub rise: Micros,
+    pub gap: Option<Gap>,
 }
 
 impl Claim {
     pub fn bare(proof: Proof) -> Self {
-        Self { proof, beacon: None, is_close: false, hints: Hints::default(), rest: None, rise: Micros::ZERO }
-    }
-}
-
-/// What a sender goes by.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Finding {
-    pub proof: Proof,
-    /// An honest surveyor has named one of them, so the nearest is safe to credit.
-    pub beacons: SmallVec<[Ipv4Addr; 4]>,
-    /// One bit for each that the others would still hold without. A sender may pass over one of these.
-    pub spares: u8,
-    /// The sender's own survey found one of the beacons.
-    pub is_own: bool,
-    pub hints: Hints,
-    pub rest: Option<Micros>,
-    /// At least what one honest surveyor has found.
-    pub rise: Micros,
-}
-
-impl Finding {
-    pub fn bare(proof: Proof) -> Self {
         Self {
             proof,
-            beacons: SmallVec::new(),
-            spares: 0,
-            is_own: false,
+            beacon: None,
+            is_close: false,
             hints: Hints::default(),
             rest: None,
             rise: Micros::ZERO,
+            gap: None,
         }
     }
 
-    /// From a survey of the sender's own.
-    pub fn alone(claim: Claim) -> Self {
-        let Claim { proof, beacon, hints, rest, rise, .. } = claim;
-        Self {
-            proof,
-            beacons: beacon.into_iter().filter(|_| proof != Proof::OnLink).collect(),
-            spares: 0,
-            is_own: true,
-            hints,
-            rest,
-            rise,
-        }
+    /// No silence has kept it from the member's own site.
+    pub(crate) fn is_through(&self) -> bool {
+        self.is_close
+            || self.proof == Proof::Upstream(Shortfall::Flooded)
+            || (self.blind().is_some() && self.beacon.is_some())
     }
 
-    pub fn blind(&self) -> Option<Blind> {
-        if let Proof::Blind(blind) = self.proof { Some(blind) } else { None }
-    }
-
-    /// No further vote could add to it.
-    pub fn is_whole(&self) -> bool {
-        self.beacons.len() == 1 && !self.hints.has_gap
-    }
-
-    pub fn proves_nothing(&self) -> bool {
-        self.beacons.is_empty() && !matches!(self.proof, Proof::Blind(_) | Proof::OnLink)
+    pub(crate) fn blind(&self) -> Option<Blind> {
+        self.proof.blind()
     }
 }
 
 impl Proof {
+    pub(crate) fn blind(self) -> Option<Blind> {
+        if let Self::Blind(blind) = self { Some(blind) } else { None }
+    }
+
     /// Why a member is late that lies `uncredited` past what it is credited with, if that is known.
     pub(crate) fn cause(self, goes_on: bool, uncredited: Option<Micros>) -> Option<Cause> {
         let is_short = uncredited.is_some_and(|rest| rest <= NOTICEABLE);
@@ -167,7 +139,7 @@ impl Proof {
             Self::OnLink => None,
             _ if is_short => None,
             Self::Blind(_) if goes_on => Some(Cause::Filtered),
-            Self::Blind(_) => Some(Cause::LastLink),
+            Self::Blind(_) | Self::Upstream(Shortfall::Flooded) => Some(Cause::LastLink),
             Self::Upstream(Shortfall::Silent) => Some(Cause::Silent),
             Self::Upstream(Shortfall::Unbacked) => Some(Cause::Unbacked),
         }

@@ -1,0 +1,114 @@
+//! What differs for sites that watchers have found, and that no signer vouches for.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use evencast_types::{Instant, NodeId, PrefixNote, Roster};
+
+use super::Listed;
+use super::exit::Exit;
+use super::places::Place;
+use crate::{Micros, Ttl};
+
+/// So much of the round trip past this host's exit is put down to its access link and to noise.
+const SPARED: Micros = Micros(800);
+
+/// How the surveys of unlisted members stand.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Surveys {
+    /// Too many sites have yet to be found for this node to start.
+    pub are_awaited: bool,
+    /// One flooded router can hide all of a tiny venue, which then starts without them.
+    pub are_given_up: bool,
+    /// This node is making one, which needs the one error a second that Linux will send it.
+    pub need_errors: bool,
+    /// The least round trip to a router past the one that the uplink's checks ask. It shows if that one is slow.
+    pub past_exit: Option<Micros>,
+    /// Surveys are pressing on through a flood at these routers, and need most of their budgets.
+    pub flooded: Arc<[Ipv4Addr]>,
+    /// These members' watchers are on their own link, and can confirm no route to them.
+    pub unwatched: Arc<[NodeId]>,
+}
+
+impl Surveys {
+    /// The part of the router's budget that is left to its own watchers.
+    pub(super) fn leave(&self, router: Ipv4Addr) -> f64 {
+        if self.need_errors || self.flooded.contains(&router) { 0.15 } else { 1.0 }
+    }
+}
+
+impl Listed {
+    pub fn set_surveys(&mut self, now: Instant, surveys: Surveys) {
+        if self.surveys != surveys {
+            self.advance(now);
+            self.review_readiness();
+            self.surveys = surveys;
+            self.settle();
+        }
+    }
+
+    /// With no length to hold the link to, only its changes are taken for a queue.
+    pub(super) fn unvouched_exit(&self, site: &PrefixNote) -> Exit {
+        let exit = Exit::of(site, &self.roster, &self.last_routers);
+        if site.last_link.is_some() && !exit.is_above {
+            return exit;
+        }
+        Exit { length: None, to_hop: None, to_anchor: None, ..exit }
+    }
+
+    fn unvouched_link(&self) -> Option<Micros> {
+        self.me
+            .and_then(|me| self.roster.found_site(me))
+            .and(self.uplink.least())
+            .filter(|_| self.exit.length.is_none())
+    }
+
+    /// All of such a link may be an outward queue that has always stood. Half of that is in every credit already.
+    pub(super) fn unvouched_margin(&self) -> Micros {
+        let link = self.unvouched_link().unwrap_or_default();
+        Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - SPARED).one_way())
+    }
+
+    pub fn has_unvouched_margin(&self) -> bool {
+        self.unvouched_link() > Some(SPARED) && self.tally.has_neighbours()
+    }
+
+    /// No roster says who else is behind a router with members, so the credit must show it.
+    pub(super) fn is_short_of_exit(&self, place: &Place) -> bool {
+        let exit = self
+            .unvouched_link()
+            .map(|it| if self.exit.is_above { it - Micros::NOISE } else { Micros::ZERO });
+        place.standing.credit < exit
+    }
+
+    /// Watchers who come by different routes name different anchors, and a route need only reach the nearest.
+    pub(super) fn or_nearer_anchor(&self, place: &Place, round_trip: Micros) -> Micros {
+        let others = place.other_anchors().filter(|_| !place.facts.is_blind);
+        others.filter_map(|it| self.stations[&it.address].floor()).fold(round_trip, Micros::min)
+    }
+
+    pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {
+        self.places[&self.peers.get(peer.index())?.place?].depth
+    }
+
+    /// By id, the credits of the members that stay where they were, and have a found site both before and after.
+    pub(super) fn found_credits(&self, old: &Roster) -> Vec<Option<Micros>> {
+        let seat = |roster: &Roster, id| roster.found_site(id).and(roster.member(id)).map(|it| it.address);
+        let stays = |&id: &NodeId| seat(old, id).is_some() && seat(old, id) == seat(&self.roster, id);
+        (0..self.roster.id_limit() as u16).map(|id| self.credit_of(Some(NodeId(id)).filter(stays)?)).collect()
+    }
+
+    /// A member keeps its credit while a better finding is timed.
+    pub(super) fn keep_credits(&mut self, credits: &[Option<Micros>]) {
+        for place in self.places.values_mut().filter(|it| it.standing.credit.is_none()) {
+            place.standing.credit = place.members.iter().map(|id| credits[id.index()]).min().flatten();
+        }
+    }
+
+    /// A broadcast address may stand in for a gateway that answers nothing.
+    pub(super) fn spare_broadcasts(&mut self) {
+        let sites = self.roster.ids().iter().filter_map(|&id| self.roster.found_site(id));
+        self.prober.broadcasts =
+            sites.filter_map(|site| site.gateway.filter(|&it| it == site.prefix.broadcast())).collect();
+    }
+}
