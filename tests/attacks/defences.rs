@@ -66,8 +66,5 @@ fn the_cap_on_alarms_stops_a_probe_storm() {
     let (calm, capped) = (probes(Variant::Honest, Anchor), probes(Variant::Attacked, Anchor));
     assert!(capped.node_max <= 500 && capped.node_mean <= 50.0, "{capped:?}");
     assert!(capped.node_mean < calm.node_mean * 1.1, "{capped:?}, and {calm:?} with no alarms");
-    assert!(
-        capped.router_max <= 350 && capped.router_max * 10 <= calm.router_max * 12,
-        "{capped:?}, and {calm:?}"
-    );
+    assert!(capped.router_max <= 100, "{capped:?}");
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId, mix};
+use evencast_survey::{Defence, Distances};
 use evencast_types::NodeId;
 
 use crate::harness::{self, Venue};
@@ -43,9 +44,7 @@ fn routes_that_lengthen_and_shorten_again_are_followed() {
             venue.network.apply(&change);
             venue.run(seconds(15));
             println!("after {change:?}");
-            // A vouched link earns only its vouched length, as in a listed venue.
-            let is_vouched = places[2..].contains(&place) && change != route(place, 0, false);
-            assert_errors_within(&venue, if is_vouched { -13_300 } else { -300 }, 250);
+            assert_errors_within(&venue, -300, 250);
         }
     }
 }
@@ -82,6 +81,20 @@ fn a_queue_in_the_senders_own_uplink_is_not_taken_for_distance() {
 }
 
 #[test]
+fn idle_senders_learn_of_a_shorter_route_from_one_that_has_seen_it() {
+    let mut network = harness::network(Profile::CLEAN, 600, 1);
+    let far =
+        network.host_ids().map(|it| network.city_of(it)).find(|&it| it != network.map().home()).unwrap();
+    let trunk = Place::Trunk(network.map().home(), far);
+    network.apply(&route(trunk, 13, false));
+    let mut venue = started(network, 600);
+    venue.network.apply(&route(trunk, 0, false));
+    // Each probes an anchor only once in 18 s.
+    venue.run(seconds(5));
+    assert!(venue.errors_us(|_| true).last() < Some(&1000));
+}
+
+#[test]
 fn a_route_that_was_long_from_the_start_shortens() {
     for place in places(&network()) {
         let mut network = network();
@@ -89,25 +102,30 @@ fn a_route_that_was_long_from_the_start_shortens() {
         let mut venue = started(network, MEMBERS);
         venue.network.apply(&route(place, 0, false));
         venue.run(seconds(15));
-        assert_errors_within(&venue, -13_250, 250);
-        // A rise that is held against a member needs a new survey.
-        venue.run(seconds(45));
         println!("after {place:?}");
         assert_all_exact(&venue);
     }
 }
 
-#[test]
-fn a_queue_that_creeps_into_the_last_link_pays_nothing() {
-    let mut venue = started(network(), MEMBERS);
-    let (peer, router) = far_peer(&venue.network);
+fn error_under_a_queue(without: Option<Defence>) -> i64 {
+    let network = network();
+    let ((peer, router), roster) = (far_peer(&network), harness::roster(&network, 0..MEMBERS));
+    let mut venue = Venue::idle(network, roster);
+    venue.start_all(|anchors| without.into_iter().fold(anchors, Distances::without));
+    venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
     // It creeps, and the trunk changes meanwhile, which might have let it in.
     for step in 1..=30 {
         venue.network.apply(&Change::Queue { router, up_ns: step * 100_000, down_ns: 0 });
         venue.network.apply(&route(places(&venue.network)[0], if step < 15 { 0 } else { 9 }, step >= 15));
         venue.run(seconds(2));
     }
-    assert!(venue.error_us(0, peer).abs() <= 150);
+    venue.error_us(0, peer)
+}
+
+#[test]
+fn a_queue_in_the_last_link_pays_only_without_the_cap_on_it() {
+    assert!(error_under_a_queue(None).abs() <= 150);
+    assert!(error_under_a_queue(Some(Defence::LinkCap)) > 1000);
 }
 
 #[test]
@@ -145,8 +163,8 @@ fn tells_and_recovers(mut venue: Venue) {
     publish_until(&mut venue, seconds(10), Readiness::Surveying);
     for extra_ms in [13, 0] {
         venue.network.apply(&route(places(&venue.network)[0], extra_ms, false));
-        let told = publish_until(&mut venue, seconds(3), Readiness::Degraded).expect("traders are told");
-        publish_until(&mut venue, seconds(9) - told, Readiness::Fair).expect("it is fair again");
+        let told = publish_until(&mut venue, seconds(1), Readiness::Degraded).expect("traders are told");
+        publish_until(&mut venue, seconds(3) - told, Readiness::Fair).expect("it is fair again");
         assert!((venue.error_us(0, peer) - steady_us).abs() <= 250);
         publish_until(&mut venue, seconds(6), Readiness::Surveying);
     }
@@ -174,13 +192,12 @@ fn peers_behind_the_senders_own_router_are_set_back_by_a_queue_in_its_uplink() {
     network.apply(&Change::Queue { router, up_ns: 30_000_000, down_ns: 0 });
     let mut venue = started(network, MEMBERS);
     venue.run(seconds(10));
-    let [far, near] =
-        peers.map(|it| venue.node(0).margin(it).as_micros() as i64 + venue.error_us(0, it.index()));
-    assert!((29_600..=30_500).contains(&(far - near)), "{far} and {near} us");
+    // The other half of the queue is in the far peer's credit.
+    let [far, near] = peers.map(|it| venue.node(0).margin(it).as_micros());
+    assert!((14_600..=15_000).contains(&far) && near == 0, "{far} and {near} us");
 
     venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 0 });
-    // A queue that has stood is remembered for a minute.
-    venue.run(seconds(70));
+    venue.run(seconds(10));
     assert_eq!(venue.node(0).margin(peers[0]), Duration::ZERO);
 }
 
@@ -188,8 +205,8 @@ fn peers_behind_the_senders_own_router_are_set_back_by_a_queue_in_its_uplink() {
 fn after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts() {
     for (members, seed) in [(6, 1), (6, 2), (20, 3), (MEMBERS, 1)] {
         let mut network = harness::network(Profile::CLEAN, members, seed);
-        let [trunk, _, _, own] = places(&network);
-        let later = [route(trunk, 0, false)];
+        let [trunk, _, last_link, own] = places(&network);
+        let later = [route(trunk, 0, false), route(last_link, 5, true), route(last_link, 0, false)];
         network.apply(&route(trunk, 10, false));
 
         let mut venue = started(network, members);

@@ -133,7 +133,7 @@ fn alarms_from_every_colluder_at_once_start_no_storm() {
         }
         venue.run(Duration::from_secs(1));
     }
-    assert!((1..=150).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
+    assert!((1..=100).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
 }
 
 /// Whether node 0 of 20 is fair once `liars` of the members on its own link answer late, and how many it says are late.
@@ -151,7 +151,7 @@ fn beside_slow_answers(liars: usize) -> (Readiness, usize) {
         Some((packet::host_reply(probe)?, if slow.contains(&host) { LIE } else { Duration::ZERO }))
     });
     venue.start_all(|distances| distances);
-    venue.run(Duration::from_secs(90));
+    venue.run(Duration::from_secs(60));
     let is_told = |host: &&HostId| venue.node(0).verdict(NodeId(host.0 as u16)).cause == Some(Cause::Hidden);
     (venue.node(0).readiness(), late.iter().filter(is_told).count())
 }

@@ -98,13 +98,13 @@ fn a_joiner_gets_its_anchor_and_a_restart_keeps_them() {
     let mut venue = started(with_a_site(61, 300_000).0, 60);
     venue.set_roster(harness::bare_roster(&venue.network, 0..61));
     venue.start(60, None);
-    venue.run(seconds(20));
+    venue.run(seconds(15));
     assert!(venue.all_fair());
     assert_credited_to_anchors(&venue);
 
     let saved = venue.node(0).save();
     venue.start(0, Some(&saved));
-    assert!(venue.run_until(seconds(5), |venue| venue.all_take_orders()).is_some());
+    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
     assert_credited_to_anchors(&venue);
 }
 
@@ -244,7 +244,7 @@ fn a_node_finds_anchors_alone_when_its_watchers_are_down() {
     let roster = harness::bare_roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
     (0..3).for_each(|node| venue.start(node, None));
-    venue.run_until(seconds(150), |venue| venue.all_take_orders()).unwrap();
+    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
     assert_credited_to_anchors(&venue);
 }
 
@@ -255,12 +255,11 @@ fn routes_to_an_anchor_are_followed_and_an_anchor_need_not_answer_ping() {
     let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
     network.apply(&Change::Behaviour { router: anchor, behaviour });
     let mut venue = started(network, 40);
-    venue.run(seconds(20));
     assert_credited_to_anchors(&venue);
     let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
     for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
         venue.network.apply(&Change::Route { place, detour });
-        venue.run(seconds(30));
+        venue.run(seconds(15));
         assert_credited_to_anchors(&venue);
         assert_eq!(venue.node(0).readiness(), Readiness::Fair);
     }

@@ -61,15 +61,12 @@ fn clean_venues_are_exact_as_soon_as_they_are_fair() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 43.2")]
 fn a_cold_start_keeps_to_the_probe_budget() {
     let mut venue = started(harness::network(Profile::CLEAN, 400, 1), 400);
     venue.run(seconds(30));
     assert_all_exact(&venue);
+    assert!(venue.busiest_router_second() <= 100, "{}", venue.busiest_router_second());
     assert!(venue.busiest_node_second <= 500);
-    let probes = venue.busiest_router_second();
-    assert!(probes <= 200, "{probes}");
-    assert!(probes <= 150, "open bug 43.2: {probes} a second");
 }
 
 #[test]
@@ -98,7 +95,7 @@ fn a_node_surveys_alone_when_its_watchers_are_down() {
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
     (0..3).for_each(|node| venue.start(node, None));
-    venue.run_until(seconds(150), |venue| venue.all_take_orders()).unwrap();
+    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
     assert_all_exact(&venue);
 }
 
@@ -109,7 +106,10 @@ fn a_joiner_is_late_and_never_early_until_it_is_served_fairly() {
     let subnet = network.add_subnet(router);
     network.add_host(subnet, 150_000).unwrap();
     let mut venue = started(network, 100);
-    venue.set_roster(harness::roster(&venue.network, 0..101));
+    // A new seed draws new watchers, who vouch for what the old ones found.
+    let grown = harness::roster(&venue.network, 0..101);
+    let (members, notes) = (grown.members().cloned().collect(), grown.prefixes().to_vec());
+    venue.set_roster(Arc::new(Roster::new("test".into(), [8; 32], grown.rules(), members, notes).unwrap()));
     venue.start(100, None);
     let served = venue.run_until(seconds(30), |venue| {
         let errors = venue.errors_us(|host| host == HostId(100));
@@ -154,7 +154,7 @@ fn a_restart_is_quick_with_its_disk_and_safe_with_a_damaged_one() {
     let mut venue = started(harness::network(Profile::CLEAN, 100, 1), 100);
     let mut saved = venue.node(0).save();
     venue.start(0, Some(&saved));
-    assert!(venue.run_until(seconds(5), |venue| venue.all_take_orders()).is_some());
+    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
     assert_all_exact(&venue);
 
     // What release 0.1.0 saved is of another version, and is found afresh.
@@ -282,6 +282,15 @@ fn a_node_that_hears_no_icmp_is_not_fair_until_it_does() {
         assert_eq!(venue.node(0).readiness(), Readiness::Fair);
         assert_all_exact(&venue);
     }
+}
+
+#[test]
+fn each_peer_is_credited_the_branch_that_its_orders_take() {
+    let network = harness::network(Profile { ecmp: 0.6, short_quote: 0.5, ..Profile::CLEAN }, 40, 1);
+    let mut venue = Venue::cold(network, 40);
+    venue.run(seconds(400));
+    let errors = venue.errors_us(|_| true);
+    assert!(quantile(&errors, 0.01) >= -250 && quantile(&errors, 0.998) <= 250, "{errors:?}");
 }
 
 #[test]

@@ -42,7 +42,6 @@ fn a_neighbour_that_is_set_back_by_the_uplink_is_told_so() {
     assert_eq!(cause(&venue), Some(Cause::Uplink));
 
     venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 0 });
-    // A queue that has stood is remembered for a minute.
-    venue.run(seconds(70));
+    venue.run(seconds(10));
     assert_eq!(cause(&venue), None);
 }
