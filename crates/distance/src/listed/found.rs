@@ -6,8 +6,10 @@ use std::sync::Arc;
 use evencast_types::{Instant, NodeId, PrefixNote, Roster};
 
 use super::Listed;
+use super::credit::Evidence;
 use super::exit::Exit;
-use super::places::Place;
+use super::places::{Key, Place};
+use super::scouts::NEWS;
 use crate::{Micros, Ttl};
 
 /// So much of the round trip past this host's exit is put down to its access link and to noise.
@@ -26,8 +28,11 @@ pub struct Surveys {
     pub past_exit: Option<Micros>,
     /// Surveys are pressing on through a flood at these routers, and need most of their budgets.
     pub flooded: Arc<[Ipv4Addr]>,
-    /// These members' watchers are on their own link, and can confirm no route to them.
+    /// These members' watchers are down, or on their own link, so this node has surveyed them itself.
     pub unwatched: Arc<[NodeId]>,
+    /// For tests of attacks: a last link earns whatever its gateway's answer says.
+    #[cfg(feature = "testbed")]
+    pub credit_gateways: bool,
 }
 
 impl Surveys {
@@ -47,30 +52,29 @@ impl Listed {
         }
     }
 
-    /// With no length to hold the link to, only its changes are taken for a queue.
+    /// No signer has checked the router at the link's end, so only the link's changes are taken for a queue.
     pub(super) fn unvouched_exit(&self, site: &PrefixNote) -> Exit {
         let exit = Exit::of(site, &self.roster, &self.last_routers);
-        if site.last_link.is_some() && !exit.is_above {
-            return exit;
-        }
         Exit { length: None, to_hop: None, to_anchor: None, ..exit }
     }
 
     fn unvouched_link(&self) -> Option<Micros> {
-        self.me
-            .and_then(|me| self.roster.found_site(me))
-            .and(self.uplink.least())
-            .filter(|_| self.exit.length.is_none())
+        self.roster.found_site(self.me?).and(self.uplink.least())
     }
 
-    /// All of such a link may be an outward queue that has always stood. Half of that is in every credit already.
+    /// The round trip past this host's exit that is taken for no queue.
+    fn spared(&self) -> Micros {
+        SPARED + Micros::there_and_back(self.site.as_ref().and_then(|it| it.last_link).unwrap_or_default())
+    }
+
+    /// The rest may be an outward queue that has always stood. Half of that is in every credit already.
     pub(super) fn unvouched_margin(&self) -> Micros {
         let link = self.unvouched_link().unwrap_or_default();
-        Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - SPARED).one_way())
+        Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - self.spared()).one_way())
     }
 
     pub fn has_unvouched_margin(&self) -> bool {
-        self.unvouched_link() > Some(SPARED) && self.tally.has_neighbours()
+        self.unvouched_link() > Some(self.spared()) && self.tally.has_neighbours()
     }
 
     /// No roster says who else is behind a router with members, so the credit must show it.
@@ -85,6 +89,28 @@ impl Listed {
     pub(super) fn or_nearer_anchor(&self, place: &Place, round_trip: Micros) -> Micros {
         let others = place.other_anchors().filter(|_| !place.facts.is_blind);
         others.filter_map(|it| self.stations[&it.address].floor()).fold(round_trip, Micros::min)
+    }
+
+    /// A found anchor only stands for the hop before the blind address. If most watchers now meet another, that is timed.
+    pub(super) fn by_found_route(&self, place: &Place, evidence: Evidence) -> Evidence {
+        if !place.facts.is_blind || self.roster.found_site(place.members[0]).is_none() {
+            return evidence;
+        }
+        #[cfg(feature = "testbed")]
+        if self.surveys.credit_gateways && place.cap().is_some() {
+            return Evidence { router: place.gateway.latest(), length: Micros::ZERO, cap: None };
+        }
+        let hop = place.finding.hop().and_then(|hop| self.stations[&hop].round_trip(&self.census));
+        match hop.map(|hop| hop - place.facts.slow_hop).filter(|&hop| hop > evidence.router + NEWS) {
+            Some(router) => Evidence { router, length: place.facts.last_link, ..evidence },
+            None => evidence,
+        }
+    }
+
+    pub(super) fn follow_found_route(&mut self, key: Key) {
+        if self.roster.found_site(self.places[&key].members[0]).is_some() {
+            self.renew_caps(key);
+        }
     }
 
     pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {

@@ -431,6 +431,7 @@ impl Estimator for Listed {
         let credits = self.found_credits(&old);
         self.regroup();
         self.keep_credits(&credits);
+        self.review_all();
         self.retime();
         self.settle();
     }
@@ -469,6 +470,7 @@ impl Estimator for Listed {
                     self.handle_prompt(from);
                 }
             }
+            Some(Note::Nearer(id)) if self.alarms.heed(now, from) => self.handle_news(id),
             Some(Note::Runner { round, port }) => return self.handle_runner(from, round, port),
             Some(Note::Winner { round, port }) => return self.handle_winner(from, round, port),
             Some(Note::Watched(pages)) => pages.into_iter().for_each(|page| self.handle_page(from, page)),

@@ -22,6 +22,8 @@ pub enum Note {
     Runner { round: u8, port: Option<u16> },
     /// This one of yours came first.
     Winner { round: u8, port: Option<u16> },
+    /// My route to this member has shortened, and you probably share it.
+    Nearer(NodeId),
 }
 
 impl Note {

@@ -58,13 +58,18 @@ impl Pace {
         self.members < VERY_FEW && self.budget.borrowed.is_none()
     }
 
+    /// Most of the venue had started before this node did.
+    pub fn has_joined_late(&self) -> bool {
+        self.budget.newcomers() * 2.0 < self.members as f64
+    }
+
     pub fn is_busy(&self) -> bool {
         self.budget.flow_share() >= BUSY_SHARE
     }
 
     /// Probes a second at one router: what any sender has, and what it has for being busy.
     fn rates(&self) -> (f64, f64) {
-        let is_alone = self.budget.newcomers() * 2.0 < self.members as f64 || self.members < FEW;
+        let is_alone = self.has_joined_late() || self.members < FEW;
         let newcomer =
             if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
         let busy =

@@ -73,6 +73,11 @@ impl<const N: u8> Least<N> {
         self.sample(rtt);
     }
 
+    #[cfg(feature = "testbed")]
+    pub fn latest(&self) -> Micros {
+        self.latest[0]
+    }
+
     pub fn get(&self) -> Option<Micros> {
         self.halves.into_iter().flatten().min()
     }
@@ -278,7 +283,7 @@ impl Listed {
         address.is_loopback() || address == *self.source.ip() || self.site.as_ref().is_some_and(shares_router)
     }
 
-    /// Brings the places into line with the roster. One whose facts are the same keeps what has been measured.
+    /// Brings the places into line with the roster. One whose routers and lengths are the same keeps what has been measured.
     pub(super) fn regroup(&mut self) {
         let roster = self.roster.clone();
         let mut groups: FxHashMap<Key, (Facts, SmallVec<[NodeId; 8]>)> = FxHashMap::default();
@@ -301,6 +306,9 @@ impl Listed {
             let key = shared.filter(|key| groups.get(key).is_some_and(|it| it.0 == facts)).unwrap_or(own);
             groups.entry(key).or_insert_with(|| (facts, SmallVec::new())).1.push(id);
             self.peers[id.index()].place = Some(key);
+        }
+        for (key, (facts, _)) in &groups {
+            self.places.get_mut(key).into_iter().for_each(|place| place.facts.slow_hop = facts.slow_hop);
         }
         let is_gone = |(key, place): &(&Key, &Place)| groups.get(key).is_none_or(|it| it.0 != place.facts);
         for key in self.places.iter().filter(is_gone).map(|it| *it.0).collect::<Vec<_>>() {

@@ -10,6 +10,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::note::Note;
 use super::pace::crowd_spread;
 use super::places::Key;
 use super::{Listed, Task};
@@ -24,6 +25,7 @@ const PATROL_GAP: Duration = Duration::from_millis(500);
 const PROMPT_GAP: Duration = Duration::from_millis(100);
 /// Between two searches of every station.
 const SEARCH_GAP: Duration = Duration::from_secs(3);
+const NEWS_GAP: Duration = Duration::from_secs(10);
 /// Members this near share a sender's long routes, and stations this near each other may share one.
 const NEIGHBOURHOOD: [Micros; 2] = [Micros(8000), Micros(2000)];
 /// A member is not heard after this many early answers. It is forgiven one in each `PARDON`.
@@ -36,6 +38,8 @@ pub(super) struct Scouts {
     patrol_at: Instant,
     prompt_at: Instant,
     search_at: Instant,
+    /// Until then, those who share this node's routes have probably been told of a shorter one.
+    news_at: Instant,
     pardon_at: Instant,
 }
 
@@ -77,6 +81,26 @@ impl Listed {
         {
             self.scouts.prompt_at = self.now + PROMPT_GAP;
             self.scouts.waiting.push_back(id);
+        }
+    }
+
+    /// Another sender says that its route to the member has shortened.
+    pub(super) fn handle_news(&mut self, id: NodeId) {
+        self.scouts.news_at = self.now + NEWS_GAP;
+        self.handle_prompt(id);
+    }
+
+    /// The route to the member had the round trip `old`. This node's neighbours share it, and the member's the route back.
+    pub(super) fn spread_news(&mut self, old: Micros, member: NodeId) {
+        let is_due = self.now >= self.scouts.news_at && self.has_started && !self.pace.is_small();
+        let Some(me) = self.me.filter(|_| is_due) else { return };
+        self.scouts.news_at = self.now + NEWS_GAP;
+        for &id in self.roster.clone().ids().iter().filter(|&&id| id != me) {
+            match self.credit_of(id).unwrap_or_default() {
+                credit if credit <= NEIGHBOURHOOD[0] => self.tell(id, Note::Nearer(member)),
+                credit if (credit - old).abs() <= NEIGHBOURHOOD[0] => self.tell(id, Note::Nearer(me)),
+                _ => {}
+            }
         }
     }
 
@@ -163,6 +187,7 @@ impl Listed {
         let stale: Vec<Key> = siblings.filter(|it| **it != key).filter(is_stale).copied().collect();
         stale.choose(&mut self.rng).into_iter().for_each(|&sibling| self.doubt_place(sibling));
         self.look_around(old, true);
+        self.spread_news(old, members[0]);
     }
 
     /// A route that had the round trip `old` has changed, and any other may share the stretch that did.

@@ -35,7 +35,9 @@ const FIRST_SCREENING: Duration = Duration::from_secs(6);
 const FIRST_WATCH: Duration = Duration::from_secs(50);
 const SHORTEST_SWEEP: Duration = Duration::from_secs(1);
 /// A node is degraded for this long once routes to this share of its peers have moved.
-const UNSETTLED: (Duration, f64) = (Duration::from_secs(3), 0.01);
+const UNSETTLED: (Duration, f64) = (Duration::from_secs(1), 0.01);
+/// Moves this close together are counted as one change.
+const ONE_CHANGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Progress {
@@ -264,7 +266,7 @@ impl Listed {
         let place = &self.places[&key];
         let (old, members, progress) = (place.standing, place.members.len(), self.progress(place));
         let evidence = self.evidence(place, station).filter(|_| progress == Progress::Done);
-        let evidence = evidence.map(|it| self.heed_finding(place, it));
+        let evidence = evidence.map(|it| self.heed_finding(place, self.by_found_route(place, it)));
         let is_doubted = progress == Progress::Done && self.doubted(place).is_some();
         let progress = if is_doubted { Progress::Doubted } else { progress };
         let is_gross = |it: Evidence| it.cap.is_some_and(|cap| cap + cap.max(GROSS) < it.router + it.length);
@@ -346,8 +348,8 @@ impl Listed {
     }
 
     pub(super) fn count_moved(&mut self, peers: usize) {
-        let (moved, until) = &mut self.tally.moved;
-        (*moved, *until) = (peers + if self.now < *until { *moved } else { 0 }, self.now + UNSETTLED.0);
+        let (moved, at) = self.tally.moved;
+        self.tally.moved = (peers + if self.now < at + ONE_CHANGE { moved } else { 0 }, self.now);
     }
 
     /// Whether it has yet to start, or has only just. Its peers' ways are then screened faster.
@@ -377,7 +379,7 @@ impl Listed {
             [Progress::Waiting, Progress::Unproven, Progress::Doubted, Progress::Done]
                 .map(|it| tally.share(it));
         let deaf_to = if self.hearing.is_deaf() { waiting + unproven + doubted + done } else { 0.0 };
-        let is_unsettled = now < tally.moved.1 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
+        let is_unsettled = now < tally.moved.1 + UNSETTLED.0 && tally.moved.0 > 0 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
         let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
         if !self.has_started
             && !self.surveys.are_awaited
@@ -405,7 +407,7 @@ impl Listed {
                 waiting + unproven + (doubted - excused).max(0.0) > FAIR_DESPITE,
                 "over a twentieth of its peers have yet to be timed, or cannot be",
             ),
-            (self.is_new() && !self.places.is_empty(), "it has only just started"),
+            (self.is_new() && !self.pace.has_joined_late() && !self.places.is_empty(), "it has only just started"),
             (
                 self.tally.contradicted > 0,
                 "a site is far nearer than the anchor that the roster lists for it",

@@ -76,6 +76,7 @@ pub struct Uplink {
     has_started_over: bool,
     access: Option<Micros>,
     least: Option<Micros>,
+    hops_back: u8,
     queue: Queue,
     /// A check has found the link empty, or enough have met a queue to believe it.
     is_settled: bool,
@@ -423,6 +424,9 @@ impl Uplink {
             self.router = Some(heard.from);
         }
         self.pinged = Some(heard.from).filter(|_| heard.arrived() && !self.is_anchor);
+        // A queue adds no router, so this is another way out.
+        let is_rerouted = std::mem::replace(&mut self.hops_back, heard.hops_back) < heard.hops_back;
+        self.least.take_if(|_| is_rerouted && self.is_anchor && self.vouched.is_none());
         let least = *self.least.insert(self.least.map_or(heard.rtt, |least| least.min(heard.rtt)));
         let empty = if self.has_always_stood() { self.vouched } else { self.allowed() };
         let empty = empty.map_or(least, |empty| least.min(empty));

@@ -393,9 +393,8 @@ impl Discovery {
                     ward.credit_us.zip(one_way_us).is_some_and(|it| it.0 > it.1 + NOTICEABLE.0 as u64);
                 let is_steep = self.sites.site(ward.id).is_some_and(|it| it.slow_hop.is_some());
                 if cause == Some(Cause::AnchorLeft) || (is_steep && has_moved) {
-                    let soonest = self.now.max(
-                        ward.surveyed_at + RETRY.max((ward.surveyed_at - ward.opened_at).min(REVIEW) / 4),
-                    );
+                    let rest = (ward.surveyed_at - ward.opened_at).min(REVIEW) / 4;
+                    let soonest = self.now.max(ward.surveyed_at + rest);
                     ward.review_at = ward.review_at.min(soonest + (self.turn * 4).mul_f64(lot.luck));
                 }
             }

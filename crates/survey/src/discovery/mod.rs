@@ -237,7 +237,7 @@ impl Discovery {
         }
         self.unwatched = self
             .wards()
-            .filter(|it| it.stage == Stage::Unwatched && !many_are_down)
+            .filter(|it| it.stage == Stage::Unwatched)
             .map(|it| it.id)
             .collect();
         self.choose_pressed();
@@ -266,6 +266,8 @@ impl Discovery {
             past_exit: self.past_exit,
             flooded: self.flooded.clone(),
             unwatched: self.unwatched.clone(),
+            #[cfg(feature = "testbed")]
+            credit_gateways: !self.defences.has(Defence::LinkCap),
         }
     }
 

@@ -46,9 +46,6 @@ impl Discovery {
     /// A long link and a queue that the member holds in it draw the same replies, so only the venue can vouch for one.
     fn last_link(&self, ward: &Ward, finding: &Finding) -> Option<Duration> {
         let is_capped = finding.proof.blind().is_some_and(|it| it.door != Door::Swallowed);
-        if is_capped && !self.defences.has(Defence::LinkCap) {
-            return Some(self.roster.rules().max_delay);
-        }
         let allowed = Some(self.roster.rules().max_last_link).filter(|it| is_capped && !it.is_zero());
         self.roster.note_on(ward.id).filter(|it| it.pinned)?.last_link.or(allowed)
     }

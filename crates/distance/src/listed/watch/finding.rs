@@ -82,7 +82,7 @@ impl Finding {
         self.faults.as_ref()?.told.as_ref()
     }
 
-    pub(super) fn hop(&self) -> Option<Key> {
+    pub fn hop(&self) -> Option<Key> {
         self.faults.as_ref()?.hop
     }
 
@@ -362,6 +362,7 @@ impl Listed {
             if let Some(hop) = named {
                 self.open_station(hop).capped.push(key);
                 self.hasten_station(hop, self.pace.joiner_spread());
+                self.follow_found_route(key);
             }
             old.into_iter().for_each(|hop| self.leave_station(hop, key, |station| &mut station.capped));
         }
