@@ -124,7 +124,10 @@ impl FalseWitness {
             // Half say that they have finished, so that others spend more, and half that they never have.
             let started = self.node.0.is_multiple_of(2).then_some((to, ListedNote::Started));
             let alarms = [to].into_iter().chain(publisher).map(|it| (it, ListedNote::Alarm));
-            let for_others = alarms.chain(started).filter(|(to, _)| *to != self.node);
+            // Each round it says that the route to another member has shortened.
+            let nearer = ListedNote::Nearer(ids[(round * 31 + self.node.index()) % ids.len()]);
+            let news = (ids[(round * 7 + self.node.index()) % ids.len()], nearer);
+            let for_others = alarms.chain(started).chain([news]).filter(|(to, _)| *to != self.node);
             self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));
         }
         let for_others = notes.into_iter().filter(|(to, _)| *to != self.node);

@@ -239,7 +239,9 @@ impl Listed {
         let stations = self.stations.values().filter(|it| it.gauge.is_some() || !it.places.is_empty());
         let mut flows = stations.map(|it| &it.flows).chain(gateways);
         let is_open = self.has_branches() && (flows.any(Flows::are_wanted) || self.has_open_races());
-        self.pace.is_tiny() && (is_open || self.places.values().any(Place::seeks_rivals))
+        // A survey has shown whether a found site's hop is slow.
+        let holds_back = |it: &Place| it.seeks_rivals() && (!self.is_found(it) || self.has_branches());
+        self.pace.is_tiny() && (is_open || self.places.values().any(holds_back))
     }
 }
 

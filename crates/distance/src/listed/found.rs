@@ -8,16 +8,20 @@ use evencast_types::{Instant, NodeId, PrefixNote, Roster};
 use super::Listed;
 use super::credit::Evidence;
 use super::exit::Exit;
-use super::places::{Key, Place};
+use super::places::{Facts, Key, Place};
 use super::scouts::NEWS;
 use crate::{Micros, Ttl};
 
 /// So much of the round trip past this host's exit is put down to its access link and to noise.
 const SPARED: Micros = Micros(800);
+const LEFT: [f64; 2] = [0.7, 0.5];
+const LEFT_IN_A_SURVEY: f64 = 0.15;
 
 /// How the surveys of unlisted members stand.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Surveys {
+    /// Most members need one.
+    pub are_many: bool,
     /// Too many sites have yet to be found for this node to start.
     pub are_awaited: bool,
     /// One flooded router can hide all of a tiny venue, which then starts without them.
@@ -35,13 +39,6 @@ pub struct Surveys {
     pub credit_gateways: bool,
 }
 
-impl Surveys {
-    /// The part of the router's budget that is left to its own watchers.
-    pub(super) fn leave(&self, router: Ipv4Addr) -> f64 {
-        if self.need_errors || self.flooded.contains(&router) { 0.15 } else { 1.0 }
-    }
-}
-
 impl Listed {
     pub fn set_surveys(&mut self, now: Instant, surveys: Surveys) {
         if self.surveys != surveys {
@@ -50,6 +47,18 @@ impl Listed {
             self.surveys = surveys;
             self.settle();
         }
+    }
+
+    /// The part of a router's budget that is left for timing and watching. The last surveys overlap a cold start.
+    pub(super) fn left_by_surveys(&self) -> f64 {
+        let is_cold = !self.has_started && !self.pace.has_joined_late();
+        if self.surveys.are_many && !self.pace.is_tiny() { LEFT[usize::from(is_cold)] } else { 1.0 }
+    }
+
+    /// The same for the router's own watchers.
+    pub(super) fn left_to_watch(&self, router: Ipv4Addr) -> f64 {
+        let is_wanted = self.surveys.need_errors || self.surveys.flooded.contains(&router);
+        if is_wanted { LEFT_IN_A_SURVEY } else { self.pace.left }
     }
 
     /// No signer has checked the router at the link's end, so only the link's changes are taken for a queue.
@@ -91,24 +100,40 @@ impl Listed {
         others.filter_map(|it| self.stations[&it.address].floor()).fold(round_trip, Micros::min)
     }
 
-    /// A found anchor only stands for the hop before the blind address. If most watchers now meet another, that is timed.
+    pub(super) fn is_found(&self, place: &Place) -> bool {
+        self.roster.found_site(place.members[0]).is_some()
+    }
+
+    /// A found anchor only stands for the hop before the blind address. So the credit follows that hop when the route
+    /// changes, and does not wait for the next survey.
     pub(super) fn by_found_route(&self, place: &Place, evidence: Evidence) -> Evidence {
-        if !place.facts.is_blind || self.roster.found_site(place.members[0]).is_none() {
+        if !place.facts.is_blind || !self.is_found(place) {
             return evidence;
         }
+        let Facts { slow_hop, last_link, ref anchors, .. } = place.facts;
+        let traced = place.station.filter(|_| place.anchor().is_none() && place.way.is_some_and(|it| it.is_last));
+        let hop = traced.or(place.finding.hop()).and_then(|hop| self.stations[&hop].round_trip(&self.census));
+        let anchor = anchors.first().and_then(|it| self.stations[&it.address].nearest);
+        let router = match hop.zip(anchor) {
+            // The rise lay past this hop.
+            Some((hop, anchor)) if hop + slow_hop <= anchor && slow_hop > Micros::ZERO => hop,
+            Some((hop, _)) if hop - slow_hop > evidence.router + NEWS => hop - slow_hop,
+            _ => return evidence,
+        };
+        Evidence { router, length: last_link, ..evidence }
+    }
+
+    /// Changes nothing, except in tests of attacks.
+    pub(super) fn unless_undefended(&self, _place: &Place, evidence: Evidence) -> Evidence {
         #[cfg(feature = "testbed")]
-        if self.surveys.credit_gateways && place.cap().is_some() {
-            return Evidence { router: place.gateway.latest(), length: Micros::ZERO, cap: None };
+        if self.surveys.credit_gateways && _place.facts.is_blind && _place.cap().is_some() {
+            return Evidence { router: _place.gateway.latest(), length: Micros::ZERO, cap: None };
         }
-        let hop = place.finding.hop().and_then(|hop| self.stations[&hop].round_trip(&self.census));
-        match hop.map(|hop| hop - place.facts.slow_hop).filter(|&hop| hop > evidence.router + NEWS) {
-            Some(router) => Evidence { router, length: place.facts.last_link, ..evidence },
-            None => evidence,
-        }
+        evidence
     }
 
     pub(super) fn follow_found_route(&mut self, key: Key) {
-        if self.roster.found_site(self.places[&key].members[0]).is_some() {
+        if self.is_found(&self.places[&key]) {
             self.renew_caps(key);
         }
     }

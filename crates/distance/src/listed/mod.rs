@@ -204,7 +204,7 @@ impl Listed {
             places: FxHashMap::default(),
             stations: FxHashMap::default(),
             sweeps: Sweeps::default(),
-            pace: Pace { budget: Budget::new(now), members: 1, traced_share: 0.0 },
+            pace: Pace { budget: Budget::new(now), members: 1, traced_share: 0.0, left: 1.0 },
             census: Census::default(),
             exit: Exit::default(),
             escorted: Vec::new(),
@@ -247,6 +247,7 @@ impl Listed {
     }
 
     fn retime(&mut self) {
+        self.pace.left = self.left_by_surveys();
         self.pace.set(self.now, &mut self.sweeps, self.stations.len(), self.places.len());
         let is_vigilant = self.pace.is_busy() && self.tally.has_listed_neighbours() && self.has_started;
         self.uplink.set_vigilant(self.now, is_vigilant);

@@ -46,6 +46,8 @@ pub(super) struct Pace {
     pub members: usize,
     /// The share of places that have no anchor.
     pub traced_share: f64,
+    /// The part of each pool that surveys leave.
+    pub left: f64,
 }
 
 impl Pace {
@@ -79,7 +81,7 @@ impl Pace {
         } else {
             COLD_POOL.0.min(self.members as f64 / COLD_POOL.1)
         };
-        (EQUAL_POOL.max(cold) / self.members as f64 + newcomer, busy)
+        (EQUAL_POOL.max(cold) * self.left / self.members as f64 + newcomer, busy)
     }
 
     /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.

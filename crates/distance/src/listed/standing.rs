@@ -267,6 +267,7 @@ impl Listed {
         let (old, members, progress) = (place.standing, place.members.len(), self.progress(place));
         let evidence = self.evidence(place, station).filter(|_| progress == Progress::Done);
         let evidence = evidence.map(|it| self.heed_finding(place, self.by_found_route(place, it)));
+        let evidence = evidence.map(|it| self.unless_undefended(place, it));
         let is_doubted = progress == Progress::Done && self.doubted(place).is_some();
         let progress = if is_doubted { Progress::Doubted } else { progress };
         let is_gross = |it: Evidence| it.cap.is_some_and(|cap| cap + cap.max(GROSS) < it.router + it.length);

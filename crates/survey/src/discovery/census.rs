@@ -22,6 +22,7 @@ const BLIND_SHARE: f64 = 0.4;
 pub(crate) struct Census {
     /// The members on whom more words are to come.
     pub(super) open: usize,
+    pub are_many: bool,
     pub has_found_most: bool,
     pub holds_start: bool,
     pub gives_up: bool,
@@ -91,10 +92,11 @@ impl Discovery {
         ];
         self.census = Census {
             open: self.wards().filter(|it| it.stage != Stage::Settled).count(),
+            are_many: self.wards().count() * 2 > members,
             has_found_most: self.census.has_found_most
                 || !holds_start
                 || (!self.is_tiny()
-                    && (share(unfound) < STRAGGLERS[1] || age >= self.turn * 14 + LAST_WORDS)),
+                    && share(unfound) < if age < self.turn * 14 + LAST_WORDS { STRAGGLERS[1] } else { BLIND_SHARE }),
             holds_start: self.census.holds_start && (holds_start || !self.link.has_greeted_all()),
             gives_up: self.is_tiny() && age >= LAST_CALLS[0] && self.prober.hears_routers,
             is_pressing: !self.pressed.is_empty(),

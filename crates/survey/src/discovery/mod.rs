@@ -260,6 +260,7 @@ impl Discovery {
 
     pub fn surveys(&self) -> Surveys {
         Surveys {
+            are_many: self.census.are_many,
             are_awaited: self.census.holds_start,
             are_given_up: self.census.gives_up,
             need_errors: self.need_errors,
