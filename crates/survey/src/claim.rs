@@ -121,6 +121,11 @@ impl Claim {
             || (self.blind().is_some() && self.beacon.is_some())
     }
 
+    /// The router that has answered it through a flood.
+    pub(crate) fn leak(&self) -> Option<Ipv4Addr> {
+        if self.proof == Proof::Upstream(Shortfall::Flooded) { self.hints.parent } else { self.gap?.leak }
+    }
+
     pub(crate) fn blind(&self) -> Option<Blind> {
         self.proof.blind()
     }

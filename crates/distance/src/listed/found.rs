@@ -8,7 +8,7 @@ use evencast_types::{Instant, NodeId, PrefixNote, Roster};
 use super::Listed;
 use super::credit::Evidence;
 use super::exit::Exit;
-use super::places::{Facts, Key, Place};
+use super::places::{Key, Place};
 use super::scouts::NEWS;
 use crate::{Micros, Ttl};
 
@@ -110,17 +110,11 @@ impl Listed {
         if !place.facts.is_blind || !self.is_found(place) {
             return evidence;
         }
-        let Facts { slow_hop, last_link, ref anchors, .. } = place.facts;
-        let traced = place.station.filter(|_| place.anchor().is_none() && place.way.is_some_and(|it| it.is_last));
-        let hop = traced.or(place.finding.hop()).and_then(|hop| self.stations[&hop].round_trip(&self.census));
-        let anchor = anchors.first().and_then(|it| self.stations[&it.address].nearest);
-        let router = match hop.zip(anchor) {
-            // The rise lay past this hop.
-            Some((hop, anchor)) if hop + slow_hop <= anchor && slow_hop > Micros::ZERO => hop,
-            Some((hop, _)) if hop - slow_hop > evidence.router + NEWS => hop - slow_hop,
-            _ => return evidence,
-        };
-        Evidence { router, length: last_link, ..evidence }
+        let hop = place.finding.hop().and_then(|hop| self.stations[&hop].round_trip(&self.census));
+        match hop.map(|hop| hop - place.facts.slow_hop).filter(|&hop| hop > evidence.router + NEWS) {
+            Some(router) => Evidence { router, length: place.facts.last_link, ..evidence },
+            None => evidence,
+        }
     }
 
     /// Changes nothing, except in tests of attacks.
@@ -136,6 +130,14 @@ impl Listed {
         if self.is_found(&self.places[&key]) {
             self.renew_caps(key);
         }
+    }
+
+    /// Whether the peer has no anchor, or one that answers from past its gateway.
+    pub fn may_precede_its_anchor(&self, peer: NodeId) -> bool {
+        let place = self.peers.get(peer.index()).and_then(|it| it.place).map(|it| &self.places[&it]);
+        place.is_some_and(|place| {
+            place.anchor().is_none_or(|it| self.stations[&it.address].hops_back.map(Ttl) >= place.depth)
+        })
     }
 
     pub fn gateway_depth(&self, peer: NodeId) -> Option<Ttl> {

@@ -472,6 +472,7 @@ impl Estimator for Listed {
                 }
             }
             Some(Note::Nearer(id)) if self.alarms.heed(now, from) => self.handle_news(id),
+            Some(Note::Unheard) if self.alarms.heed(now, from) => self.tell_pages(from),
             Some(Note::Runner { round, port }) => return self.handle_runner(from, round, port),
             Some(Note::Winner { round, port }) => return self.handle_winner(from, round, port),
             Some(Note::Watched(pages)) => pages.into_iter().for_each(|page| self.handle_page(from, page)),
@@ -531,6 +532,7 @@ impl Estimator for Listed {
             self.review_at = self.now + REVIEW_GAP;
             self.pace.budget.tick(self.now);
             self.call_roll();
+            self.ask_for_words();
             self.hasten_stragglers();
             self.sound_branches();
             self.direction.review(self.now, self.pace.members);

@@ -24,6 +24,8 @@ pub enum Note {
     Winner { round: u8, port: Option<u16> },
     /// My route to this member has shortened, and you probably share it.
     Nearer(NodeId),
+    /// I have not heard what you have seen of a lot that you watch.
+    Unheard,
 }
 
 impl Note {

@@ -71,7 +71,7 @@ impl Pace {
 
     /// Probes a second at one router: what any sender has, and what it has for being busy.
     fn rates(&self) -> (f64, f64) {
-        let is_alone = self.has_joined_late() || self.members < FEW;
+        let is_alone = self.has_joined_late() || (self.members < FEW && self.left == 1.0);
         let newcomer =
             if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
         let busy =

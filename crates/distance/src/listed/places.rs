@@ -73,7 +73,6 @@ impl<const N: u8> Least<N> {
         self.sample(rtt);
     }
 
-    #[cfg(feature = "testbed")]
     pub fn latest(&self) -> Micros {
         self.latest[0]
     }

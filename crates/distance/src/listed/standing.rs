@@ -380,7 +380,9 @@ impl Listed {
             [Progress::Waiting, Progress::Unproven, Progress::Doubted, Progress::Done]
                 .map(|it| tally.share(it));
         let deaf_to = if self.hearing.is_deaf() { waiting + unproven + doubted + done } else { 0.0 };
-        let is_unsettled = now < tally.moved.1 + UNSETTLED.0 && tally.moved.0 > 0 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
+        let is_unsettled = now < tally.moved.1 + UNSETTLED.0
+            && tally.moved.0 > 0
+            && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
         let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
         if !self.has_started
             && !self.surveys.are_awaited
@@ -408,7 +410,10 @@ impl Listed {
                 waiting + unproven + (doubted - excused).max(0.0) > FAIR_DESPITE,
                 "over a twentieth of its peers have yet to be timed, or cannot be",
             ),
-            (self.is_new() && !self.pace.has_joined_late() && !self.places.is_empty(), "it has only just started"),
+            (
+                self.is_new() && !self.pace.has_joined_late() && !self.places.is_empty(),
+                "it has only just started",
+            ),
             (
                 self.tally.contradicted > 0,
                 "a site is far nearer than the anchor that the roster lists for it",

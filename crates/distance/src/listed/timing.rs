@@ -490,7 +490,12 @@ impl Listed {
         let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
         let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
+        let has_grown = place.depth.is_some_and(|depth| heard.place() > depth)
+            && heard.rtt > place.gateway.latest() + NEWS;
         place.gateway.sample_or_rise(heard.rtt);
+        if has_grown && self.census.is_even() && self.is_found(&self.places[&key]) {
+            self.follow_gateway(key);
+        }
         self.sample_gateway(key, heard.rtt);
         let place = self.places.get_mut(&key).expect("it has just been found");
         place.heard_at = self.now;

@@ -7,9 +7,9 @@ use evencast_distance::liars::liars_among;
 use super::Discovery;
 use super::lot::{Lot, Stage, Ward, lot_of};
 
-/// A node starts without this share of its peers once most watchers have had their turns, and without the second once
-/// all have. Those peers are late, never early.
-const STRAGGLERS: [f64; 2] = [0.005, 0.02];
+/// A node starts without this share of its peers once most watchers have had their turns, without the second once
+/// all have, and without the third after half as long again. Those peers are late, never early.
+const STRAGGLERS: [f64; 3] = [0.005, 0.02, 0.2];
 /// A liar can drag out surveys. So after this long, in a tiny venue and in any other, a node starts without them.
 const LAST_CALLS: [Duration; 2] = [Duration::from_secs(70), Duration::from_secs(300)];
 /// From the last turn that most members need until its words have got round.
@@ -71,6 +71,7 @@ impl Discovery {
 
         let age = self.now - self.began;
         let stragglers = match age {
+            _ if age >= self.patience() * 3 / 2 && !self.is_tiny() => STRAGGLERS[2],
             _ if age >= self.patience() => STRAGGLERS[1],
             _ if age >= self.turn * 14 => STRAGGLERS[0],
             _ => 0.0,
@@ -96,7 +97,8 @@ impl Discovery {
             has_found_most: self.census.has_found_most
                 || !holds_start
                 || (!self.is_tiny()
-                    && share(unfound) < if age < self.turn * 14 + LAST_WORDS { STRAGGLERS[1] } else { BLIND_SHARE }),
+                    && share(unfound)
+                        < if age < self.turn * 14 + LAST_WORDS { STRAGGLERS[1] } else { BLIND_SHARE }),
             holds_start: self.census.holds_start && (holds_start || !self.link.has_greeted_all()),
             gives_up: self.is_tiny() && age >= LAST_CALLS[0] && self.prober.hears_routers,
             is_pressing: !self.pressed.is_empty(),

@@ -70,8 +70,15 @@ impl Quorum {
     }
 
     pub fn is_met_with_spares(&self, seats: Seats) -> bool {
+        self.will_be_met(0, seats, self.spare)
+    }
+
+    /// Whether those that are `done` make a quorum with those that are `coming`, even if so many of these never do.
+    pub fn will_be_met(&self, done: Seats, coming: Seats, failing: usize) -> bool {
         let without_last = |seats: Seats, _| seats.checked_ilog2().map_or(0, |last| seats ^ 1 << last);
-        self.is_met((0..self.spare).fold(seats, without_last))
+        // The rest may have lied.
+        let false_ones = failing.saturating_sub(coming.count_ones() as usize);
+        self.is_met((0..false_ones).fold(done, without_last) | (0..failing).fold(coming, without_last))
     }
 }
 
@@ -149,6 +156,11 @@ impl Count<'_> {
         Some((finding, is_firm && is_whole && is_plain))
     }
 
+    /// Those that name the commonest anchor.
+    pub fn agreeing(&self) -> Seats {
+        self.by_support(|it| it.beacon).first().map_or(0, |it| it.1)
+    }
+
     pub fn among(&self, seats: Seats) -> Self {
         Self { claims: self.claims.iter().copied().filter(|it| seats & 1 << it.0 != 0).collect(), ..*self }
     }
@@ -161,10 +173,9 @@ impl Count<'_> {
             router: router.flatten(),
             parent: parent.or(self.by_support(|it| it.hints.parent).first().map(|it| it.0)),
             prefix_len: self.by_support(|it| Some(it.hints.prefix_len)).first().and_then(|it| it.0),
-            end: self
-                .by_support(|it| it.hints.end)
-                .first()
-                .filter(|it| self.quorum.is_met(it.1))
+            // It can only cap a credit.
+            end: (self.by_support(|it| it.blind().or(it.hints.end)).first())
+                .filter(|it| it.1.count_ones() as usize * 2 > self.claims.len())
                 .map(|it| it.0),
             goes_on: self.seats(|it| it.hints.goes_on).count_ones() as usize * 2 > self.claims.len(),
         };

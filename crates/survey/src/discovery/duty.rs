@@ -1,6 +1,5 @@
 //! The surveys that this node makes as a watcher, and their pace.
 
-use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -12,8 +11,8 @@ use rand::Rng;
 use super::lot::{Lot, Stage, Ward, lot_of};
 use super::{Discovery, Purpose};
 use crate::note::Word;
-use crate::survey::{Inquiry, Outcome, Plan, Pressure};
-use crate::{Claim, Gap, Proof};
+use crate::survey::{Inquiry, Outcome, Plan};
+use crate::{Claim, Proof};
 
 /// With waits for rate limits and silent hops.
 const SLOWEST_SURVEY: Duration = Duration::from_secs(30);
@@ -28,30 +27,16 @@ const HUSH: (Duration, Duration) = (Duration::from_secs(25), Duration::from_secs
 const TIME_TO_REFILL: Duration = Duration::from_secs(2);
 /// On each side of a lot, in order of address.
 const STRANGERS: usize = 2;
-/// Probes a second from all who press on at one silent hop: until a reply has leaked, and after that.
-const POOLS: [f64; 2] = [40.0, 220.0];
-/// A flood that lets one probe in a hundred through stops the first number of the whole crew's once in 3,000 times,
-/// and the second of one watcher's once in 150.
-const TRIES: [usize; 2] = [800, 500];
-/// One more watcher presses on each time that the others could have sent this many probes.
-const RELIEF: f64 = 300.0;
 
 pub(super) struct Running {
     id: u32,
-    inquiry: Inquiry,
+    pub inquiry: Inquiry,
     pub wake: Instant,
 }
 
 impl Running {
-    fn target(&self) -> Ipv4Addr {
+    pub fn target(&self) -> Ipv4Addr {
         *self.inquiry.plan().target.ip()
-    }
-}
-
-impl Lot {
-    /// The gaps that hide one of its members.
-    fn gaps(&self, member: Ipv4Addr) -> impl Iterator<Item = Gap> {
-        self.words.iter().filter(move |it| it.1.covers(member)).filter_map(|it| it.1.claim.gap)
     }
 }
 
@@ -88,7 +73,6 @@ impl Discovery {
     fn owed(&self, lot: &Lot, nth: usize) -> Option<Option<Outcome>> {
         let ward = Some(&lot.wards[nth]).filter(|it| it.id != self.me)?;
         let crew = self.quorum.crew() as u32;
-        let needed = self.quorum.least() as u32 + 1 + self.relief(ward);
         let Some(own) = lot.claim(self.me, ward.address) else {
             let is_needed = match ward.stage {
                 Stage::Open => {
@@ -104,12 +88,15 @@ impl Discovery {
                 }
                 Stage::Unwatched => true,
                 Stage::Hidden => {
-                    (ward.cut_short | ward.reserves | ward.done).count_ones() < (crew + 2).max(needed)
+                    !self.quorum.will_be_met(ward.done, ward.cut_short | ward.reserves, 2 + ward.relief())
                         && (!ward.has_anchor || self.pressed.contains(&ward.address))
                 }
                 Stage::Settled => ward.is_wanted,
             };
-            return (is_needed && self.now >= self.turn_at(lot, nth)).then_some(None);
+            // While this node's own surveys drag on, so do those of the watchers before it.
+            let is_spare = !self.is_tiny() && lot.own_seat > Some(crew as usize + 1);
+            let waits = is_spare && self.running.iter().filter(|it| !it.inquiry.is_pressing()).count() >= 2;
+            return (is_needed && !waits && self.now >= self.turn_at(lot, nth)).then_some(None);
         };
         if let Some(gap) = own.gap.filter(|_| ward.stage == Stage::Hidden) {
             let ahead = match (gap.hides_anchor, ward.has_anchor) {
@@ -117,17 +104,13 @@ impl Discovery {
                 (true, true) => ward.reserves & ((1 << lot.own_seat?) - 1) | ward.cut_short,
                 _ => ward.cut_short & ((1 << lot.own_seat?) - 1),
             };
-            let is_needed = self.pressed.contains(&ward.address) && (ahead | ward.done).count_ones() < needed;
+            let is_needed = self.pressed.contains(&ward.address)
+                && !self.quorum.will_be_met(ward.done, ahead, 1 + ward.relief());
             return is_needed.then(|| ward.outcome.as_deref().copied());
         }
         let is_outvoted = !own.is_through()
             && ward.finding.as_ref().is_some_and(|it| it.is_close && it.proof != Proof::Nothing);
         (self.now >= ward.review_at && !is_outvoted).then_some(None)
-    }
-
-    /// How many more watchers press on than a quorum takes. Colluders may only say that they do, or lie afterwards.
-    fn relief(&self, ward: &Ward) -> u32 {
-        (ward.pressed_for / RELIEF) as u32
     }
 
     pub(super) fn begin_surveys(&mut self) {
@@ -175,7 +158,7 @@ impl Discovery {
         self.share_pressure();
     }
 
-    /// False while routers have yet to earn back the errors that the tracker has used.
+    /// False while routers have yet to earn back the errors that the tracker has used, which are many in a tiny venue.
     fn hush_tracker(&mut self, is_any_due: bool) -> bool {
         let is_coming = |lot: &Lot| {
             lot.own_seat.is_some()
@@ -191,85 +174,7 @@ impl Discovery {
         if !is_wanted && hushed < HUSH.0 / 2 {
             self.hushed_at = None;
         }
-        hushed >= TIME_TO_REFILL
-    }
-
-    /// The hidden members whose watchers press on now: one in each lot, and one for each anchor that only has to be shown
-    /// prompt, since that will hold for all behind it.
-    pub(super) fn choose_pressed(&mut self) {
-        if self.wards().all(|it| it.stage != Stage::Hidden) {
-            return self.pressed.clear();
-        }
-        let mut taken: BTreeSet<_> = self.cleared_anchors().into_keys().collect();
-        let mut is_next = |ward: &&Ward| {
-            let anchors = ward.finding.as_ref().filter(|_| ward.has_anchor).map_or(&[][..], |it| &it.anchors);
-            let is_next = ward.stage == Stage::Hidden && !anchors.iter().any(|it| taken.contains(it));
-            taken.extend(anchors.iter().filter(|_| is_next));
-            is_next
-        };
-        // One that has been begun is seen through.
-        let begun = self.pressed.iter().filter_map(|&it| self.ward_at(it)).filter(&mut is_next);
-        let mut pressed: Vec<_> = begun.map(|it| it.address).collect();
-        for (&address, lot) in &self.lots {
-            if lot.wards.iter().any(|it| it.stage == Stage::Hidden)
-                && !pressed.iter().any(|&it| lot_of(it) == address)
-            {
-                pressed.extend(lot.wards.iter().find(&mut is_next).map(|it| it.address));
-            }
-        }
-        pressed.sort();
-        self.pressed = pressed;
-    }
-
-    fn share_pressure(&mut self) {
-        let elapsed = self.now - std::mem::replace(&mut self.pressed_at, self.now);
-        let own: Vec<_> =
-            self.pressed.iter().copied().filter(|&it| self.lots[&lot_of(it)].own_seat.is_some()).collect();
-        let lots = self.pressed.iter().filter(|_| !own.is_empty());
-        let gaps: Vec<Vec<_>> = lots.map(|&it| self.lots[&lot_of(it)].gaps(it).collect()).collect();
-        for target in own {
-            let pressure = self.pressure(
-                &self.lots[&lot_of(target)].gaps(target).collect::<Vec<_>>(),
-                &gaps,
-                self.ward_at(target).is_some_and(|it| it.has_leaked),
-            );
-            self.running
-                .iter_mut()
-                .filter(|it| it.target() == target)
-                .for_each(|it| it.inquiry.set_pressure(pressure));
-            let wards = self.lots.get_mut(&lot_of(target)).into_iter().flat_map(|it| &mut it.wards);
-            wards
-                .filter(|it| it.address == target)
-                .for_each(|it| it.pressed_for += elapsed.div_duration_f64(pressure.gap));
-        }
-    }
-
-    /// Lots share a budget if the same router has leaked for them. Until one has, silence that begins past the same
-    /// router may hide the same one.
-    fn pressure(&self, own: &[Gap], all: &[Vec<Gap>], is_leaky: bool) -> Pressure {
-        let has_leaked = |gaps: &[Gap]| gaps.iter().any(|it| it.leak.is_some());
-        let is_alike = |other: &&Vec<Gap>| match has_leaked(own) && has_leaked(other) {
-            true => other.iter().any(|gap| gap.leak.is_some() && own.iter().any(|it| it.leak == gap.leak)),
-            false => other.iter().any(|gap| own.iter().any(|it| it.after == gap.after)),
-        };
-        let (alike, crew) = (all.iter().filter(is_alike), self.quorum.least() + 1);
-        // Word of a watcher that has begun takes a while to get round.
-        let pressing = |gaps: &Vec<Gap>| {
-            gaps.iter().filter(|it| it.is_pressing).count().max(if has_leaked(gaps) { 2 } else { crew })
-        };
-        let is_flooded = alike.clone().any(|it| has_leaked(it));
-        Pressure {
-            gap: Duration::from_secs_f64(
-                alike.map(pressing).sum::<usize>().max(2) as f64 / POOLS[usize::from(is_flooded)],
-            ),
-            tries: if is_leaky { TRIES[1] } else { TRIES[0] / crew } as u16,
-        }
-    }
-
-    /// The routers at which watchers are pressing on through a flood.
-    pub fn flooded_routers(&self) -> Vec<Ipv4Addr> {
-        let gaps = self.pressed.iter().flat_map(|&it| self.lots[&lot_of(it)].gaps(it));
-        gaps.filter_map(|it| it.leak).collect::<BTreeSet<_>>().into_iter().collect()
+        hushed >= TIME_TO_REFILL || !self.is_tiny()
     }
 
     fn begin(&mut self, address: Ipv4Addr, earlier: Option<Outcome>) {
@@ -358,8 +263,6 @@ impl Discovery {
             Proof::Nothing if claim.gap.is_some() => RETRY * 3 + self.turn * 30,
             Proof::Nothing => RETRY.max(self.turn * 30),
         };
-        let leak = self.lots[&lot_of(first)].claim(self.me, first).and_then(|it| it.gap?.leak);
-        let claim = Claim { gap: claim.gap.map(|it| Gap { leak, ..it }), ..claim };
         let (word, review_at) =
             (Word { first, last, claim }, self.now + wait.mul_f64(self.rng.random_range(0.7..1.3)));
         let lot = self.lots.get_mut(&lot_of(first)).expect("a survey ends with its member");
@@ -395,7 +298,7 @@ impl Discovery {
                 if cause == Some(Cause::AnchorLeft) || (is_steep && has_moved) {
                     let rest = (ward.surveyed_at - ward.opened_at).min(REVIEW) / 4;
                     let soonest = self.now.max(ward.surveyed_at + rest);
-                    ward.review_at = ward.review_at.min(soonest + (self.turn * 4).mul_f64(lot.luck));
+                    ward.review_at = ward.review_at.min(soonest + (self.turn * 3).mul_f64(lot.luck));
                 }
             }
         }

@@ -6,9 +6,10 @@ use evencast_distance::listed::watch::lot::watchers;
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId, Roster};
 
-use super::count::{Count, Finding, Quorum, Seats};
+use super::count::{Count, Finding, Seats};
+use super::poll::{Poll, Rules};
 use crate::note::Word;
-use crate::survey::Outcome;
+use crate::survey::{Outcome, could_share_a_link};
 use crate::{Claim, Proof};
 
 pub(super) fn lot_of(address: Ipv4Addr) -> Ipv4Addr {
@@ -154,64 +155,20 @@ impl Lot {
 
     /// Counts the words on each ward. One that is `overdue` waits for no more. True if any finding has changed.
     pub fn recount(&mut self, rules: &Rules, is_overdue: impl Fn(&Ward) -> bool) -> bool {
-        let (Rules { me, roster, quorum, many_are_down }, mut has_changed) = (*rules, false);
-        let has_news = std::mem::take(&mut self.has_news);
-        let is_due =
-            |it: &&mut Ward| has_news || (it.stage == Stage::Open && it.finding.is_none() && is_overdue(it));
-        for ward in self.wards.iter_mut().filter(is_due) {
-            let claims = (0..).zip(&self.watchers);
-            let claims =
-                claims.filter_map(|(seat, &id)| Some((seat, claim_in(&self.words, id, ward.address)?)));
-            let all = Count { claims: claims.collect(), quorum };
-            let (whole, anchored) =
-                (all.seats(|it| it.gap.is_none()), all.seats(|it| it.gap.is_none_or(|it| !it.hides_anchor)));
-            let spoken = all.seats(|_| true);
-            let are_most = |seats: Seats| seats.count_ones() as usize * 4 >= (self.watchers.len() - 1) * 3;
-            let pin = roster.note_on(ward.id).filter(|it| it.pinned).map(|it| it.prefix.broadcast());
-            let on_link = all.seats(|it| it.proof == Proof::OnLink && it.hints.parent.is_none()).count_ones();
-            // A liar behind a sender's own router can fool its survey, so that is the last resort.
-            let is_unwatched = on_link as usize * 2 > self.watchers.len()
-                || (is_overdue(ward) && (many_are_down || self.watchers.len() == roster.ids().len()));
-            let is_hidden =
-                spoken != whole && (quorum.is_met(spoken & !whole) || ward.stage == Stage::Hidden);
-            let (found, cleared) =
-                (anchored & all.seats(Claim::is_through), whole & all.seats(|it| it.rise == Micros::ZERO));
-            (ward.cut_short, ward.reserves, ward.has_anchor) = (spoken & !anchored, 0, false);
-            ward.done = if is_hidden { found } else { spoken };
-            let outweigh = |failed: Seats, through: Seats| {
-                quorum.is_met_with_spares(failed) && failed.count_ones() > 4 * through.count_ones()
-            };
-            let is_in_vain =
-                outweigh(whole & !found, found) || outweigh(whole & found & !cleared, found & cleared);
-            ward.has_leaked |= is_hidden
-                && (found & cleared != 0 || all.seats(|it| it.gap.is_some_and(|it| it.leak.is_some())) != 0);
-            let (stage, finding) = match all.among(whole).finding(pin) {
-                Some((finding, is_firm)) if is_firm || are_most(whole) => (Stage::Settled, Some(finding)),
-                _ if is_hidden && let Some((finding, _)) = all.among(found & cleared).finding(pin) => {
-                    (Stage::Settled, Some(finding))
-                }
-                // Nothing gets through, or the rise is real.
-                Some((finding, _)) if is_hidden && is_in_vain => (Stage::Settled, Some(finding)),
-                _ if is_hidden => {
-                    let found = all.among(found).finding(pin);
-                    if found.is_some() || spoken == anchored {
-                        (ward.cut_short, ward.reserves) = (anchored & !whole, spoken & !anchored);
-                        (ward.done, ward.has_anchor) = (ward.done & cleared, true);
-                    }
-                    (Stage::Hidden, found.map(|it| it.0))
-                }
-                Some((finding, _)) if ward.stage == Stage::Settled => (Stage::Settled, Some(finding)),
-                Some((finding, _)) if is_overdue(ward) => (Stage::Open, Some(finding)),
-                None if is_unwatched => {
-                    (Stage::Unwatched, claim_in(&self.words, me, ward.address).map(Finding::from))
-                }
-                None if are_most(whole) && is_overdue(ward) => {
-                    (Stage::Settled, Some(Finding::from(&Claim::bare(Proof::Nothing))))
-                }
-                _ => (Stage::Open, None),
-            };
-            ward.stage = stage;
-            has_changed |= finding.is_some_and(|it| ward.take(it, stage != Stage::Settled));
+        let (has_news, mut has_changed) = (std::mem::take(&mut self.has_news), false);
+        for ward in &mut self.wards {
+            let is_overdue = is_overdue(ward);
+            if !has_news && !(ward.stage == Stage::Open && is_overdue) {
+                continue;
+            }
+            let claim = |id| claim_in(&self.words, id, ward.address);
+            let claims = (0..).zip(&self.watchers).filter_map(|(seat, &id)| Some((seat, claim(id)?)));
+            let all = Count { claims: claims.collect(), quorum: rules.quorum };
+            let poll = Poll { all, own: claim(rules.me), seats: self.watchers.len(), is_overdue, rules };
+            if let Some(mut finding) = poll.judge(ward) {
+                finding.hints.end.take_if(|it| !could_share_a_link(it.address, ward.address));
+                has_changed |= ward.take(finding, ward.stage != Stage::Settled);
+            }
         }
         has_changed
     }
@@ -219,13 +176,4 @@ impl Lot {
 
 fn claim_in(words: &[(NodeId, Word)], author: NodeId, address: Ipv4Addr) -> Option<&Claim> {
     words.iter().rfind(|it| it.0 == author && it.1.covers(address)).map(|it| &it.1.claim)
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Rules<'a> {
-    pub me: NodeId,
-    pub roster: &'a Roster,
-    pub quorum: &'a Quorum,
-    /// A third of the venue has not been heard from.
-    pub many_are_down: bool,
 }

@@ -8,6 +8,8 @@ mod count;
 mod duty;
 mod link;
 mod lot;
+mod poll;
+mod pressure;
 mod routes;
 mod saved;
 mod sites;
@@ -33,7 +35,8 @@ use self::count::Quorum;
 use self::duty::Running;
 use self::link::Link;
 pub use self::lot::watchers_of;
-use self::lot::{Lot, Rules, Stage, Ward, lot_of};
+use self::lot::{Lot, Stage, Ward, lot_of};
+use self::poll::Rules;
 use self::routes::{Inquest, Question};
 use self::telling::Telling;
 use crate::defence::{Defence, Defences};
@@ -69,6 +72,7 @@ pub(crate) struct Discovery {
     pressed: Vec<Ipv4Addr>,
     unwatched: Arc<[NodeId]>,
     pressed_at: Instant,
+    is_hurried: bool,
     flooded: Arc<[Ipv4Addr]>,
     running: Vec<Running>,
     /// What these have learned goes to the next survey of the same lot.
@@ -110,6 +114,7 @@ impl Discovery {
             pressed: Vec::new(),
             unwatched: Arc::default(),
             pressed_at: now,
+            is_hurried: false,
             flooded: Arc::default(),
             running: Vec::new(),
             ended: Vec::new(),
@@ -225,8 +230,13 @@ impl Discovery {
     fn review(&mut self) {
         let (now, patience, members) = (self.now, self.patience(), self.roster.ids().len());
         let many_are_down = self.peers_up.len() * 3 < members * 2;
-        let rules = Rules { me: self.me, roster: &self.roster, quorum: &self.quorum, many_are_down };
+        let unfound = self.wards().filter(|it| it.stage == Stage::Hidden && it.finding.is_none()).count();
+        let is_hurried = unfound * 50 > members;
+        let was_hurried = std::mem::replace(&mut self.is_hurried, is_hurried);
+        let rules =
+            Rules { me: self.me, roster: &self.roster, quorum: &self.quorum, many_are_down, is_hurried };
         for lot in self.lots.values_mut() {
+            lot.has_news |= is_hurried != was_hurried;
             // This node's own claims count towards its sites too.
             self.has_unlisted_news |= lot.has_news && lot.words.last().is_some_and(|it| it.0 == self.me);
             self.has_unlisted_news |= lot.recount(&rules, |ward| now >= ward.opened_at + patience);
@@ -235,13 +245,8 @@ impl Discovery {
             (self.has_unlisted_news, self.list_at) = (false, now + LISTING_GAP * members as u32);
             self.list_sites();
         }
-        self.unwatched = self
-            .wards()
-            .filter(|it| it.stage == Stage::Unwatched)
-            .map(|it| it.id)
-            .collect();
+        self.unwatched = self.wards().filter(|it| it.stage == Stage::Unwatched).map(|it| it.id).collect();
         self.choose_pressed();
-        self.flooded = self.flooded_routers().into();
         self.begin_surveys();
         self.tell_and_ask();
         self.take_census();

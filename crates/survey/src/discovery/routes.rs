@@ -30,7 +30,8 @@ const RESTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(100)];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Question {
-    /// Does the route to the first address go as far as this anchor, which is far from its member?
+    /// Does the route to the first address go as far as this anchor, which is far from its member? The answer is
+    /// how far short of it the hop lies that has shown that.
     Reaches(Ipv4Addr, Ipv4Addr),
     /// Does this parent lie just past a gateway at this depth, and not before it? The answer is the gateway's distance.
     IsPast(Ipv4Addr, Ttl),
@@ -105,10 +106,12 @@ impl Inquest {
                 }
                 for depth in [depth, depth + 1, depth - 1] {
                     let hop = self.ask([Query::closed_port(end, 0).at(depth.max(Ttl::FIRST))])?[0];
-                    if hop.is_some_and(|it| {
-                        it.expired() && (it.from == router || (it.rtt - echo.rtt).abs() <= slack)
-                    }) {
-                        return Some(Some(echo.rtt));
+                    match hop.filter(Heard::expired) {
+                        Some(hop) if hop.from == router => return Some(Some(Micros::ZERO)),
+                        Some(hop) if (hop.rtt - echo.rtt).abs() <= slack => {
+                            return Some(Some(echo.rtt - hop.rtt));
+                        }
+                        _ => {}
                     }
                 }
                 // Floods may hide the last hops. The two routes must then fall silent after the same one.
@@ -118,7 +121,7 @@ impl Inquest {
                         [Some(own), Some(other)]
                             if own.from == other.from && own.rtt > IN_SITE && quoting.is_none() =>
                         {
-                            return Some(Some(echo.rtt));
+                            return Some(Some(Micros::ZERO));
                         }
                         _ => break,
                     }
@@ -178,7 +181,9 @@ impl Discovery {
             let parent =
                 finding.hints.parent.filter(|it| finding.proof.blind().is_some() && !it.is_private());
             let depth = ward.depth.filter(|it| (Ttl(2)..=DEEPEST_BORDER).contains(it));
-            if let Some((parent, depth)) = parent.zip(depth) {
+            if let Some((parent, depth)) =
+                parent.zip(depth).filter(|_| listed.may_precede_its_anchor(ward.id))
+            {
                 questions.push(Question::IsPast(parent, depth));
                 let is_past = self.answer(Question::IsPast(parent, depth)).is_some();
                 questions.extend((is_past && is_unlisted).then_some(Question::IsOnWayOut(parent, depth)));

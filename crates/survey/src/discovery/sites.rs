@@ -146,7 +146,9 @@ impl Discovery {
                 .claim(self.me, ward.address)
                 .filter(|it| it.blind().is_some() && it.proof == finding.proof);
             let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
-            site.slow_hop = Some(rise.whole()).filter(|it| !it.is_zero() && !is_cleared);
+            let short = finding.question(ward.address).and_then(|it| self.answer(it));
+            let uncredited = short.filter(|&it| it > Micros::NOISE).max(Some(rise).filter(|_| !is_cleared));
+            site.slow_hop = uncredited.map(Micros::whole).filter(|it| !it.is_zero());
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
             let name = site.gateway.unwrap_or(ward.address);
             let router = finding.hints.parent.zip(finding.hints.router);
@@ -172,10 +174,25 @@ impl Discovery {
                 && (self.is_on_link(lot, ward) || sites[ward.id.index()].as_ref().is_some_and(is_beside))
         });
         let neighbours: Vec<_> = neighbours.map(|it| it.1.id).collect();
+        // With no gateway to ask, a member behind this node's own anchor may be behind its own router too.
+        let may_be_beside = |site: &Arc<PrefixNote>| {
+            let is_placed = site.pinned
+                || site.gateway.is_some_and(|it| it != site.prefix.broadcast())
+                || (site.last_router.is_some() && own.last_router.is_some());
+            !is_placed
+                && site.anchors.iter().any(|it| own.anchors.iter().any(|own| own.address == it.address))
+        };
+        let is_flooded = |it: &&Ward| {
+            it.finding.as_ref().is_some_and(|it| it.proof == Proof::Upstream(Shortfall::Flooded))
+        };
+        let unplaced = self.wards().filter(is_flooded).map(|it| it.id);
+        let unplaced: Vec<_> =
+            unplaced.filter(|id| sites[id.index()].as_ref().is_some_and(may_be_beside)).collect();
         let on_loopback = self.roster.members().filter(|it| it.address.ip().is_loopback()).map(|it| it.id);
         for id in neighbours
             .iter()
             .copied()
+            .chain(unplaced)
             .chain(on_loopback)
             .chain([self.me])
             .filter(|&id| self.roster.needs_survey(id))

@@ -24,6 +24,10 @@ impl Inquiry {
         if let Some(earlier) = self.earlier {
             return self.press_on(earlier);
         }
+        self.hidden_site()?.map_or_else(|| self.survey_calmly(), Ok)
+    }
+
+    pub(super) fn survey_calmly(&mut self) -> Known<Outcome> {
         let (mut outcome, flow) = (self.conclude()?, self.flow());
         let gateway =
             outcome.claim.hints.end.filter(|it| it.door != Door::Swallowed).map(|_| outcome.unforged);

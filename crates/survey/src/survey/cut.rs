@@ -147,7 +147,7 @@ impl Inquiry {
     /// Subnets nest. Once an address near the target has come to a dead end, no wider subnet lies at that router
     /// or past it. Only a host that plays that router could hide one, so from there on only broadcast addresses are
     /// tried, and only as far as the hop before. A dead end among this node's own hops rules out the wide masks too.
-    fn stops_on_path(&mut self, candidates: &[Candidate], end: Ttl) -> Known<Vec<(Ttl, Stop)>> {
+    pub(super) fn stops_on_path(&mut self, candidates: &[Candidate], end: Ttl) -> Known<Vec<(Ttl, Stop)>> {
         let (mut level, mut stops, mut has_ended) = (end, Vec::new(), false);
         let usual = around(*self.plan.target.ip(), WIDEST_LEN);
         let is_wide = |it: &Candidate| !usual.contains(&it.address);
@@ -181,6 +181,11 @@ impl Inquiry {
             // starts the reasoning again.
             if stop.passed.is_none() && self.plan.is_thorough && self.hop(Ttl::FIRST)?.is_some() {
                 self.evidence.is_surely_swallowed(self.flow_to(candidate).at(Ttl::FIRST))?;
+            }
+            // A flood among this node's own hops hides that dead end.
+            let may_end_nearby = is_wide(&candidate) && !is_pinned && stop.reach() <= self.own_hops();
+            if may_end_nearby && !self.plan.is_thorough && self.hop(stop.reach())?.is_none() {
+                break;
             }
             // Past a router that answers, a host could say the same.
             let within = if self.hop(stop.reach())?.is_some() { stop.reach() } else { level };

@@ -35,8 +35,8 @@ const CONTROL: u8 = 128;
 /// How hard a survey presses on through silence.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pressure {
-    /// Between two probes at one depth.
-    pub gap: Duration,
+    /// Between two probes at one depth, and at that of the last router, which fewer members share.
+    pub gaps: [Duration; 2],
     /// How often one probe is repeated before its silence is believed.
     pub tries: u16,
 }
@@ -96,8 +96,10 @@ pub(super) struct Evidence {
     longest_rtt: Option<Duration>,
     gap_ends: Instant,
     pub pressure: Pressure,
+    /// The entries that the latest reasoning has pressed for, and whether each is for a last router.
+    pub hunts: Vec<(usize, bool)>,
     hunted_at: FxHashMap<Ttl, Instant>,
-    /// The first router to answer a probe that had to be repeated.
+    /// The first router before the last to answer a probe that had to be repeated.
     pub leak: Option<Ipv4Addr>,
     /// There is something new to reason from.
     pub has_news: bool,
@@ -113,6 +115,7 @@ impl Evidence {
             longest_rtt: None,
             gap_ends: Instant::ZERO,
             pressure: Pressure::default(),
+            hunts: Vec::new(),
             hunted_at: FxHashMap::default(),
             leak: None,
             has_news: true,
@@ -138,13 +141,28 @@ impl Evidence {
 
     /// The same after as many tries as a flood may need.
     pub fn press(&mut self, query: Query) -> Known<Option<Heard>> {
-        let (heard, tries) = (self.glance(query)?, self.pressure.tries);
-        let entry = &mut self.entries[self.places[&query]];
-        if heard.is_none() && entry.tries < tries {
+        self.hunt(query, false)
+    }
+
+    pub fn press_last(&mut self, query: Query) -> Known<Option<Heard>> {
+        self.hunt(query, true)
+    }
+
+    fn hunt(&mut self, query: Query, is_last: bool) -> Known<Option<Heard>> {
+        let (heard, place) = (self.glance(query), self.places[&query]);
+        let entry = &mut self.entries[place];
+        if matches!(entry.state, State::Hunted)
+            || (matches!(heard, Ok(None)) && entry.tries < self.pressure.tries)
+        {
             entry.state = State::Hunted;
+            self.hunts.push((place, is_last));
             return Err(Pending);
         }
-        Ok(heard)
+        heard
+    }
+
+    pub fn has_hunted_in_vain(&self) -> bool {
+        self.entries.iter().any(|it| it.tries > TRIES && matches!(it.state, State::Done(None)))
     }
 
     /// Takes another reply of the same router for the expiry of `query`.
@@ -246,10 +264,17 @@ impl Evidence {
 
     /// When the next hunted probe is due, and which it is.
     fn next_hunted(&self) -> Option<(Instant, usize)> {
-        let gap = self.pressure.gap.max(BETWEEN_TRIES);
-        let due = |it: &Entry| self.hunted_at.get(&it.query.ttl).map_or(Instant::ZERO, |&last| last + gap);
-        let hunted = self.entries.iter().enumerate().filter(|it| matches!(it.1.state, State::Hunted));
-        hunted.map(|(index, it)| (due(it), it.sent, index)).min().map(|it| (it.0, it.2))
+        let hunted = self.hunts.iter().filter(|it| matches!(self.entries[it.0].state, State::Hunted));
+        let turns = hunted.map(|&(index, is_last)| {
+            let (entry, gap) =
+                (&self.entries[index], self.pressure.gaps[usize::from(is_last)].max(BETWEEN_TRIES));
+            (
+                self.hunted_at.get(&entry.query.ttl).map_or(Instant::ZERO, |&last| last + gap),
+                entry.sent,
+                index,
+            )
+        });
+        turns.min().map(|it| (it.0, it.2))
     }
 
     fn poll_hunted(&mut self, now: Instant) -> Option<Query> {
@@ -313,7 +338,8 @@ impl Evidence {
             _ if heard.is_none() => return,
             _ => None,
         };
-        self.leak = self.leak.or(heard.filter(|_| matches!(entry.state, State::Hunted)).map(|it| it.from));
+        let is_leak = matches!(entry.state, State::Hunted) && self.hunts.contains(&(index, false));
+        self.leak = self.leak.or(heard.filter(|_| is_leak).map(|it| it.from));
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
         // A router that answers for one of its other addresses spends the same token.

@@ -174,6 +174,7 @@ impl Inquiry {
             (self.is_hurried, self.evidence.has_news) = (true, true);
         }
         while self.evidence.recall(now, limits) {
+            self.evidence.hunts.clear();
             if let Ok(answer) = question(self) {
                 return Some(answer);
             }

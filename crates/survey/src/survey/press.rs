@@ -6,52 +6,84 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use evencast_distance::probe::{Heard, Query};
-use evencast_distance::{Micros, NOTICEABLE, Ttl};
+use evencast_distance::{Micros, Ttl};
+use ipnet::Ipv4Net;
 
-use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around};
+use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
 use super::{Inquiry, Outcome, WITNESSES};
-use crate::{Blind, Claim, Door, Hints, Proof, Shortfall};
+use crate::{Blind, Claim, Door, Gap, Hints, Proof, Shortfall};
 
 impl Inquiry {
-    /// `earlier` is what was found short of the silence. It stands if nothing gets through.
-    pub(super) fn press_on(&mut self, earlier: Outcome) -> Known<Outcome> {
-        let found = match earlier.claim.gap {
-            Some(gap) if gap.hides_anchor => self.find_flooded_anchor(earlier.unforged)?,
-            _ => self.clear_anchor(earlier)?,
-        };
-        Ok(found.unwrap_or(earlier.given_up()))
+    /// Where both hops before the last router are silent, a survey spends half a minute on a stand-in far upstream.
+    /// So it says at once that the site is hidden, and makes that search only if nothing gets through.
+    pub(super) fn hidden_site(&mut self) -> Known<Option<Outcome>> {
+        let is_remote = !self.plan.is_thorough && self.starting_depth()?.is_some();
+        let last = self.stated_depth();
+        if !is_remote || last <= Ttl(2) || all([self.hop(last - 1), self.hop(last - 2)])? != [None, None] {
+            return Ok(None);
+        }
+        let (depth, after) = self.last_expiry(self.flow().at(last - 3))?.unzip();
+        let mut outcome = Outcome::bare(Proof::Nothing, self.plan.target);
+        outcome.claim.gap = Some(Gap { after, hides_anchor: true, is_pressing: false, leak: None });
+        Ok(Some(Outcome { unforged: depth.unwrap_or_default() + 1, ..outcome }))
     }
 
-    /// One of the broadcast addresses is the true one, so a hop at which they all expire is real, and not the last. They all
-    /// pass the hop before the silence. So the first silent hop is real too, and if it is as far, the widest will do.
+    /// `earlier` is what was found short of the silence. It stands if nothing gets through.
+    pub(super) fn press_on(&mut self, earlier: Outcome) -> Known<Outcome> {
+        let (entry, has_cut) = (earlier.unforged, earlier.cut > Ttl::ZERO);
+        if earlier.claim.gap.is_none_or(|it| !it.hides_anchor) {
+            return Ok(self.clear_anchor(earlier)?.unwrap_or(earlier.given_up()));
+        } else if has_cut {
+            return Ok(self.find_flooded_anchor(entry)?.unwrap_or(earlier.given_up()));
+        }
+        // The hops before the silence may be forged.
+        let stops = (entry > self.own_hops()).then(|| self.stops_on_path(&self.candidates(false), entry - 1));
+        let found = self.find_flooded_anchor(entry);
+        if stops.transpose()?.is_none_or(|it| it.is_empty())
+            && let Some(found) = found?
+        {
+            return Ok(found);
+        }
+        let calm = self.survey_calmly()?;
+        Ok(if self.evidence.has_hunted_in_vain() || calm.cut == Ttl::ZERO { calm.given_up() } else { calm })
+    }
+
+    /// One of the broadcast addresses is the true one, so a hop that they all get past is real, and not the last.
     fn find_flooded_anchor(&mut self, entry: Ttl) -> Known<Option<Outcome>> {
         let target = *self.plan.target.ip();
         self.starting_depth()?;
-        let Some(broadcasts) = self.broadcasts_into(target, entry)? else { return Ok(None) };
-        let Some(&widest) = broadcasts.last() else { return Ok(None) };
+        let lan = self.plan.pinned.unwrap_or(around(target, 24));
+        let widest = Candidate { address: lan.broadcast(), role: Role::Broadcast };
+        let wider = self.wider_broadcasts(entry);
         let (gateway, last_router) = self.nearest_gateway(widest)?;
         let Some(depth) = Some(last_router - 1).filter(|&it| it >= entry) else { return Ok(None) };
-        let Some(hop) = self.evidence.press(self.flow_to(widest).at(depth))?.filter(Heard::expired) else {
-            return Ok(None);
-        };
-        if !self.gets_as_far(target, &broadcasts, entry, (depth, hop))? {
-            return Ok(None);
+        let hop = self.evidence.press(self.flow_to(widest).at(depth));
+        // The last router has a budget of its own, so it is asked meanwhile.
+        let members = [target].into_iter().chain(self.plan.neighbours.clone()).filter(|it| lan.contains(it));
+        let members: Vec<_> =
+            members.map(|it| (it, self.unseen_at_last_router(it, lan, last_router))).collect();
+        let Some(hop) = hop?.filter(Heard::expired) else { return Ok(None) };
+        // The true one would be swallowed before a forged hop, so any answer will do.
+        for flow in wider? {
+            if self.evidence.glance(flow.at(depth + 1))?.is_none()
+                && self.evidence.press(flow.at(depth))?.is_none()
+            {
+                return Ok(None);
+            }
         }
         self.evidence.adopt(self.flow().at(depth), hop);
         if !self.is_backed_past_silence(hop.from, entry, depth)? {
             return Ok(None);
         }
-        let mut last = target;
-        for member in self.plan.neighbours.clone() {
-            let is_alike = self.plan.pinned.is_none_or(|it| it.contains(&member));
-            match self.broadcasts_into(member, entry)?.filter(|_| is_alike) {
-                Some(broadcasts) if self.gets_as_far(member, &broadcasts, entry, (depth, hop))? => {
-                    last = member
-                }
-                _ => break,
+        let mut last = None;
+        for (member, unseen) in members {
+            if !self.get_as_far(&unseen, depth, hop)? {
+                break;
             }
+            last = Some(member);
         }
+        let Some(last) = last else { return Ok(None) };
         let Some((beacon, echo)) = self.beacon(depth)? else { return Ok(None) };
         let end = gateway.map_or(Blind { address: widest.address, door: Door::Swallowed }, |it| it.0);
         let rest = gateway.map(|it| (it.1.rtt - echo.rtt).max(Micros::ZERO));
@@ -77,30 +109,42 @@ impl Inquiry {
         .map(Some)
     }
 
-    /// The broadcast addresses that may be the member's, narrowest first. `None` if one stops before the silence at `entry`.
-    fn broadcasts_into(&mut self, member: Ipv4Addr, entry: Ttl) -> Known<Option<Vec<Candidate>>> {
-        let lens = self.plan.pinned.map_or(WIDEST_LAN..=30, |it| it.prefix_len()..=it.prefix_len());
-        let mut subnets: Vec<_> =
-            lens.rev().map(|len| around(member, len)).filter(|it| it.broadcast() != member).collect();
-        subnets.dedup_by_key(|it| it.broadcast());
-        let (before, mut broadcasts) = (self.hop(entry - 1)?, Vec::new());
-        for subnet in subnets {
-            let candidate = Candidate { address: subnet.broadcast(), role: Role::Broadcast };
-            let flow = self.flow_to(candidate);
-            if subnet.prefix_len() >= 24 || self.plan.pinned.is_some() {
-                if before.is_some() && self.expiry(flow.at(entry - 1))?.is_none() {
-                    return Ok(None);
-                }
-            } else if self.evidence.glance(flow.at(entry))?.is_some()
-                || (before.is_none() && subnet.prefix_len() < WIDEST_LEN)
-                || (before.is_some() && self.expiry(flow.at(entry - 1))?.is_none())
-            {
-                // Subnets nest, so no wider one holds the member either. But a host could answer for one that it sees.
-                continue;
-            }
-            broadcasts.push(candidate);
-        }
-        Ok(Some(broadcasts))
+    /// Flows to the broadcast addresses of the masks wider than /24, but for those that miss the silence at `entry`.
+    fn wider_broadcasts(&mut self, entry: Ttl) -> Known<Vec<Query>> {
+        let target = *self.plan.target.ip();
+        // Unused blocks end among this node's own hops, and would all have to be hunted there.
+        let widest = if entry > self.own_hops() { WIDEST_LAN } else { WIDEST_LEN };
+        let lens =
+            (widest..24).filter(|&len| self.plan.pinned.is_none() && target.to_bits() >> (31 - len) & 1 == 0);
+        let flows: Vec<_> = lens.map(|len| self.flow_at(around(target, len).broadcast())).collect();
+        let has_hop_before = self.hop(entry - 1)?.is_some();
+        let entering = flows.into_iter().map(|flow| {
+            let enters = self.evidence.glance(flow.at(entry))?.is_none()
+                && (!has_hop_before || self.expiry(flow.at(entry - 1))?.is_some());
+            Ok(enters.then_some(flow))
+        });
+        Ok(all(entering)?.into_iter().flatten().collect())
+    }
+
+    fn flow_at(&self, address: Ipv4Addr) -> Query {
+        Query::udp(SocketAddrV4::new(address, self.plan.target.port()))
+    }
+
+    /// Flows to the member and to its narrower broadcast addresses, but for those that have been seen to expire where the top
+    /// of the `lan` does. That hop is real if the lan is split, since the member can then forge only one of the two replies.
+    fn unseen_at_last_router(&mut self, member: Ipv4Addr, lan: Ipv4Net, depth: Ttl) -> Vec<Query> {
+        let lens =
+            (25..=30).filter(|&len| self.plan.pinned.is_none() && member.to_bits() >> (32 - len) & 1 == 0);
+        let broadcasts = lens.map(|len| around(member, len).broadcast()).filter(|&it| it != member);
+        let mut flows: Vec<_> = broadcasts.map(|it| self.flow_at(it)).collect();
+        // One address may be routed out of its subnet. Where asking that is dear, it is left to the watchers' audits.
+        flows.extend(self.evidence.known_hop(depth).map(|_| Query::closed_port(member, 0)));
+        let top = self.flow_at(offset(lan.broadcast(), -2));
+        let mut router =
+            |flow: Query| Some(self.evidence.press_last(flow.at(depth)).ok()?.filter(Heard::expired)?.from);
+        let top = router(top);
+        flows.retain(|&flow| router(flow).is_none_or(|it| Some(it) != top));
+        flows
     }
 
     /// With the depth of the last router. A host can only overstate that, and its broadcast address then expires nowhere.
@@ -110,9 +154,13 @@ impl Inquiry {
             (it.address.to_bits() ^ target).leading_zeros()
                 >= (widest.address.to_bits() ^ target).leading_zeros().min(24)
         };
-        for Candidate { address, .. } in
-            self.candidates(true).into_iter().filter(|it| it.role == Role::Gateway && is_within(it))
-        {
+        let mut candidates = self.candidates(false);
+        candidates.push(Candidate { address: offset(widest.address, -1), role: Role::Gateway });
+        candidates.retain(|it| it.role == Role::Gateway && is_within(it));
+        all(candidates
+            .iter()
+            .map(|it| self.evidence.glance(Query::echo(it.address).at(last.max(Ttl::FIRST)))))?;
+        for Candidate { address, .. } in candidates {
             let mut depth = last - u8::from(gateway.is_some());
             while depth > Ttl::ZERO
                 && let Some(echo) =
@@ -125,35 +173,11 @@ impl Inquiry {
         Ok((gateway, last))
     }
 
-    fn gets_as_far(
-        &mut self,
-        member: Ipv4Addr,
-        broadcasts: &[Candidate],
-        entry: Ttl,
-        (depth, hop): (Ttl, Heard),
-    ) -> Known<bool> {
-        let is_as_far = |it: Heard| it.expired() && (it.from == hop.from || it.rtt + Micros::NOISE > hop.rtt);
-        let flow = Query::udp(SocketAddrV4::new(member, self.plan.target.port()));
-        // One address may be routed out of its subnet, so the member's own route must enter the silence with the rest.
-        for at in (entry - 1).max(Ttl::FIRST).to(entry) {
-            let own = if at == entry {
-                self.evidence.press(flow.at(at))?
-            } else {
-                self.evidence.get(flow.at(at))?
-            };
-            let Some((own, &narrowest)) = own.zip(broadcasts.first()) else {
-                if at == entry { return Ok(false) } else { continue }
-            };
-            if is_as_far(own) && own.rtt < hop.rtt + NOTICEABLE {
-                return Ok(true);
-            }
-            let other = self.evidence.press(self.flow_to(narrowest).at(at))?;
-            if other.is_none_or(|it| it.from != own.from && (it.rtt - own.rtt).abs() > NOTICEABLE) {
-                return Ok(false);
-            }
-        }
-        for &broadcast in broadcasts {
-            if !self.evidence.press(self.flow_to(broadcast).at(depth))?.is_some_and(is_as_far) {
+    fn get_as_far(&mut self, flows: &[Query], depth: Ttl, hop: Heard) -> Known<bool> {
+        let is_as_far =
+            |it: Heard| it.expired() && (it.from == hop.from || (it.rtt - hop.rtt).abs() < Micros::NOISE);
+        for flow in flows {
+            if !self.evidence.press(flow.at(depth))?.is_some_and(is_as_far) {
                 return Ok(false);
             }
         }

@@ -72,8 +72,6 @@ pub(super) struct Look {
     /// The gateway's round trips, and how far away it seemed in this look.
     pub gateway: Least<1>,
     gateway_depth: Option<Ttl>,
-    /// The farthest that it has seemed since the last routine walk.
-    deepest: Option<Ttl>,
     /// The deepest hop that has answered, its round trips, and how many those are.
     hop: Option<Way>,
     rtts: (Least<3>, u8),
@@ -109,7 +107,6 @@ impl Look {
             by_echo: true,
             gateway: Least::default(),
             gateway_depth: None,
-            deepest: None,
             hop: None,
             rtts: Default::default(),
             has_lost_hop: false,
@@ -198,6 +195,15 @@ impl Look {
         if self.is_routine() {
             self.due = self.due.min(now);
             self.is_away &= !is_urgent || self.hop.is_none();
+        }
+    }
+
+    /// The gateway has answered from past one more router, which no queue explains. So this look comes first.
+    pub fn follow_gateway(&mut self, now: Instant) {
+        if self.is_routine() {
+            self.is_away = false;
+            (self.step, self.due, self.seen_at) = (Step::Gateway, now, Instant::ZERO);
+            self.turns = LOOKS_TO_A_WALK - 1;
         }
     }
 
@@ -380,10 +386,8 @@ impl Look {
             return self.abstain(now + ground.rest);
         }
         self.turns = (self.turns + 1) % LOOKS_TO_A_WALK;
-        let has_grown = self.deepest.is_some() && self.gateway_depth > self.deepest;
-        self.deepest = self.deepest.filter(|_| self.turns != 0).max(self.gateway_depth);
         self.step = match self.hop {
-            Some(_) if (self.turns != 0 && !has_grown) || ground.is_flooded => Step::Hop(0),
+            Some(_) if self.turns != 0 || ground.is_flooded => Step::Hop(0),
             hop => Step::Walk(self.start_walk(ground, hop.map(|way| way.depth))),
         };
     }

@@ -298,6 +298,13 @@ impl Listed {
         }
     }
 
+    pub(in crate::listed) fn follow_gateway(&mut self, key: Key) {
+        if let Some((nth, site)) = self.watch.find(key) {
+            self.watch.duties[nth].sites[site].look.follow_gateway(self.now);
+            self.plan_watch();
+        }
+    }
+
     /// This node's trace has ended. If that was short of the gateway at a new hop, the search there gets a whole lease.
     pub(in crate::listed) fn follow_trace(&mut self, key: Key, is_newly_hidden: bool) {
         let Some(at @ (nth, site)) = self.watch.find(key) else { return };

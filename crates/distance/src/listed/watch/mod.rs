@@ -4,6 +4,7 @@
 //! has seen in *words*, and a sender takes up what most of a site's watchers say as a *finding*. A finding can only
 //! lower a credit, and makes no sender press on through silence.
 
+mod asking;
 mod audit;
 mod auditing;
 mod finding;
@@ -124,6 +125,7 @@ pub(super) struct Watch {
     pub has_a_lead: bool,
     /// Until then, others may not know of the last member that was found astray.
     pub is_news_until: Instant,
+    asking: Option<asking::Asking>,
     due: Option<Instant>,
 }
 
@@ -152,6 +154,9 @@ impl Listed {
             let Lot { places, .. } = self.watch.lots.entry(lot).or_insert_with(|| {
                 let mut tally = old.remove(&lot).map_or_else(|| Tally::new(Vec::new()), |it| it.tally);
                 tally.reseat(lot::watchers(&self.roster, lot), |id| self.roster.member(id).is_some());
+                if tally.heard() == 0 && self.roster.found_site(id).is_some() {
+                    self.watch.asking = Some(asking::Asking::begin(self.now));
+                }
                 Lot { tally, places: Vec::new() }
             });
             let Some(key) = self.peers[id.index()].place else { continue };
@@ -190,9 +195,14 @@ impl Listed {
     fn new_site(&mut self, key: Key) -> Site {
         let due =
             self.now + self.rest(key).mul_f64(self.rng.random()) / if self.pace.is_tiny() { 8 } else { 1 };
+        let mut look = Look::new(due);
+        // A survey has seen the route to its anchor.
+        if self.is_found(&self.places[&key]) && !self.places[&key].facts.anchors.is_empty() {
+            look.abstain(due);
+        }
         Site {
             key,
-            look: Look::new(due),
+            look,
             former: None,
             is_seeking: false,
             seekers: 0,

@@ -71,6 +71,10 @@ impl Tally {
         self.heard.count_ones() as usize
     }
 
+    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
+        self.watchers.iter().zip(0..).filter(|it| self.heard & 1 << it.1 == 0).map(|it| *it.0)
+    }
+
     /// Most of those that are up, over a third of all, and never one alone.
     pub fn quorum(&self) -> usize {
         let up = if self.has_called_roll { self.heard() } else { self.watchers.len() };
