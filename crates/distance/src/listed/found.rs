@@ -105,10 +105,13 @@ impl Listed {
     }
 
     /// A found anchor only stands for the hop before the blind address. So the credit follows that hop when the route
-    /// changes, and does not wait for the next survey.
+    /// changes, and does not wait for the next survey. With no blind address, the nearest anchor counts.
     pub(super) fn by_found_route(&self, place: &Place, evidence: Evidence) -> Evidence {
-        if !place.facts.is_blind || !self.is_found(place) {
+        if !self.is_found(place) {
             return evidence;
+        } else if !place.facts.is_blind {
+            let nearest = self.or_nearer_anchor(place, evidence.router + place.facts.slow_hop);
+            return Evidence { router: nearest - place.facts.slow_hop, ..evidence };
         }
         let hop = place.finding.hop().and_then(|hop| self.stations[&hop].round_trip(&self.census));
         match hop.map(|hop| hop - place.facts.slow_hop).filter(|&hop| hop > evidence.router + NEWS) {

@@ -50,7 +50,7 @@ impl Discovery {
         let is_waiting = |ward: &&Ward| match self.link.is_neighbour(ward.id) {
             false if ward.is_unlisted_news => true,
             _ if ward.finding.is_some() => {
-                let question = ward.finding.as_ref().and_then(|it| it.question(ward.address));
+                let question = self.question(ward);
                 question.is_some_and(|it| {
                     self.inquests.get(&it).is_none_or(|it| it.answer.is_none() && it.rounds < 2)
                 })

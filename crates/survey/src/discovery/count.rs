@@ -13,7 +13,7 @@ use crate::{Blind, Claim, Door, Hints, Proof, Shortfall};
 /// A bit for each of a lot's watchers, in the order of the draw.
 pub(super) type Seats = u32;
 /// Every sender pings each of a finding's anchors.
-const MOST_ANCHORS: usize = 6;
+pub(super) const MOST_ANCHORS: usize = 6;
 /// A venue of up to this many has few lots to capture. But its watchers are often near a liar, which may fool them.
 const SMALL_VENUE: usize = 256;
 
@@ -119,16 +119,20 @@ impl Count<'_> {
             .map(|address| (Blind { address, door: Door::Swallowed }, self.seats(|it| it.blind().is_some())));
         let (finding, seats, is_whole) = match agreed.or(pinned.filter(|it| are_most(it.1))) {
             Some((blind, seats)) => {
-                let parents = self
-                    .among(seats)
-                    .by_support(|it| it.beacon.filter(|_| it.is_close && it.beacon == it.hints.parent));
-                let parent = parents.first().filter(|it| it.1.count_ones() * 2 > seats.count_ones());
-                let anchors: SmallVec<_> =
-                    parent.filter(|it| self.quorum.is_met(it.1)).map(|it| it.0).into_iter().collect();
-                let is_whole = agreed.is_some()
-                    && (!anchors.is_empty()
-                        || parents.first().is_none_or(|it| it.1.count_ones() * 4 <= seats.count_ones()));
-                (Finding { anchors, ..self.among(seats).describe(Proof::Blind(blind)) }, seats, is_whole)
+                let parent = |it: &Claim| it.beacon.filter(|_| it.is_close && it.beacon == it.hints.parent);
+                // Those that a flood has kept from proving the address can still bear out the hop before it.
+                let flooded = self.seats(|it| it.proof == Proof::Upstream(Shortfall::Flooded));
+                let parents = self.among(seats | flooded).by_support(parent);
+                let naming = parents.first().map_or(0, |it| it.1);
+                let is_named = naming.count_ones() * 2 > seats.count_ones() && self.quorum.is_met(naming);
+                let anchors = parents.first().filter(|_| is_named).map(|it| it.0).into_iter().collect();
+                let is_whole =
+                    agreed.is_some() && (is_named || naming.count_ones() * 4 <= seats.count_ones());
+                (
+                    Finding { anchors, ..self.among(seats | naming).describe(Proof::Blind(blind)) },
+                    seats,
+                    is_whole,
+                )
             }
             None => {
                 let cover = |is_close: bool| {

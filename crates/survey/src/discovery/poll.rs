@@ -54,7 +54,7 @@ impl Poll<'_> {
             plain if is_hidden => self.judge_hidden(ward, plain.map(|it| it.0)),
             Some((finding, _)) if ward.stage == Stage::Settled => (Stage::Settled, Some(finding)),
             Some((finding, _)) if *is_overdue || self.are_most(spoken) => (Stage::Open, Some(finding)),
-            None if is_unwatched => (Stage::Unwatched, self.own.map(Finding::from)),
+            None if is_unwatched => (Stage::Unwatched, None),
             None if self.are_most(whole) && *is_overdue => {
                 (Stage::Settled, Some(Finding::from(&Claim::bare(Proof::Nothing))))
             }
@@ -64,7 +64,7 @@ impl Poll<'_> {
         if ward.has_anchor != had_anchor {
             ward.pressed_for = 0.0;
         }
-        finding
+        finding.or_else(|| self.own.filter(|_| is_unwatched).map(Finding::from))
     }
 
     /// `plain` is the finding of those that have no gap left.

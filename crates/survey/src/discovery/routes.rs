@@ -12,7 +12,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
-use super::count::Finding;
+use super::count::{Finding, MOST_ANCHORS};
+use super::lot::{Ward, lot_of};
 use super::{Discovery, Purpose};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -20,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const DEEPEST_BORDER: Ttl = Ttl(8);
 /// Hops that are this near may be in this node's own site, where all are about as far.
 const IN_SITE: Micros = Micros(2000);
-const FLOODED_HOPS: u8 = 5;
+const MOST_HOPS_BACK: u8 = 5;
 /// The routes out that are tried at once. Linux makes six errors in a burst.
 const ROUTES_OUT: usize = 5;
 /// Every sender may ask one router the same, so they spread that over this long for each member.
@@ -30,9 +31,9 @@ const RESTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(100)];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Question {
-    /// Does the route to the first address go as far as this anchor, which is far from its member? The answer is
-    /// how far short of it the hop lies that has shown that.
-    Reaches(Ipv4Addr, Ipv4Addr),
+    /// How far short of the nearest of these anchors, which are far from their member, does the route to the address part
+    /// from theirs?
+    Reaches(Ipv4Addr, [Option<Ipv4Addr>; MOST_ANCHORS]),
     /// Does this parent lie just past a gateway at this depth, and not before it? The answer is the gateway's distance.
     IsPast(Ipv4Addr, Ttl),
     /// And do most routes out pass it? Then that gateway's members could queue this node's way out.
@@ -48,7 +49,7 @@ pub(super) struct Inquest {
     due: Instant,
     outside: Vec<Ipv4Addr>,
     /// The anchor's report of a closed port. It is kept, since the anchor may have only one error for each round.
-    quoting: Option<Heard>,
+    quoting: Option<(Ipv4Addr, Heard)>,
     /// `None` while a probe is away.
     pub replies: FxHashMap<Query, Option<Option<Heard>>>,
     wanted: Vec<Query>,
@@ -56,9 +57,10 @@ pub(super) struct Inquest {
 
 impl Finding {
     /// What a sender must know before it goes by this.
-    pub fn question(&self, member: Ipv4Addr) -> Option<Question> {
+    fn question(&self, member: Ipv4Addr) -> Option<Question> {
         let end = self.hints.end.map_or(Ipv4Addr::from_bits(member.to_bits() | 0xff), |it| it.address);
-        Some(Question::Reaches(end, *self.anchors.first()?)).filter(|_| !self.is_close)
+        let anchors = std::array::from_fn(|nth| self.anchors.get(nth).copied());
+        Some(Question::Reaches(end, anchors)).filter(|_| !self.is_close && !self.anchors.is_empty())
     }
 }
 
@@ -72,62 +74,64 @@ impl Inquest {
         self.ask(self.outside.clone().into_iter().take(routes).map(|it| Query::closed_port(it, 0).at(depth)))
     }
 
+    /// Finds the last hop that the routes to `end` and to the nearest anchor have in common.
+    fn shortfall(
+        &mut self,
+        end: Ipv4Addr,
+        anchors: [Option<Ipv4Addr>; MOST_ANCHORS],
+    ) -> Option<Option<Micros>> {
+        let echoes = self.ask(anchors.into_iter().flatten().map(Query::echo))?.into_iter().zip(anchors);
+        let echoes = echoes.filter_map(|(echo, router)| echo.filter(Heard::arrived).zip(router));
+        let Some((echo, router)) = echoes.min_by_key(|it| it.0.rtt) else { return Some(None) };
+        // The route back may have other hops than the route out.
+        if self.quoting.is_none_or(|it| it.0 != router) {
+            self.quoting =
+                Some(router).zip(self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived));
+        }
+        let (last, flow) = (self.quoting.map_or(echo, |it| it.1).place(), self.rounds);
+        let is_same = |own: Heard, other: Heard| {
+            let is_as_far = own.rtt > IN_SITE && (own.rtt - other.rtt).abs() <= Micros::NOISE;
+            own.expired() && (own.from == other.from || own.from == router || is_as_far)
+        };
+        let own = self.ask([Query::closed_port(end, flow).at(last)])?[0];
+        let mut common = own.filter(|&it| is_same(it, echo)).map(|_| echo.rtt);
+        // A flood may hide the anchor. The two routes must then fall silent after the same hop.
+        let mut is_flooded = own.is_none() && self.quoting.is_none();
+        for depth in (last - MOST_HOPS_BACK).max(Ttl::FIRST).to(last - 1).rev() {
+            match self.ask([end, router].map(|it| Query::closed_port(it, flow).at(depth)))?[..] {
+                // A host that sees these probes can answer one late enough, so the hop before must not differ.
+                [None, None] if common.is_some() => break,
+                [None, None] => {}
+                [Some(own), Some(other)] if is_same(own, other) => match common {
+                    Some(_) => break,
+                    None if is_flooded && own.from == other.from && own.rtt > IN_SITE => {
+                        return Some(Some(Micros::ZERO));
+                    }
+                    None => common = Some(other.rtt.min(own.rtt)).filter(|_| own.from == other.from),
+                },
+                _ => (common, is_flooded) = (None, false),
+            }
+        }
+        Some(common.map(|it| (echo.rtt - it).max(Micros::ZERO)))
+    }
+
     /// `None` until the replies are in. Silence takes back no answer, since a member can flood the router.
     fn reason(&mut self, question: Question) -> Option<Option<Micros>> {
-        let (Question::Reaches(_, router) | Question::IsPast(router, _) | Question::IsOnWayOut(router, _)) =
-            question
-        else {
-            let Question::WayOut(depth) = question else { return None };
-            let hops = self.way_out(depth, 1)?.into_iter().flatten().filter(Heard::expired);
-            return Some(hops.map(|it| it.rtt).chain(self.answer).min());
+        let router = match question {
+            Question::Reaches(end, anchors) => {
+                return Some(self.shortfall(end, anchors)?.into_iter().chain(self.answer).min());
+            }
+            Question::WayOut(depth) => {
+                let hops = self.way_out(depth, 1)?.into_iter().flatten().filter(Heard::expired);
+                return Some(hops.map(|it| it.rtt).chain(self.answer).min());
+            }
+            Question::IsPast(router, _) | Question::IsOnWayOut(router, _) => router,
         };
         let Some(echo) = self.ask([Query::echo(router)])?[0].filter(Heard::arrived) else {
             return Some(self.answer);
         };
         let slack = NOTICEABLE + Micros(echo.rtt.0 / 8);
         match question {
-            Question::Reaches(end, _) => {
-                // The route back may have other hops than the route out.
-                if self.quoting.is_none() {
-                    self.quoting = self.ask([Query::closed_port(router, 0)])?[0].filter(Heard::arrived);
-                }
-                let quoting = self.quoting;
-                let depth = quoting.unwrap_or(echo).place();
-                // A host that sees these probes can answer them late enough, so the hop before must agree too.
-                let before = [end, router]
-                    .map(|it| Query::closed_port(it, self.rounds).at((depth - 1).max(Ttl::FIRST)));
-                match self.ask(before)?[..] {
-                    [None, None] => {}
-                    [Some(own), _] if own.from == router => {}
-                    [Some(own), Some(other)]
-                        if own.from == other.from
-                            || (own.rtt > IN_SITE && (own.rtt - other.rtt).abs() <= Micros::NOISE) => {}
-                    _ => return Some(self.answer),
-                }
-                for depth in [depth, depth + 1, depth - 1] {
-                    let hop = self.ask([Query::closed_port(end, 0).at(depth.max(Ttl::FIRST))])?[0];
-                    match hop.filter(Heard::expired) {
-                        Some(hop) if hop.from == router => return Some(Some(Micros::ZERO)),
-                        Some(hop) if (hop.rtt - echo.rtt).abs() <= slack => {
-                            return Some(Some(echo.rtt - hop.rtt));
-                        }
-                        _ => {}
-                    }
-                }
-                // Floods may hide the last hops. The two routes must then fall silent after the same one.
-                for depth in (depth - FLOODED_HOPS).max(Ttl(2)).to(depth - 1).rev() {
-                    match self.ask([end, router].map(|it| Query::closed_port(it, 0).at(depth)))?[..] {
-                        [None, None] => {}
-                        [Some(own), Some(other)]
-                            if own.from == other.from && own.rtt > IN_SITE && quoting.is_none() =>
-                        {
-                            return Some(Some(Micros::ZERO));
-                        }
-                        _ => break,
-                    }
-                }
-                Some(self.answer)
-            }
             Question::IsPast(_, depth) if echo.place() == depth + 1 => {
                 let before = self.ask([Query::echo(router).at(depth - 1)])?[0].filter(Heard::expired);
                 Some(self.answer.or(Some(before.map_or(Micros::ZERO, |it| it.rtt))))
@@ -151,6 +155,16 @@ impl Inquest {
 impl Discovery {
     pub(super) fn answer(&self, question: Question) -> Option<Micros> {
         self.inquests.get(&question)?.answer
+    }
+
+    /// The anchor that this node's own survey has proven, where the watchers' are far from the member.
+    pub(super) fn own_anchor(&self, ward: &Ward) -> Option<Ipv4Addr> {
+        ward.finding.as_ref()?.question(ward.address)?;
+        self.lots[&lot_of(ward.address)].claim(self.me, ward.address)?.beacon
+    }
+
+    pub(super) fn question(&self, ward: &Ward) -> Option<Question> {
+        ward.finding.as_ref()?.question(ward.address).filter(|_| self.own_anchor(ward).is_none())
     }
 
     /// The outermost router on this node's way out that has a member: the far end of its uplink, and its own depth.
@@ -177,7 +191,7 @@ impl Discovery {
         for (ward, finding) in
             self.wards().filter(|it| it.id != self.me).filter_map(|it| Some((it, it.finding.as_ref()?)))
         {
-            questions.extend(finding.question(ward.address));
+            questions.extend(self.question(ward));
             let parent =
                 finding.hints.parent.filter(|it| finding.proof.blind().is_some() && !it.is_private());
             let depth = ward.depth.filter(|it| (Ttl(2)..=DEEPEST_BORDER).contains(it));
@@ -209,10 +223,14 @@ impl Discovery {
                 inquest.outside = gateways.choose_multiple(&mut self.rng, ROUTES_OUT);
             }
             if let Some(answer) = inquest.reason(question) {
+                let (old, is_reach) = (
+                    std::mem::replace(&mut inquest.answer, answer),
+                    matches!(question, Question::Reaches(..)),
+                );
                 self.has_unlisted_news |=
-                    std::mem::replace(&mut inquest.answer, answer).is_some() != answer.is_some();
+                    if is_reach { old != answer } else { old.is_some() != answer.is_some() };
                 let rest = ((RESTS[0] + spread) * (1 << inquest.rounds.min(8))).min(RESTS[1] + spread * 8);
-                let is_final = answer.is_some() && matches!(question, Question::Reaches(..));
+                let is_final = is_reach && answer.is_some_and(|it| it <= Micros::NOISE);
                 inquest.due = if is_final { Instant::NEVER } else { now + rest };
                 (inquest.rounds, inquest.replies) = (inquest.rounds.saturating_add(1), FxHashMap::default());
             }

@@ -63,7 +63,13 @@ impl Discovery {
             Some(blind) if self.is_tiny() && blind.door != Door::Swallowed => Vec::new(),
             Some(_) if ward.id != self.me && self.inquests.iter().any(is_past) => Vec::new(),
             _ if finding.is_close || ward.id == self.me => finding.anchors.to_vec(),
-            _ => self.answer(finding.question(ward.address)?).map(|_| finding.anchors.to_vec())?,
+            _ if let Some(own) = self.own_anchor(ward) => finding
+                .anchors
+                .iter()
+                .copied()
+                .chain(Some(own).filter(|it| !finding.anchors.contains(it)))
+                .collect(),
+            _ => self.answer(self.question(ward)?).map(|_| finding.anchors.to_vec())?,
         };
         // The tracker knows a broadcast address by its prefix.
         let is_its = |net: &Ipv4Net| {
@@ -146,7 +152,7 @@ impl Discovery {
                 .claim(self.me, ward.address)
                 .filter(|it| it.blind().is_some() && it.proof == finding.proof);
             let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
-            let short = finding.question(ward.address).and_then(|it| self.answer(it));
+            let short = self.question(ward).and_then(|it| self.answer(it));
             let uncredited = short.filter(|&it| it > Micros::NOISE).max(Some(rise).filter(|_| !is_cleared));
             site.slow_hop = uncredited.map(Micros::whole).filter(|it| !it.is_zero());
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.

@@ -54,19 +54,18 @@ impl Inquiry {
         let target = *self.plan.target.ip();
         self.starting_depth()?;
         let lan = self.plan.pinned.unwrap_or(around(target, 24));
-        let widest = Candidate { address: lan.broadcast(), role: Role::Broadcast };
-        let wider = self.wider_broadcasts(entry);
-        let (gateway, last_router) = self.nearest_gateway(widest)?;
+        let wider = self.wider_broadcasts(entry)?;
+        let (gateway, last_router) = self.nearest_gateway(lan, &wider)?;
         let Some(depth) = Some(last_router - 1).filter(|&it| it >= entry) else { return Ok(None) };
-        let hop = self.evidence.press(self.flow_to(widest).at(depth));
+        let hop = self.evidence.press(self.flow_at(lan.broadcast()).at(depth));
         // The last router has a budget of its own, so it is asked meanwhile.
         let members = [target].into_iter().chain(self.plan.neighbours.clone()).filter(|it| lan.contains(it));
         let members: Vec<_> =
             members.map(|it| (it, self.unseen_at_last_router(it, lan, last_router))).collect();
         let Some(hop) = hop?.filter(Heard::expired) else { return Ok(None) };
         // The true one would be swallowed before a forged hop, so any answer will do.
-        for flow in wider? {
-            if self.evidence.glance(flow.at(depth + 1))?.is_none()
+        for flow in wider {
+            if all([flow, flow.at(depth + 1)].map(|it| self.evidence.glance(it)))?.iter().all(Option::is_none)
                 && self.evidence.press(flow.at(depth))?.is_none()
             {
                 return Ok(None);
@@ -85,7 +84,7 @@ impl Inquiry {
         }
         let Some(last) = last else { return Ok(None) };
         let Some((beacon, echo)) = self.beacon(depth)? else { return Ok(None) };
-        let end = gateway.map_or(Blind { address: widest.address, door: Door::Swallowed }, |it| it.0);
+        let end = gateway.map_or(Blind { address: lan.broadcast(), door: Door::Swallowed }, |it| it.0);
         let rest = gateway.map(|it| (it.1.rtt - echo.rtt).max(Micros::ZERO));
         let is_close = self.plan.last_link.or(rest).is_some_and(|it| it <= super::conclude::CLOSE[1])
             || self.is_close(echo.rtt, depth)?;
@@ -113,7 +112,7 @@ impl Inquiry {
     fn wider_broadcasts(&mut self, entry: Ttl) -> Known<Vec<Query>> {
         let target = *self.plan.target.ip();
         // Unused blocks end among this node's own hops, and would all have to be hunted there.
-        let widest = if entry > self.own_hops() { WIDEST_LAN } else { WIDEST_LEN };
+        let widest = if entry > self.own_hops() || self.plan.is_thorough { WIDEST_LAN } else { WIDEST_LEN };
         let lens =
             (widest..24).filter(|&len| self.plan.pinned.is_none() && target.to_bits() >> (31 - len) & 1 == 0);
         let flows: Vec<_> = lens.map(|len| self.flow_at(around(target, len).broadcast())).collect();
@@ -148,15 +147,16 @@ impl Inquiry {
     }
 
     /// With the depth of the last router. A host can only overstate that, and its broadcast address then expires nowhere.
-    fn nearest_gateway(&mut self, widest: Candidate) -> Known<(Option<(Blind, Heard)>, Ttl)> {
+    fn nearest_gateway(&mut self, lan: Ipv4Net, wider: &[Query]) -> Known<(Option<(Blind, Heard)>, Ttl)> {
         let (target, mut last, mut gateway) = (self.plan.target.ip().to_bits(), self.stated_depth(), None);
-        let is_within = |it: &Candidate| {
-            (it.address.to_bits() ^ target).leading_zeros()
-                >= (widest.address.to_bits() ^ target).leading_zeros().min(24)
-        };
-        let mut candidates = self.candidates(false);
-        candidates.push(Candidate { address: offset(widest.address, -1), role: Role::Gateway });
-        candidates.retain(|it| it.role == Role::Gateway && is_within(it));
+        let broadcasts: Vec<_> = wider.iter().map(|it| *it.to.ip()).chain([lan.broadcast()]).collect();
+        let shared_bits = |address: Ipv4Addr| (address.to_bits() ^ target).leading_zeros();
+        let mut candidates = self.candidates(self.plan.is_thorough);
+        candidates
+            .extend(broadcasts.iter().map(|&it| Candidate { address: offset(it, -1), role: Role::Gateway }));
+        candidates.retain(|it| {
+            it.role == Role::Gateway && shared_bits(it.address) >= shared_bits(broadcasts[0]).min(24)
+        });
         all(candidates
             .iter()
             .map(|it| self.evidence.glance(Query::echo(it.address).at(last.max(Ttl::FIRST)))))?;
