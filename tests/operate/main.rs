@@ -1,5 +1,6 @@
 //! The `evencast` binary as an operator uses it.
 
+mod archive;
 mod changes;
 mod checked;
 mod clerks;
@@ -20,3 +21,5 @@ mod tape;
 mod trials;
 mod upgrade;
 mod venue;
+mod wires;
+mod writers;

@@ -2,10 +2,26 @@
 
 use bytes::{Bytes, BytesMut};
 use evencast_client::{
-    BatchHash, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, binary, json,
+    Act, BatchHash, Conditions, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, WriterTag,
+    binary, json,
 };
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
+
+fn conditions() -> impl Strategy<Value = Conditions> {
+    let acts = prop_oneof![
+        any::<(u64, u64)>().prop_map(|(number, turn)| Act::Write { number, turn }),
+        (any::<(u64, bool)>(), 100..=60_000_u16).prop_map(|((since, standby), lease_ms)| Act::Open {
+            since,
+            lease_ms,
+            standby
+        }),
+    ];
+    let tags =
+        ("[a-z0-9._-]{1,24}", acts).prop_map(|(name, act)| WriterTag { name: name.parse().unwrap(), act });
+    (any::<Option<u64>>(), proptest::option::of(tags))
+        .prop_map(|(nanos, writer)| Conditions { expires: nanos.map(WallTime::from_nanos), writer })
+}
 
 fn requests() -> impl Strategy<Value = Request> {
     let positions = btree_map(any::<u16>().prop_map(NodeId), any::<u64>(), 0..20);
@@ -15,11 +31,18 @@ fn requests() -> impl Strategy<Value = Request> {
         (any::<u16>(), ".*").prop_map(|(version, credential)| Request::Hello { version, credential }),
         (any::<u128>(), vec(any::<u8>(), 0..300))
             .prop_map(|(id, order)| Request::Publish { id: OrderId(id), order: order.into() }),
-        (proptest::option::of(0..u64::MAX), any::<bool>(), any::<bool>()).prop_map(
-            |(nanos, follows, is_retry)| {
-                Request::Terms(Terms { deadline: nanos.map(WallTime::from_nanos), follows, is_retry })
+        (proptest::option::of(0..u64::MAX), any::<bool>(), any::<bool>(), conditions()).prop_map(
+            |(nanos, follows, is_retry, conditions)| {
+                Request::Terms(Terms {
+                    deadline: nanos.map(WallTime::from_nanos),
+                    follows,
+                    is_retry,
+                    conditions,
+                })
             }
         ),
+        any::<u64>().prop_map(|from| Request::Copy(evencast_client::Wanted::Entries { from })),
+        any::<u64>().prop_map(|after| Request::Copy(evencast_client::Wanted::Checkpoint { after })),
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
         (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
             .prop_map(|(venue, last)| Request::History(History { venue, last })),

@@ -19,6 +19,7 @@ use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces};
 use crate::estimates::EstimatesFile;
+use crate::horizon::Horizon;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
@@ -63,10 +64,15 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
     let (tape_reader, log_ends) =
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
+    let horizon = Horizon::new(Some(log.reader()), tape_reader.clone());
     let settings = evencast_api::Settings {
-        tape: TapeView { reader: tape_reader.clone(), clock: Arc::new(move || for_clients.read()) },
+        tape: TapeView {
+            reader: tape_reader.clone(),
+            rosters_file: evencast_config::kept_venue_file(&config.data_dir),
+            clock: Arc::new(move || for_clients.read()),
+        },
         listen: config.api.listen.clone(),
-        credential: config_watch.credential.clone(),
+        access: config_watch.access.clone(),
         node: me,
         roster: Arc::clone(&roster),
     };
@@ -104,7 +110,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
     #[cfg(feature = "testbed")]
-    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped);
+    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped).of_release(parts.release);
 
     let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
     tracing::info!(
@@ -121,7 +127,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         letters,
         links,
         uplinks,
-        node: Some(NodeChores { estimates, member, fleet, unprepared: parts.prepares_keys.then(Vec::new) }),
+        node: Some(NodeChores {
+            estimates,
+            member,
+            horizon,
+            fleet,
+            unprepared: parts.prepares_keys.then(Vec::new),
+        }),
     };
     let time_source = TimeSource::new(parts.clock_error);
     let checkers = Checkers::new(tuning::checkers(&plan));

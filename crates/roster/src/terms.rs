@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
-    Departure, Ending, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey, Replacement,
-    Roster, Rules, TapeEnd, TapeRules,
+    Departure, Ending, Firms, KeyEnd, KeySpan, MOST_LENDERS, Member, NodeId, PrefixNote, PublicKey,
+    Replacement, Roster, Rules, TapeEnd, TapeRules, WireSwitch,
 };
 use ipnet::Ipv4Net;
 
@@ -65,7 +65,10 @@ pub struct Terms {
     key_spans: Vec<KeySpan>,
     digests: Vec<[u8; 32]>,
     clerks: Clerks,
+    /// Each naming of a firm, with its roster's number. Only amendments have them.
+    firms: Vec<(u32, Vec<NodeId>)>,
     tape: TapeRules,
+    wire: WireSwitch,
     lenders: BTreeSet<NodeId>,
 }
 
@@ -88,7 +91,9 @@ impl Terms {
             number: 0,
             digests: vec![roster.digest()],
             clerks: Clerks::found(roster),
+            firms: Vec::new(),
             tape: roster.tape(),
+            wire: roster.wire(),
             lenders: roster.lenders().iter().copied().collect(),
             key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
@@ -98,11 +103,12 @@ impl Terms {
 
     /// These terms with the members and prefixes of `roster`.
     pub fn with_members_of(&self, roster: &Roster) -> Self {
-        let Self { seed, rules, tape, .. } = *self;
+        let Self { seed, rules, tape, wire, .. } = *self;
         Self {
             seed,
             rules,
             tape,
+            wire,
             clerks: self.clerks.clone(),
             lenders: self.lenders.iter().copied().filter(|&id| roster.member(id).is_some()).collect(),
             ..Self::new(roster, self.signers.clone(), self.founding)
@@ -145,7 +151,8 @@ impl Terms {
     }
 
     fn try_roster(&self) -> Result<Roster, String> {
-        let members = self.members().cloned().collect();
+        let (members, mut firms) = (self.members().cloned().collect(), Firms::default());
+        self.firms.iter().for_each(|(roster, nodes)| firms.name(*roster, nodes));
         let former =
             self.entries.iter().flat_map(|(&id, entry)| entry.former_keys.iter().map(move |&key| (id, key)));
         Roster::new(
@@ -159,9 +166,11 @@ impl Terms {
             let roster = self.clerks.named().iter().fold(roster, |roster, named| roster.with_clerks(named));
             roster
                 .with_history(self.number, self.key_spans.clone())
+                .with_firms(firms)
                 .with_digests(self.digests.clone())
                 .with_committees(self.clerks.committees().to_vec())
                 .with_tape(self.tape)
+                .with_wire(self.wire)
                 .with_lenders(&Vec::from_iter(self.lenders.iter().copied()))
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
@@ -209,7 +218,9 @@ impl Terms {
         let clerks =
             self.clerks.named().map(|ids| Change::SetClerks { ids: ids.iter().map(|id| id.0).collect() });
         let lenders = (!self.lenders.is_empty()).then(|| self.naming_lenders());
-        clerks.into_iter().chain((self.tape != TapeRules::default()).then(|| self.tape.into())).chain(lenders)
+        let tape = (self.tape != TapeRules::default()).then(|| self.tape.into());
+        let wire = (self.wire != WireSwitch::default()).then(|| self.wire.into());
+        clerks.into_iter().chain(tape).chain(lenders).chain(wire)
     }
 
     fn naming_lenders(&self) -> Change {
@@ -267,7 +278,11 @@ impl Terms {
         changes.extend(listed.map(Change::from));
         changes.extend((target.rules != self.rules).then(|| target.rules.into()));
         changes.extend((target.tape != self.tape).then(|| target.tape.into()));
+        changes.extend((target.wire != self.wire).then(|| target.wire.into()));
         changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
+        let named = target.firms.iter().skip(self.firms.len());
+        changes
+            .extend(named.map(|(_, nodes)| Change::SetFirm { ids: nodes.iter().map(|id| id.0).collect() }));
         changes.extend(self.clerks.restart_to(&target.clerks));
         let staying = self.lenders.iter().filter(|&&id| target.has_member(id));
         changes.extend(staying.ne(&target.lenders).then(|| target.naming_lenders()));
@@ -374,6 +389,13 @@ impl Terms {
                 ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
                 self.clerks.name(&ids)?;
             }
+            Change::SetFirm { ids } => {
+                ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
+                if ids.is_empty() || BTreeSet::from_iter(&ids).len() != ids.len() {
+                    return Err("a firm has at least one node, each named once".into());
+                }
+                self.firms.push((number, ids.into_iter().map(NodeId).collect()));
+            }
             Change::RestartTape { next, parent } => self.clerks.restart(TapeEnd { next, parent }),
             Change::SetLenders { ids } => {
                 ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
@@ -382,6 +404,7 @@ impl Terms {
                     return Err(format!("a venue has up to {MOST_LENDERS} lenders, each named once"));
                 }
             }
+            Change::SetWire { wire, from_block } => self.wire = WireSwitch::new(wire, from_block)?,
             Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
                 let longest = TapeRules::LONGEST_MS;
                 if receipt_lead_ms == 0 || receipt_lead_ms.max(hold_ms.unwrap_or(0)) > longest {

@@ -83,6 +83,14 @@ pub enum Edit {
         #[arg(required = true)]
         members: Vec<String>,
     },
+    /// Make just these nodes one firm, so that its writers can use any of them
+    ///
+    /// Each of them can then trade as the others' writers, and fence them, so sign this only if all have asked for it.
+    Firm {
+        /// Names or ids. The firm goes by the first one's id, and its writers lapse if that changes
+        #[arg(required = true)]
+        members: Vec<String>,
+    },
     /// Go on with the tape although too few of its clerks are left to hand over
     ///
     /// Take both values from `evencast status` at the node that has the most blocks. Any later block is given up, with
@@ -94,6 +102,16 @@ pub enum Edit {
         /// The hash of the block before it
         #[arg(value_parser = block_hash)]
         parent: [u8; 32],
+    },
+    /// Switch the venue to another wire, once the members run a release that speaks it
+    ///
+    /// `evencast peers` shows each member's release. A node that does not speak the wire stops at the switch.
+    Wire {
+        /// The wire's number
+        wire: u8,
+        /// Switch once this block is final. The tape makes 2 to 20 blocks a second [default: at once]
+        #[arg(long, value_name = "BLOCK")]
+        at_block: Option<u64>,
     },
     /// Name the members that time the orders of any publisher that trusts them, while its uplink holds a queue
     Lenders {
@@ -225,6 +243,8 @@ impl Edit {
                 edit.set_clerks(&ids)?;
                 format!("named {}", counted(ids.len(), "clerk"))
             }
+            Self::Wire { .. } => bail!("only a signed roster can switch the wire"),
+            Self::Firm { .. } => bail!("only a signed roster can name a firm: put `propose` after `venue`"),
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Lenders { members } => {
                 let ids =

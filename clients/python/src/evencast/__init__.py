@@ -1,7 +1,18 @@
 """The traders' client for Evencast. Its classes reconnect without losing or doubling an order."""
 
-from ._blocks import Block, TapeOrder, TapeStopped
-from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected, TooOld
+from ._blocks import Block, Lapse, TapeOrder, TapeStopped
+from ._conditions import Opening, Turn, Void
+from ._errors import (
+    EvencastError,
+    Expired,
+    Fenced,
+    NoEvidence,
+    NotSent,
+    OutcomeUnknown,
+    Refused,
+    Rejected,
+    TooOld,
+)
 from ._events import (
     Abandoned,
     Ahead,
@@ -27,6 +38,7 @@ from ._roster import KeyEnd
 from ._subscriber import Subscriber
 from ._tape import Tape
 from ._wire import MAX_ORDER_BYTES
+from ._writer import Writer
 
 __all__ = [
     "MAX_ORDER_BYTES",
@@ -37,7 +49,9 @@ __all__ = [
     "Disconnected",
     "EvencastError",
     "Event",
+    "Expired",
     "Fairness",
+    "Fenced",
     "Fork",
     "Gap",
     "Health",
@@ -45,9 +59,11 @@ __all__ = [
     "KeyEnd",
     "KeyEnded",
     "KeyReplaced",
+    "Lapse",
     "Live",
     "NoEvidence",
     "NotSent",
+    "Opening",
     "Order",
     "OutcomeUnknown",
     "Pending",
@@ -63,7 +79,10 @@ __all__ = [
     "TapeOrder",
     "TapeStopped",
     "TooOld",
+    "Turn",
     "Verified",
+    "Void",
+    "Writer",
     "fetch_batch",
     "verify_batch",
 ]

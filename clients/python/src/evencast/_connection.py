@@ -5,31 +5,59 @@ import http.client
 import os
 import select
 import socket
+import ssl
 import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from typing import TypeAlias
 
-from . import _wire
+from . import _tls, _wire
 from ._errors import Rejected
+from ._events import Health
 
 DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
 _PAGE_TIMEOUT_S = 5.0
 RECONNECT_PAUSE_S = 0.1
+# How long one of several nodes has to answer, before the next is tried.
+HASTE_S = 0.4
+# All of a client's nodes may be unfit at once.
+_SHORTEST_STAY_S = 1.0
+
+Endpoints: TypeAlias = str | Sequence[str] | None
 
 
 @dataclass(frozen=True)
 class Target:
-    endpoint: str | None
+    endpoint: Endpoints
     credential: str | None = field(repr=False)
     silence_limit_s: float
+    ca_file: _tls.CaFile = None
+
+    def endpoints(self) -> list[str]:
+        if not (self.endpoint is None or isinstance(self.endpoint, str)):
+            if not self.endpoint:
+                raise ValueError("the list of endpoints is empty")
+            return list(self.endpoint)
+        text = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
+        parts = [part.strip() for part in text.split(",")]
+        # Every endpoint has a colon, and a socket's path may have a comma.
+        return parts if all(":" in part for part in parts) else [text]
+
+    def rotations(self) -> list["Target"]:
+        """The same nodes, beginning with each in turn."""
+        nodes = self.endpoints()
+        return [replace(self, endpoint=nodes[at:] + nodes[:at]) for at in range(len(nodes))]
+
+    def rotated(self) -> "Target":
+        return self.rotations()[:2][-1]
 
     def dial(self) -> socket.socket:
-        endpoint = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
+        endpoint = self.endpoints()[0]
         if endpoint.startswith("unix:"):
             stream = socket.socket(socket.AF_UNIX)
             try:
@@ -39,9 +67,9 @@ class Target:
                 stream.close()
                 raise
             return stream
-        host, _, port = endpoint.rpartition(":")
-        if not (host and port.isdecimal()):
-            raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor unix:PATH")
+        host, _, port = endpoint.removeprefix("tls:").rpartition(":")
+        if not (host and port.isdecimal()) or "/" in host:
+            raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor tls:HOST:PORT nor unix:PATH")
         stream = socket.create_connection((host.strip("[]"), int(port)), self.silence_limit_s)
         # While the node is down the kernel may give its port to this end, which joins the socket to itself.
         if stream.getsockname() == stream.getpeername():
@@ -50,16 +78,18 @@ class Target:
             stream.close()
             raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED))
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return stream
+        return _tls.secure(stream, host.strip("[]"), self.ca_file) if endpoint.startswith("tls:") else stream
 
 
-def get_page(path: str, endpoint: str | None, credential: str | None) -> tuple[int, str]:
+def get_page(
+    path: str, endpoint: str | None, credential: str | None, ca_file: _tls.CaFile = None
+) -> tuple[int, str]:
     """The HTTP status and the body."""
     connection = http.client.HTTPConnection("localhost")
-    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S).dial()
+    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S, ca_file).dial()
     try:
         connection.request(
-            "GET", path, headers={"Authorization": f"Bearer {credential}"} if credential else {}
+            "GET", path, headers={"Authorization": f"Bearer {credential.strip()}"} if credential else {}
         )
         response = connection.getresponse()
         return response.status, response.read().decode().strip()
@@ -73,35 +103,52 @@ class Connection:
     A signal's handler may raise in any of its methods. No byte is then lost or sent twice.
     """
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, greeting_limit_s: float | None = None) -> None:
+        # It begins with this connection's node.
+        self.target = target
+        self._leave_at: float | None = None
         self.messages: deque[_wire.Message] = deque()
-        self._silence_limit_s = target.silence_limit_s
+        self._silence_limit_s = greeting_limit_s or target.silence_limit_s
         self._input: list[bytes] = []
         self._is_decoded = True
         # What the next `send` writes first.
         self.output = bytearray()
-        self._is_sending = False
+        self._is_in_transit = False
         self._closed: _wire.Closed | None = None
         self._process = os.getpid()
-        self._socket = target.dial()
+        self._socket = replace(target, silence_limit_s=self._silence_limit_s).dial()
         self._socket.setblocking(False)
-        self._heard = time.monotonic()
+        self._opened = self._heard = time.monotonic()
         self._poll = select.poll()
         try:
             self.send(_wire.hello(target.credential or ""))
             welcome = self.receive()
             if not isinstance(welcome, _wire.Welcome):
                 raise Rejected("this is no Evencast node")
-        except BaseException:
+        except BaseException as error:
             self.close()
+            if isinstance(error, OSError) and b"".join(self._input).startswith(_tls.ALERT):
+                raise Rejected("that port speaks only TLS, so write it as tls:HOST:PORT") from None
             raise
-        self.welcome = welcome
+        self.welcome, self._silence_limit_s = welcome, target.silence_limit_s
+
+    def handle_health(self, health: Health) -> None:
+        may_leave = health._is_unfit() and len(self.target.endpoints()) > 1
+        self._leave_at = self._opened + _SHORTEST_STAY_S if may_leave else None
+
+    def is_worth_leaving(self) -> bool:
+        return self._leave_at is not None and time.monotonic() > self._leave_at
+
+    def check_fit(self) -> None:
+        if self.is_worth_leaving():
+            raise ConnectionError("the node is cut off or catching up")
 
     def close(self) -> None:
         # A forked child holds the socket too, and must neither keep it open nor end it.
         if self._process == os.getpid():
             with suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
+                # Beneath TLS, whose own method would let another thread read and write in the clear.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
         self._socket.close()
 
     def wake_on(self, descriptor: int) -> None:
@@ -111,17 +158,18 @@ class Connection:
     def send(self, frames: bytes = b"") -> None:
         """Never blocks: what the socket does not take now goes with a later call."""
         self.output += frames
-        if not self.output or self._is_sending or self._process != os.getpid():
+        if not self.output or self._is_in_transit or self._process != os.getpid():
             return
-        self._is_sending = True
+        self._is_in_transit = True
         try:
-            del self.output[: self._socket.send(self.output)]
-        except BlockingIOError:
+            while self.output:
+                del self.output[: self._socket.send(self.output)]
+        except _tls.WOULD_BLOCK:
             pass
-        except ConnectionError:
+        except (ConnectionError, ssl.SSLError):
             # The node has gone, but what it said before that is still worth reading.
             self.output.clear()
-        self._is_sending = False
+        self._is_in_transit = False
 
     def receive(self) -> _wire.Message:
         while not self.messages:
@@ -133,8 +181,8 @@ class Connection:
         """Adds to `messages` what comes within the timeout. Returns early if `send` could go on."""
         if self._closed:
             raise self._closed.error()
-        if self._is_sending or self._process != os.getpid():
-            raise ConnectionError("a write was interrupted, or the process has forked")
+        if self._is_in_transit or self._process != os.getpid():
+            raise ConnectionError("a read or a write was interrupted, or the process has forked")
         if self._is_decoded and not self._fill(timeout_s):
             return
         if not self._input[-1]:
@@ -158,14 +206,32 @@ class Connection:
         is_overdue = time.monotonic() - self._heard >= self._silence_limit_s
         if dict(self._poll.poll(0 if is_overdue else timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
             reads = map(self._socket.recv, _ONE_READ)
-            with suppress(BlockingIOError):
+            # TLS reads in Python, where a handler can run and lose the bytes. That ends the connection.
+            self._is_in_transit = isinstance(self._socket, ssl.SSLSocket)
+            with suppress(*_tls.WOULD_BLOCK):
                 # One step reads the bytes and stores them, so no handler can run between the two.
                 self._input += reads
                 self._is_decoded = False
+            self._is_in_transit = False
+            if not self._is_decoded:
                 return True
         if is_overdue:
             raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s")
         return False
+
+
+def connect(target: Target) -> Connection:
+    """Reaches the first of the target's nodes that answers."""
+    rotations, errors = target.rotations(), []
+    for rotated in rotations if len(rotations) > 1 else ():
+        with suppress(OSError, Rejected):
+            return Connection(rotated, HASTE_S)
+    for rotated in rotations:
+        try:
+            return Connection(rotated)
+        except (OSError, Rejected) as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: isinstance(error, Rejected))
 
 
 class Attempt:
@@ -204,7 +270,7 @@ class Attempt:
     def _run(self, target: Target, pause_s: float, on_done: Callable[[], None]) -> None:
         time.sleep(pause_s)
         try:
-            self._outcome = Connection(target)
+            self._outcome = connect(target)
         except (OSError, Rejected, ValueError) as error:
             self._outcome = error
         if not self._is_wanted:

@@ -6,15 +6,20 @@ import os
 import struct
 from dataclasses import dataclass
 
+from . import _conditions
+from ._conditions import Opening, Turn
 from ._connection import get_page
 from ._errors import NoEvidence
 from ._in_force import read_keys
 from ._roster import KeyEnd
 from ._signature import is_signed
+from ._tls import CaFile
 
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64
 _ORDER = struct.Struct("<16sH")
+# Set in an order's length if its conditions come before its bytes.
+_CONDITIONAL = 1 << 15
 
 
 @dataclass(frozen=True)
@@ -22,6 +27,8 @@ class SignedOrder:
     sequence: int
     id: int
     data: bytes
+    expires_ns: int | None = None
+    writer: Turn | Opening | None = None
 
 
 @dataclass(frozen=True)
@@ -47,10 +54,15 @@ class KeyEnded(NoEvidence):
 
 
 def fetch_batch(
-    publisher: int, sequence: int, endpoint: str | None = None, *, credential: str | None = None
+    publisher: int,
+    sequence: int,
+    endpoint: str | None = None,
+    *,
+    credential: str | None = None,
+    ca_file: CaFile = None,
 ) -> bytes:
     """Asks a node for the batch that holds an order, exactly as its publisher signed it."""
-    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential)
+    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential, ca_file)
     if status != http.client.OK:
         raise NoEvidence(body)
     return base64.b64decode(body, validate=True)
@@ -67,7 +79,7 @@ def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: in
     try:
         publisher, first, count, instant_ns = _HEADER.unpack_from(batch)
         orders = _read_orders(batch[body_at:], range(first, first + count))
-    except struct.error:
+    except (struct.error, IndexError, ValueError):
         raise NoEvidence("this is not a batch") from None
     keys = read_keys(venue_file)
     number = keys.number if roster is None else roster
@@ -95,8 +107,14 @@ def _read_orders(body: bytes, sequences: range) -> tuple[SignedOrder, ...]:
     orders, at = [], 0
     for sequence in sequences:
         id, length = _ORDER.unpack_from(body, at)
-        at += _ORDER.size + length
-        orders.append(SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at]))
+        at, expires_ns, writer = at + _ORDER.size, None, None
+        if length & _CONDITIONAL:
+            expires_ns, writer, at = _conditions.decode(body, at)
+        length &= ~_CONDITIONAL
+        at += length
+        orders.append(
+            SignedOrder(sequence, int.from_bytes(id, "little"), body[at - length : at], expires_ns, writer)
+        )
     if at != len(body):
         raise struct.error
     return tuple(orders)

@@ -5,11 +5,12 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._cursor import Cursor
 from ._errors import Rejected
-from ._events import Disconnected, Event, Heartbeat, Order
+from ._events import Disconnected, Event, Health, Heartbeat, Order
 from ._node_clock import NodeClock, SteadyClock
+from ._tls import CaFile
 
 # Even a poll waits so long for the node's time, or the caller's own pause would pass for the way to the node.
 _NEAR_ANSWER_S = 0.001
@@ -26,21 +27,23 @@ class Subscriber:
 
     def __init__(
         self,
-        endpoint: str | None = None,
+        endpoint: Endpoints = None,
         *,
         start: Literal["now", "beginning"] | Mapping[int, int] | Mapping[str, Any] = "now",
         credential: str | None = None,
+        ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if isinstance(start, str) and start not in ("now", "beginning"):
             raise ValueError(f"start is 'now', 'beginning' or a cursor, not {start!r}")
         self._cursor = Cursor({} if isinstance(start, str) else start)
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
-        self._target = Target(endpoint, credential, silence_limit_s)
+        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._is_closed = self._is_receiving = self._wants_time = False
         self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()
-        connection = Connection(self._target)
+        connection = connect(self._target)
+        self._target = connection.target.rotated()
         greeted_ns = time.monotonic_ns()
         early = []
         try:
@@ -79,10 +82,12 @@ class Subscriber:
         return self._cursor.save(brief)
 
     def orders(self) -> Iterator[Order]:
-        """The orders alone, each once. This passes over abandonments, gaps and all other news."""
+        """The orders that have not expired, each once. This hides abandonments, gaps and all other news."""
         while event := self.receive():
             # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
-            if event.__class__ is Order and not event.repeat:
+            if event.__class__ is Order and not (
+                event.repeat or event.expired or (event.writer and not event.data)
+            ):
                 yield event
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
@@ -117,6 +122,8 @@ class Subscriber:
                     self._wants_time |= self._should_ask_time(event)
                     if isinstance(event, _wire.Skew):
                         self._clock.skew_ns = event.skew_ns
+                    elif isinstance(event, Health):
+                        link.handle_health(event)
                     elif isinstance(event, Heartbeat):
                         event = Heartbeat(event.time_ns + self._clock.skew_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
@@ -135,6 +142,7 @@ class Subscriber:
                 self._adopt(link.outcome(left_s))
                 continue
             try:
+                link.check_fit()
                 link.send()
                 link.read(left_s)
             except OSError as error:
@@ -165,7 +173,7 @@ class Subscriber:
             history = _wire.history(outcome.welcome.venue, self._cursor.last)
             outcome.output += _wire.steady() + _wire.ask_time(self._now_ns())
             outcome.output += history + _wire.subscribe(self._cursor.positions)
-            self._link = outcome
+            self._link, self._target = outcome, outcome.target.rotated()
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)
             if not isinstance(outcome, OSError):

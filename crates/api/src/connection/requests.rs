@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
+use evencast_config::Scope;
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
 use crate::context::Context;
 use crate::http::{self, Route};
-use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
+use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
 use crate::room;
 use crate::steady::SteadyClock;
@@ -125,13 +126,24 @@ impl Connection {
             return true;
         }
         let head = &input[..input.len().min(MAX_GREETING_BYTES)];
-        let Some(http::Head { route, bytes, wants_body }) = http::route(head, self.gate) else {
+        let Some(http::Head { route, bytes, wants_body }) = http::route(head, &context.gate) else {
             return false;
         };
         input.advance(bytes);
         self.wants_body = wants_body;
         let tally = &context.tally;
         match route {
+            Route::Ask(Question::Node(Query::Peers | Query::Fairness | Query::Sites))
+            | Route::Batch { .. }
+                if context.is_archive =>
+            {
+                self.respond(
+                    http::NOT_FOUND,
+                    http::TEXT,
+                    &format!("Sorry: {}.\n", CloseReason::TapeOnly),
+                    context,
+                )
+            }
             Route::Ask(question) => {
                 context.questions.push(question);
                 self.enter(Phase::Asking(question), context.now);
@@ -151,7 +163,7 @@ impl Connection {
                 let (status, body) = tape::proof_page(&context.tape, number);
                 self.respond(status, http::TEXT, &body, context);
             }
-            Route::Upgrade(_) if !room::for_stream(context.streams, self.socket()) => {
+            Route::Upgrade(..) if !room::for_stream(context.streams, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(
                     http::UNAVAILABLE,
@@ -160,7 +172,8 @@ impl Connection {
                     context,
                 );
             }
-            Route::Upgrade(accept) => {
+            Route::Upgrade(accept, pass) => {
+                self.pass = pass;
                 http::switch_protocols(&mut self.wire.buffers.output, &accept);
                 self.wire.upgrade();
                 self.welcome(context);
@@ -188,8 +201,20 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
+            (Incoming::Request(request), _)
+                if scope_to_read(&request).is_some_and(|it| !self.pass.allows(it)) =>
+            {
+                context.tally.connections_denied.add(1);
+                self.close(CloseReason::Forbidden, context);
+            }
+            (Incoming::Request(Request::Subscribe { .. } | Request::Writer { .. }), _)
+                if context.is_archive =>
+            {
+                self.close(CloseReason::TapeOnly, context)
+            }
             (Incoming::Request(Request::Terms(terms)), _) => {
-                (self.terms, self.has_sent_terms) = (terms, true);
+                let is_retry = terms.is_retry && terms.conditions.writer.is_none();
+                (self.terms, self.has_sent_terms) = (Terms { is_retry, ..terms }, true);
                 self.end_if_time_is_stale(context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
@@ -200,11 +225,22 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
-            (Incoming::Request(Request::Tape { .. }), _) if self.tape.is_some() => {
+            (Incoming::Request(Request::Tape { .. } | Request::Writer { .. } | Request::Copy(_)), _)
+                if self.tape.is_some() =>
+            {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
                 self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+            }
+            (Incoming::Request(Request::Copy(wanted)), _) => {
+                self.tape = Some(tape::Reading::copying(wanted, context))
+            }
+            (Incoming::Request(Request::Writer { name, from }), _) => {
+                let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
+                let reading = tape::Reading::new(context.tape.clone(), from);
+                let firm = Some(firm.unwrap_or(own)).filter(|&it| it == own || self.pass.allows(Scope::Read));
+                self.tape = firm.map(|firm| reading.of_writer(firm, name));
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });
@@ -229,9 +265,10 @@ impl Connection {
     }
 
     fn greet(&mut self, version: u16, credential: &str, context: &mut Context) {
-        if !self.gate.admits(credential) {
+        self.pass = context.gate.pass(credential);
+        if let Some(reason) = self.denial() {
             context.tally.connections_denied.add(1);
-            self.close(CloseReason::Unauthorized, context);
+            self.close(reason, context);
         } else if version != VERSION {
             self.close(CloseReason::Version, context);
         } else if !room::for_stream(context.streams, self.socket()) {
@@ -255,7 +292,9 @@ impl Connection {
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
         context.tally.orders_submitted.add(1);
-        let order = if std::mem::take(&mut self.was_invalid) && self.terms.follows {
+        let order = if !self.pass.allows(Scope::Publish) {
+            Err(Refusal::Forbidden)
+        } else if std::mem::take(&mut self.was_invalid) && self.terms.follows {
             Err(Refusal::OutOfTurn)
         } else if order.len() > MAX_ORDER_BYTES {
             Err(Refusal::TooLarge)
@@ -298,6 +337,16 @@ impl Connection {
         }
     }
 
+    /// The node's firm, which the client is told unless it knows it.
+    pub(super) fn tell_firm(&mut self, context: &Context) -> NodeId {
+        let roster = context.roster.load();
+        let firm = roster.firms().of(context.welcome.node, roster.number());
+        if self.firm.replace(firm) != Some(firm) {
+            self.wire.send(&Message::Firm { firm, auction_ms: roster.tape().auction.as_millis() as u16 });
+        }
+        firm
+    }
+
     fn subscribe(&mut self, from: Option<Positions>, context: &mut Context) {
         if self.is_subscribed() {
             return self.reject("a connection holds one subscription", context);
@@ -320,5 +369,14 @@ impl Connection {
         // A parser's message can quote the whole frame.
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
         self.wire.send(&Message::Invalid { detail });
+    }
+}
+
+/// A writer reads only its own orders.
+fn scope_to_read(request: &Request) -> Option<Scope> {
+    match request {
+        Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Some(Scope::Read),
+        Request::Writer { .. } => Some(Scope::Publish),
+        _ => None,
     }
 }

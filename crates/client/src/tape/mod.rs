@@ -6,7 +6,7 @@ mod proof;
 use crate::subscriber::Reopening;
 use crate::{Connection, Error, Message, Request, Target, Welcome};
 
-pub use message::{Block, BlockHash, TapeMessage, TapeOrder};
+pub use message::{Block, BlockHash, TapeMessage, TapeOrder, Wanted};
 pub use proof::BlockProof;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,17 +24,20 @@ pub enum TapeEvent {
 }
 
 pub struct Tape {
+    /// For the next connection.
     target: Target,
     venue: String,
     next: u64,
     last_hash: Option<BlockHash>,
     /// The first parts of the next block.
     begun: Option<Block>,
+    /// How many nodes have lacked that block.
+    lacks: usize,
     state: State,
 }
 
 enum State {
-    Open(Connection),
+    Open(Box<Connection>),
     Reopening(Reopening),
 }
 
@@ -51,7 +54,15 @@ impl Tape {
                 _ => {}
             }
         };
-        Ok(Self { target, venue, next, last_hash: None, begun: None, state: State::Open(connection) })
+        Ok(Self {
+            target: connection.target().rotated(),
+            venue,
+            next,
+            last_hash: None,
+            begun: None,
+            lacks: 0,
+            state: State::Open(connection.into()),
+        })
     }
 
     /// The number of the next block. It is all that is needed to resume, on any node.
@@ -72,6 +83,7 @@ impl Tape {
     pub async fn next_event(&mut self) -> Result<TapeEvent, Error> {
         let error = loop {
             let outcome = match &mut self.state {
+                State::Open(connection) if connection.is_worth_leaving() => Err(Error::Unfit),
                 State::Open(connection) => connection.receive().await.and_then(|it| self.take(it)),
                 State::Reopening(reopening) => reopening.await.and_then(|it| self.resume(it)).map(|()| None),
             };
@@ -83,7 +95,11 @@ impl Tape {
         };
         self.begun = None;
         self.state = State::Reopening(Box::pin(Connection::reopen(self.target.clone())));
-        if error.is_final() { Err(error) } else { Ok(TapeEvent::Disconnected { detail: error.to_string() }) }
+        // Another may be an archive.
+        let is_lack = matches!(error, Error::TooOld { .. } | Error::UnreadableBlock { .. });
+        self.lacks += usize::from(is_lack);
+        let is_final = if is_lack { self.lacks > self.target.others.len() } else { error.is_final() };
+        if is_final { Err(error) } else { Ok(TapeEvent::Disconnected { detail: error.to_string() }) }
     }
 
     fn resume(&mut self, (mut connection, welcome): (Connection, Welcome)) -> Result<(), Error> {
@@ -91,7 +107,8 @@ impl Tape {
             return Err(Error::Replaced);
         }
         connection.send(&Request::Tape { from: Some(self.next) });
-        self.state = State::Open(connection);
+        self.target = connection.target().rotated();
+        self.state = State::Open(connection.into());
         Ok(())
     }
 
@@ -113,13 +130,14 @@ impl Tape {
         }
         if let Some(mut begun) = self.begun.take() {
             begun.orders.append(&mut block.orders);
-            block.orders = begun.orders;
+            begun.lapsed.append(&mut block.lapsed);
+            (block.orders, block.lapsed) = (begun.orders, begun.lapsed);
         }
         if block.more {
             self.begun = Some(block);
             return Ok(None);
         }
-        (self.next, self.last_hash) = (block.number + 1, Some(block.hash));
+        (self.next, self.last_hash, self.lacks) = (block.number + 1, Some(block.hash), 0);
         Ok(Some(TapeEvent::Block(block)))
     }
 }

@@ -14,11 +14,12 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use self::suspects::ONE_VOTE;
 use super::audit::{Audit, Ruling, control_addresses};
 use super::lane::{Lane, Silences};
 use super::lot::SEATS;
 use super::tally::Seats;
-use super::word::Parting;
+use super::word::{Parting, Split};
 use super::{Level, Site, Watch};
 use crate::Ttl;
 use crate::listed::Listed;
@@ -41,6 +42,8 @@ const FIRST_COMPARED: Ttl = Ttl(5);
 const HUSH_LASTS: Duration = Duration::from_secs(30);
 /// Behind a flood most of an audit's time is spent waiting, so this many that do not press on share a desk.
 const ABREAST: usize = 6;
+/// A conviction at a higher hop takes half a minute, at one error a second. So many go on beside the desk's other audits.
+const MOST_ASIDE: usize = 3;
 /// An audit can miss a true move, so a watcher is doubted only if it accuses more than this many that seem in place.
 const MOST_UNPROVEN: u16 = 4;
 pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(600);
@@ -58,6 +61,8 @@ pub(super) struct Desk {
     screenings: u32,
     /// No audit begins until the last one is paid for, and none that is unprompted until later still.
     begin_at: [Instant; 2],
+    /// Its last audit was prompted, and found nothing.
+    was_misled: bool,
 }
 
 struct Open {
@@ -70,9 +75,15 @@ struct Open {
     probes: u32,
     /// This node has grounds of its own for it.
     is_keen: bool,
+    /// It has a lead at a higher hop, and waits only for that hop's errors. This is when it next may ask for one.
+    aside: Option<Instant>,
 }
 
 impl Open {
+    fn ready_at(&self) -> Instant {
+        if self.audit.is_ready() { self.aside.unwrap_or_default() } else { Instant::NEVER }
+    }
+
     fn is_keen(&self) -> bool {
         (self.is_keen && !self.audit.is_pressing()) || self.audit.has_a_lead()
     }
@@ -87,6 +98,8 @@ pub(super) struct Ward {
     /// The routers at which it has been found in place, at the last two hops.
     known: [Option<Ipv4Addr>; 2],
     pub astray: Option<Astray>,
+    /// The hop at which only its controls have excused it.
+    pub split: Option<(Ttl, Split)>,
     /// The watchers whose word it has been audited for, and the next higher hop of that audit.
     heeded: Seats,
     climb: Option<Ttl>,
@@ -113,15 +126,13 @@ impl Desk {
     /// When it can next send a probe for an audit of one of these sites.
     pub fn due<'a>(&self, now: Instant, level: Level, sites: impl Iterator<Item = &'a Site>) -> Instant {
         let wards = sites.filter(|site| site.has_hop(level)).flat_map(|site| &site.wards);
-        let next = match self.open.iter().any(|it| it.audit.is_ready()) {
-            true => Some(Instant::ZERO),
-            false => self.has_room(now).then(|| wards.map(|ward| self.begins(level, ward)).min()).flatten(),
-        };
-        next.map_or(Instant::NEVER, |next| next.max(self.lane.free_at()))
+        let ready_at = self.open.iter().map(Open::ready_at).min().unwrap_or(Instant::NEVER);
+        let wards = (ready_at > now && self.has_room(now)).then_some(wards).into_iter().flatten();
+        wards.map(|ward| self.begins(level, ward)).fold(ready_at, Instant::min).max(self.lane.free_at())
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        let quick = self.open.iter().filter(|it| !it.audit.is_pressing()).count();
+        let quick = self.open.iter().filter(|it| !it.audit.is_pressing() && it.aside.is_none()).count();
         quick == 0 || (quick < ABREAST && self.lane.is_flooded(now))
     }
 
@@ -130,7 +141,8 @@ impl Desk {
             return Instant::NEVER;
         }
         let due = ward.due[level as usize];
-        if level == Level::Upper { due.max(self.begin_at[1]).min(self.begin_at[0]) } else { due }
+        let unprompted = self.begin_at[usize::from(self.was_misled)];
+        if level == Level::Upper { due.max(self.begin_at[1]).min(unprompted) } else { due }
     }
 }
 
@@ -180,6 +192,7 @@ impl Listed {
                 due,
                 known: [None; 2],
                 astray,
+                split: None,
                 heeded: 0,
                 climb,
                 is_suspect: false,
@@ -245,6 +258,8 @@ impl Listed {
         });
         let next = wards.filter(|it| desk.begins(level, it.1) <= self.now).min_by_key(|(duty, ward)| {
             let due = Some(ward.due[level as usize]).filter(|&due| due <= self.now);
+            // False reports never end, so they get only every other turn.
+            let may_wait = || desk.was_misled && matches!(self.suspicion(duty, ward), (false, _, ..ONE_VOTE));
             // A higher hop that another watcher has seen differ is a surer find than any other.
             let is_keen = match level {
                 Level::Upper => {
@@ -255,10 +270,12 @@ impl Listed {
                 _ => self.is_keen_on(ward),
             };
             (
+                due.is_some() && may_wait(),
                 !(due.is_some() && is_keen),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
+                ward.astray.is_some_and(|it| it.parting == Parting::Above),
                 ward.screenings / if ward.is_odd { 4 } else { 1 },
                 !ward.is_odd,
                 (ward.id.0 ^ dice).wrapping_mul(40_503),
@@ -312,7 +329,10 @@ impl Listed {
         };
         let others: Vec<_> = site.wards.iter().map(|it| it.address).collect();
         let mut controls = control_addresses(ward.address, &others, note.prefix, gateway);
-        controls.shuffle(&mut self.rng);
+        // Above the last router, every watcher tries the same ones first, so that their splits can be compared.
+        if level == Level::Last {
+            controls.shuffle(&mut self.rng);
+        }
         controls.retain(|&it| it != gateway);
         if level != Level::Last {
             // Probes for a subnet's first and last addresses are routed as any other, up to its own router.
@@ -343,6 +363,20 @@ impl Listed {
         Some(audit)
     }
 
+    /// A split is no excuse if over a third of the watchers have seen the same.
+    fn weigh_split(&mut self, id: NodeId, depth: Ttl, ruling: Ruling) -> Ruling {
+        let (Ruling::Split(_, split), Some(((nth, site), ward))) = (ruling, self.find_ward(id)) else {
+            return ruling;
+        };
+        let duty = &mut self.watch.duties[nth];
+        let (tally, ward) = (&self.watch.lots[&duty.lot].tally, &mut duty.sites[site].wards[ward]);
+        let backers = |split| tally.splitters(id, split).count_ones() as usize;
+        if ward.split.is_none_or(|old| old.0 == depth || backers(old.1) <= backers(split) + 1) {
+            ward.split = Some((depth, split));
+        }
+        if tally.is_a_move(id, split) { Ruling::Astray { is_proven: false } } else { ruling }
+    }
+
     fn take_ruling(&mut self, id: NodeId, level: Level, (depth, parting): (Ttl, Parting), ruling: Ruling) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let site = &mut self.watch.duties[nth].sites[site];
@@ -351,6 +385,8 @@ impl Listed {
         if level == Level::Last && is_hidden && matches!(ruling, Ruling::InPlace(Some(_))) {
             ward.find_odd();
         }
+        ward.split
+            .take_if(|it| it.0 == depth && matches!(ruling, Ruling::InPlace(_)) && level == Level::Upper);
         match (ruling, &mut ward.astray) {
             (Ruling::Astray { .. }, Some(astray)) if astray.parting > parting => {}
             (Ruling::Astray { is_proven }, astray) => {
@@ -361,11 +397,15 @@ impl Listed {
                     ward.suspect();
                 }
             }
-            (Ruling::InPlace(_), Some(astray)) if astray.depth == depth => {
+            (Ruling::InPlace(_) | Ruling::Split(..), Some(astray)) if astray.depth == depth => {
                 astray.clears += 1;
-                ward.astray.take_if(|it| it.clears >= TO_CLEAR);
+                if ward.astray.take_if(|it| it.clears >= TO_CLEAR).is_some() {
+                    ward.split = None;
+                }
             }
-            (Ruling::InPlace(router), _) if level != Level::Upper => ward.known[level as usize] = router,
+            (Ruling::InPlace(router) | Ruling::Split(router, _), _) if level != Level::Upper => {
+                ward.known[level as usize] = router
+            }
             _ => {}
         }
         self.count_accusers(id);
@@ -421,6 +461,9 @@ impl Listed {
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
         ward.is_suspect &= level != Level::Before;
+        if level == Level::Upper {
+            self.watch.upper.was_misled = was_due && ward.astray.is_none();
+        }
         if matches!(end, Some((_, _, true))) {
             ward.presses_at = now + AFTER_SILENCE;
         }
