@@ -316,12 +316,7 @@ impl Listed {
                     self.hasten_station(key, Duration::ZERO);
                 }
                 During::Unknown => self.held.push(held),
-                // A true fall shows between two pulses too.
-                During::Steady(queue) => {
-                    let standing = (queue - self.uplink.swing(self.now)).max(Micros::ZERO);
-                    let least = station.gauge.map_or(Micros::ZERO, |it| it.floor.min(rtt - standing));
-                    self.sample(key, (rtt - queue).max(least))
-                }
+                During::Steady(queue) => self.sample(key, rtt - queue),
                 // A queue only adds, so a fall is real. A station that never gets a steady sample is credited low.
                 During::Changed(_) if station.gauge.is_some_and(|it| rtt < it.floor) => self.sample(key, rtt),
                 During::Changed(queue)

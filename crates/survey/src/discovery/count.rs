@@ -1,5 +1,6 @@
 //! From the claims of a member's watchers to a finding.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use evencast_distance::Micros;
@@ -13,7 +14,7 @@ use crate::{Blind, Claim, Door, Hints, Proof, Shortfall};
 /// A bit for each of a lot's watchers, in the order of the draw.
 pub(super) type Seats = u32;
 /// Every sender pings each of a finding's anchors.
-pub(super) const MOST_ANCHORS: usize = 6;
+pub(super) const MOST_ANCHORS: usize = 10;
 /// A venue of up to this many has few lots to capture. But its watchers are often near a liar, which may fool them.
 const SMALL_VENUE: usize = 256;
 
@@ -82,6 +83,12 @@ impl Quorum {
     }
 }
 
+pub(super) fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    items.for_each(|it| *counts.entry(it).or_insert(0) += 1);
+    counts
+}
+
 /// Each watcher's latest claim on one member.
 pub(super) struct Count<'a> {
     pub claims: SmallVec<[(u8, &'a Claim); SEATS + 1]>,
@@ -136,18 +143,11 @@ impl Count<'_> {
             }
             None => {
                 let cover = |is_close: bool| {
-                    let named = self.by_support(|it| it.beacon.filter(|_| it.is_close || !is_close));
-                    let seats = |count: usize| named[..count].iter().fold(0, |all, it| all | it.1);
-                    let count = (1..=named.len().min(MOST_ANCHORS)).find(|&count| are_most(seats(count)))?;
-                    Some((
-                        named[..count].iter().map(|it| it.0).collect::<SmallVec<[_; 4]>>(),
-                        seats(count),
-                        is_close,
-                    ))
+                    let naming =
+                        self.among(self.seats(|it| it.beacon.is_some() && (it.is_close || !is_close)));
+                    naming.cover(are_most).map(|it| (it.0, it.1, is_close))
                 };
-                let (mut anchors, seats, is_close) = cover(true).or_else(|| cover(false))?;
-                // Sites share the tracker's watchers, and so a budget, if their first anchors are the same.
-                anchors[..].sort_by_key(|&it| is_close.then_some(it));
+                let (anchors, seats, is_close) = cover(true).or_else(|| cover(false))?;
                 let proofs = self.by_support(|it| matches!(it.proof, Proof::Upstream(_)).then_some(it.proof));
                 let proof = proofs.first().map_or(Proof::Upstream(Shortfall::Unbacked), |it| it.0);
                 let is_whole = anchors.len() == 1 && is_close;
@@ -158,6 +158,19 @@ impl Count<'_> {
         // Colluders may have set a rise, or watchers whose own routes have a long link or a filter.
         let is_plain = finding.rise == Micros::ZERO && !finding.hints.goes_on;
         Some((finding, is_firm && is_whole && is_plain))
+    }
+
+    /// The fewest anchors whose watchers are `enough`, and those watchers.
+    fn cover(&self, enough: impl Fn(Seats) -> bool) -> Option<(SmallVec<[Ipv4Addr; 4]>, Seats)> {
+        let mut named = self.by_support(|it| it.beacon);
+        let seats = |named: &[(Ipv4Addr, Seats)]| named.iter().fold(0, |all, it| all | it.1);
+        let mut count = (1..=named.len()).find(|&count| enough(seats(&named[..count])))?;
+        if count > MOST_ANCHORS {
+            // Where routers stand side by side, each watcher may meet another address. The first few stand for the rest.
+            named.sort_by_key(|it| it.1.trailing_zeros());
+            count = Some(MOST_ANCHORS).filter(|&count| self.quorum.is_met(seats(&named[..count])))?;
+        }
+        Some((named[..count].iter().map(|it| it.0).collect(), seats(&named[..count])))
     }
 
     /// Those that name the commonest anchor.

@@ -64,7 +64,11 @@ impl Poll<'_> {
         if ward.has_anchor != had_anchor {
             ward.pressed_for = 0.0;
         }
-        finding.or_else(|| self.own.filter(|_| is_unwatched).map(Finding::from))
+        // Through a flood, its own survey at least shows how far the route goes before that.
+        let is_sound = ward.outcome.as_ref().is_none_or(|it| it.gets_past_own_router());
+        finding.or_else(|| {
+            self.own.filter(|_| is_unwatched && (is_sound || stage == Stage::Unwatched)).map(Finding::from)
+        })
     }
 
     /// `plain` is the finding of those that have no gap left.

@@ -6,13 +6,14 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::Discovery;
+use super::count::tally;
 use super::lot::{Lot, Stage, Ward, lot_of};
 use crate::Claim;
 use crate::survey::Pressure;
 
 /// Probes a second from all who press on at one silent hop: while nothing has leaked, once something has for other
-/// members, and once it has for theirs.
-const POOLS: [f64; 3] = [40.0, 70.0, 220.0];
+/// members, once it has for theirs, and once it has for all.
+const POOLS: [f64; 4] = [40.0, 70.0, 200.0, 250.0];
 /// Until replies show which they are, at most this many lots are taken to lie behind one hop.
 const LOTS_AT_A_HOP: usize = 32;
 const LOTS_AT_A_LAST_ROUTER: usize = 4;
@@ -28,12 +29,6 @@ const RELIEF: f64 = 300.0;
 enum Silence {
     At(Ipv4Addr),
     Past { router: Option<Ipv4Addr>, has_anchor: bool, has_leaked: bool },
-}
-
-fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
-    let mut counts = BTreeMap::new();
-    items.for_each(|it| *counts.entry(it).or_insert(0) += 1);
-    counts
 }
 
 impl Lot {
@@ -108,9 +103,11 @@ impl Discovery {
         let silences: Vec<_> =
             pressed.map(|it| (it.address, self.lots[&lot_of(it.address)].silence(it, &leaks))).collect();
         let sharers = tally(silences.iter().map(|it| it.1));
-        self.flooded =
-            sharers.keys().filter_map(|&it| if let Silence::At(it) = it { Some(it) } else { None }).collect();
+        let placed = silences.iter().filter(|it| matches!(it.1, Silence::At(_)));
+        let words = placed.flat_map(|it| &self.lots[&lot_of(it.0)].words);
+        self.flooded = tally(words.filter_map(|it| it.1.claim.leak())).into_keys().collect();
         let is_any_leaky = !silences.is_empty() && self.wards().any(|it| it.has_leaked);
+        let are_all_placed = sharers.keys().all(|it| !matches!(it, Silence::Past { has_anchor: false, .. }));
         let anchors = (self.roster.ids().len() / ANCHORS_IN_A_CITY.0).max(ANCHORS_IN_A_CITY.1);
         for (target, silence) in silences {
             let (lot, crew) =
@@ -124,7 +121,8 @@ impl Discovery {
                 Silence::Past { .. } => (LOTS_AT_A_HOP, false),
             };
             let has_leaked = lot.wards[nth].has_leaked;
-            let pool = POOLS[usize::from(is_any_leaky) + usize::from(is_leaky)];
+            let pool = POOLS
+                [usize::from(is_any_leaky) + usize::from(is_leaky) + usize::from(is_leaky && are_all_placed)];
             // Colluders may name a false router.
             let lots =
                 sharers[&silence].min(most).max(self.pressed.len().min(if is_any_leaky { 3 } else { 1 }));

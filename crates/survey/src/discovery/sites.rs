@@ -1,5 +1,6 @@
 //! Puts each finding into the roster's terms, so that the tracker can time it as a listed site.
 
+use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,8 @@ use ipnet::Ipv4Net;
 use rustc_hash::FxHashMap;
 
 use super::Discovery;
-use super::count::Finding;
-use super::lot::{Lot, Stage, Ward, lot_of};
+use super::count::{Finding, tally};
+use super::lot::{Lot, Stage, Ward};
 use super::routes::{Inquest, Question};
 use crate::defence::Defence;
 use crate::{Door, Proof, Shortfall};
@@ -127,6 +128,7 @@ impl Discovery {
         let credits_rises =
             steep.count() * COMMON_RISES >= self.roster.ids().len() || !self.defences.has(Defence::Rise);
         let (cleared, mut sites) = (self.cleared_anchors(), vec![None; self.roster.id_limit()]);
+        let named = tally(self.wards().flat_map(|it| it.finding.as_ref()?.anchors.first().copied()));
         let (mut routers, mut previous) = (FxHashMap::default(), None::<Arc<PrefixNote>>);
         let wards = || self.lots.values().flat_map(|lot| lot.wards.iter().map(move |ward| (lot, ward)));
         let (mut gateways, is_proven) = (FxHashMap::default(), |it: &&Ward| {
@@ -144,16 +146,14 @@ impl Discovery {
             {
                 site.anchors.push(Anchor { address, ..site.anchors[0] });
             }
+            // Sites share the tracker's watchers, and so a budget, if their first anchors are the same.
+            site.anchors.sort_by_key(|it| Reverse((named.get(&it.address), it.address)));
             let is_alone =
                 finding.anchors.first().and_then(|it| cleared.get(it)).is_some_and(|it| it.len() == 1);
             let is_cleared = (credits_rises && is_sure(ward)) || caps.is_some() || is_alone;
-            // Slowness shows on every route, so this node's own measure will do too.
-            let own = self.lots[&lot_of(ward.address)]
-                .claim(self.me, ward.address)
-                .filter(|it| it.blind().is_some() && it.proof == finding.proof);
-            let rise = own.map_or(finding.rise, |it| it.rise.min(finding.rise));
             let short = self.question(ward).and_then(|it| self.answer(it));
-            let uncredited = short.filter(|&it| it > Micros::NOISE).max(Some(rise).filter(|_| !is_cleared));
+            let uncredited =
+                short.filter(|&it| it > Micros::NOISE).max(Some(finding.rise).filter(|_| !is_cleared));
             site.slow_hop = uncredited.map(Micros::whole).filter(|it| !it.is_zero());
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
             let name = site.gateway.unwrap_or(ward.address);

@@ -84,12 +84,16 @@ impl Inquiry {
             end = self.last_router(&cut, start)?;
             blind = self.blind(&cut, end)?;
         }
-        if let Some((blind, _)) = blind.filter(|_| self.plan.pinned.is_some())
-            && !self.shares_the_way(blind.query(0), end - 1)?
+        if let Some((address, _)) = blind.filter(|_| self.plan.pinned.is_some() || start > end)
+            && !self.shares_the_way(address.query(0), end - 1)?
         {
-            // The member is not where its pinned prefix is.
-            self.plan.pinned = None;
-            return self.conclude();
+            // The member is not where its pinned prefix is. If it is not where that address is either, any hop may be forged.
+            return match self.plan.pinned.take() {
+                Some(_) => self.conclude(),
+                None => {
+                    Ok(Outcome { cut: end, unforged: cut.depth, ..Outcome::bare(Proof::Nothing, target) })
+                }
+            };
         }
         let real = if blind.is_some() { end } else { self.deepest_backed(end)? };
         // Where links are numbered as widely as LANs, every hop answers and the sampled checks back none.

@@ -85,6 +85,11 @@ impl Outcome {
         }
     }
 
+    /// A neighbour can load this host's own router.
+    pub fn gets_past_own_router(&self) -> bool {
+        self.anchor > Ttl::FIRST
+    }
+
     /// What stands if nothing gets through its gap. A beacon short of the silence is no anchor for a blind address.
     fn given_up(mut self) -> Self {
         if self.claim.gap.take().is_some_and(|it| it.hides_anchor) && self.claim.blind().is_some() {

@@ -54,7 +54,11 @@ impl Inquiry {
         let target = *self.plan.target.ip();
         self.starting_depth()?;
         let lan = self.plan.pinned.unwrap_or(around(target, 24));
-        let wider = self.wider_broadcasts(entry)?;
+        let wider = self.wider_broadcasts(entry);
+        if !self.enters_silence_with_target(self.flow_at(lan.broadcast()), entry)? {
+            return Ok(None);
+        }
+        let wider = wider?;
         let (gateway, last_router) = self.nearest_gateway(lan, &wider)?;
         let Some(depth) = Some(last_router - 1).filter(|&it| it >= entry) else { return Ok(None) };
         let hop = self.evidence.press(self.flow_at(lan.broadcast()).at(depth));
@@ -123,6 +127,13 @@ impl Inquiry {
             Ok(enters.then_some(flow))
         });
         Ok(all(entering)?.into_iter().flatten().collect())
+    }
+
+    /// One address may be routed out of its subnet, and forge the subnet's last hops. But it cannot forge the first silent one.
+    fn enters_silence_with_target(&mut self, flow: Query, entry: Ttl) -> Known<bool> {
+        let Some(other) = self.evidence.glance(flow.at(entry))? else { return Ok(true) };
+        let own = self.evidence.press(self.flow().at(entry))?;
+        Ok(own.is_some_and(|it| it.from == other.from || (it.rtt - other.rtt).abs() <= Micros::NOISE))
     }
 
     fn flow_at(&self, address: Ipv4Addr) -> Query {

@@ -168,7 +168,9 @@ impl Listed {
 
     /// A first sample that would lower the credit is soon followed by the second that it needs.
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (rtt, now, place) = (rtt - self.uplink.queue(self.now), self.now, self.place(key));
+        // The probe may have slipped between two pulses.
+        let queue = (self.uplink.queue(self.now) - self.uplink.swing(self.now)).max(Micros::ZERO);
+        let (rtt, now, place) = (rtt - queue, self.now, self.place(key));
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
         let before = faults.gateway.replace(rtt);
         // Two samples must agree, since the queue may have ended before its watchers knew.
