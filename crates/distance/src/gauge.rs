@@ -234,14 +234,6 @@ impl Gauge {
         self.has_recurred |= level.is_some();
     }
 
-    pub fn learn_from(&mut self, twin: &Self) {
-        let samples = twin.samples - twin.run;
-        if samples > self.samples {
-            *self = Self { floor: self.floor, latest: self.latest, samples, run: 0, ..*twin };
-            self.recent = [self.floor; KEPT];
-        }
-    }
-
     /// The latest `samples` are of a new route, which is taken to have the old one's branches.
     fn restart(&mut self, floor: Micros, samples: u8) -> Shift {
         let old = *self;

@@ -86,7 +86,7 @@ impl Pace {
 
     /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
     pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
-        self.budget.lend(share, is_new);
+        self.budget.lend(share);
         let (equal, busy) = self.rates();
         (equal + busy) * self.budget.lent + if is_new { NEWCOMER_POOL / 8.0 } else { 0.0 }
     }

@@ -1,28 +1,11 @@
-//! This node's share of the probes that any one router may be asked to answer.
-//!
-//! A router may get 100 a second from the whole venue. Senders do not coordinate, so their probes
-//! arrive at random, and the mean is kept near 55 to hold the busiest second under the limit.
+//! What a node's share of the probes rests on: its share of the orders, who has started, and what it lends its posts.
 
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-/// Probes a second at one router, shared equally by all senders.
-const EQUAL_POOL: f64 = 34.0;
-/// Shared by senders in proportion to their orders.
-const BUSY_POOL: f64 = 8.0;
-/// Shared by senders that are not yet fair.
-const NEWCOMER_POOL: f64 = 17.0;
-/// For probes that an alarm or a change brings forward. It is seldom all in use.
-const URGENT_POOL: f64 = 12.0;
-/// Probes a second from one node: everyone's part, the venue's mean by orders, and the most.
-const NODE_EQUAL: f64 = 25.0;
-const NODE_BUSY: f64 = 15.0;
-const NODE_MOST: f64 = 340.0;
-const NODE_NEWCOMER: f64 = 420.0;
-/// An owner keeps enough to time its own peers, and a post never stops altogether.
+/// An owner keeps enough to time its own peers.
 const MOST_LENT: f64 = 0.95;
-const LEAST_RATE: f64 = 1.0 / 3600.0;
 /// Until a venue runs, its flow is taken to be this many orders a second.
 const EXPECTED_FLOW: f64 = 20_000.0;
 
@@ -131,39 +114,8 @@ impl Budget {
         (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(1.0)
     }
 
-    /// Probes a second that this node and its posts may send to one router, and in all.
-    fn rates(&self) -> (f64, f64) {
-        let (members, share) = (self.members as f64, self.share(self.own.mean));
-        let mut at_router = EQUAL_POOL / members + BUSY_POOL * share;
-        let mut in_all = (NODE_EQUAL + NODE_BUSY * members * share).min(NODE_MOST);
-        if !self.fair {
-            let newcomers = self.newcomers();
-            at_router += NEWCOMER_POOL / newcomers;
-            in_all = (in_all + NODE_BUSY * members / newcomers).min(NODE_NEWCOMER);
-        }
-        (at_router, in_all)
-    }
-
-    /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
-    pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
+    /// Gives `share` of the budget to this node's posts.
+    pub fn lend(&mut self, share: f64) {
         self.lent = share.clamp(0.0, MOST_LENT);
-        self.rates().0 * self.lent
-            + if is_new { NEWCOMER_POOL / self.newcomers().max(2.0) / 2.0 } else { 0.0 }
-    }
-
-    /// How often each of `routers` routers may be sent one probe.
-    pub fn gap(&self, routers: usize) -> Duration {
-        let (at_router, in_all) = match self.borrowed {
-            Some(at_router) => (at_router.max(LEAST_RATE), NODE_MOST),
-            None => (self.rates().0 * (1.0 - self.lent), self.rates().1),
-        };
-        Duration::from_secs_f64((1.0 / at_router).max(routers as f64 / in_all))
-    }
-
-    /// The time over which a probe that is brought forward must be spread. It follows the latest orders,
-    /// since those are what alarms are about.
-    pub fn urgent_spread(&self) -> Duration {
-        let share = self.share((self.own.mean + self.own.latest) / 2.0);
-        Duration::from_secs_f64(1.0 / (URGENT_POOL * share.max(0.25 / self.members as f64)))
     }
 }

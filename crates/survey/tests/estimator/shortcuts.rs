@@ -15,8 +15,18 @@ fn mute(ignores_ping: bool) -> Behaviour {
     Behaviour { silent: true, ignores_ping, ..Behaviour::default() }
 }
 
+/// What the host answers to a probe that would once have expired on the way to it.
+#[derive(Clone, Copy, Debug)]
+enum Forgery {
+    Silence,
+    Replay,
+    OwnAddress,
+    Anchor,
+    NoRoute,
+}
+
 /// How long the move pays at any sender, if under two minutes. With `is_routed`, the host sees probes to all its prefix.
-fn pays_for(members: usize, behaviour: Behaviour, is_routed: bool) -> Option<Duration> {
+fn pays_for(members: usize, behaviour: Behaviour, is_routed: bool, forgery: Forgery) -> Option<Duration> {
     let mut network = harness::network(Profile::CLEAN, members - 1, 1);
     let far = network.host_ids().max_by_key(|&it| network.one_way_ns(HostId(0), it)).unwrap();
     let [old, new] = [far, HostId(0)].map(|beside| network.add_last_hop(network.city_of(beside), 150_000));
@@ -40,27 +50,40 @@ fn pays_for(members: usize, behaviour: Behaviour, is_routed: bool) -> Option<Dur
         );
         let [old, new] = [&before, &after].map(|it| it.trace(prober, it.host(liar).socket()));
         let played: Option<Ipv4Addr> = old.get(new.len() + usize::from(ttl(probe)) - 1).map(|it| it.address);
-        match played {
-            Some(hop) => Some((packet::error(IcmpError::TimeExceeded, hop, probe, Quote::Full)?, wait)),
-            None => Some((packet::host_reply(probe)?, wait)),
-        }
+        let Some(hop) = played else { return Some((packet::host_reply(probe)?, wait)) };
+        let (error, from) = match forgery {
+            Forgery::Silence => return None,
+            Forgery::Replay => (IcmpError::TimeExceeded, hop),
+            Forgery::OwnAddress => (IcmpError::TimeExceeded, before.host(liar).address),
+            Forgery::Anchor => (IcmpError::TimeExceeded, old[old.len() - 2].address),
+            Forgery::NoRoute => (IcmpError::NetUnreachable, old[old.len() - 1].address),
+        };
+        Some((packet::error(error, from, probe, Quote::Full)?, wait))
     });
     assert!(venue.error_us(0, liar.index()) > 50_000);
     venue.run_until(seconds(120), |venue| venue.errors_us(|host| host == liar).last() < Some(&1000))
 }
 
+/// Silence alone takes a credit away only after this long.
+const LEASE: Duration = Duration::from_secs(50);
+const FORGERIES: [Forgery; 5] =
+    [Forgery::Silence, Forgery::Replay, Forgery::OwnAddress, Forgery::Anchor, Forgery::NoRoute];
+
 #[test]
 fn no_forged_hop_hides_a_shorter_route_behind_a_mute_router() {
-    for members in [8, 40] {
-        for behaviour in [false, true].map(mute) {
-            let paid = pays_for(members, behaviour, false);
-            println!("{members} members, {behaviour:?}: {paid:?}");
-            assert!(paid.is_some_and(|it| it <= seconds(70)));
+    for (members, forgery) in FORGERIES.into_iter().flat_map(|it| [(8, it), (40, it)]) {
+        for ignores_ping in [false, true] {
+            let paid = pays_for(members, mute(ignores_ping), false, forgery);
+            let limit = if members == 8 || !ignores_ping { seconds(20) } else { LEASE };
+            assert!(paid.is_some_and(|it| it <= limit), "{members} members, {forgery:?}: {paid:?}");
         }
     }
 }
 
 #[test]
 fn nor_does_it_where_the_host_sees_every_probe_to_its_prefix() {
-    assert!(pays_for(40, mute(true), true).is_some());
+    for (members, forgery) in FORGERIES.into_iter().flat_map(|it| [(8, it), (40, it)]) {
+        let paid = pays_for(members, mute(true), true, forgery);
+        assert!(paid.is_some_and(|it| it <= LEASE), "{members} members, {forgery:?}: {paid:?}");
+    }
 }
