@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -83,9 +83,7 @@ impl Follower {
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
         let wanted = self.wanted;
-        self.transfer(from)
-            .into_iter()
-            .for_each(move |it| it.handle_piece(wanted, Piece { numbers: piece.numbers.clone(), ..piece }));
+        self.transfer(from).into_iter().for_each(move |it| it.handle_piece(wanted, piece.clone()));
     }
 
     pub fn handle_end(&mut self, now: Instant, from: NodeId, next: u64, will_feed: bool, out: &mut Outbox) {
@@ -210,11 +208,12 @@ impl Follower {
         Some(peer)
     }
 
-    /// Every clerk that is up, and a few other members.
+    /// Every clerk that is up, and a few other members, in random order.
     pub fn sample(&mut self, others: usize) -> Vec<Peer> {
         let (mut sample, rest): (Vec<Peer>, Vec<Peer>) = self.peers.iter().partition(|it| it.is_clerk);
         let mut rng = ChaCha8Rng::from_seed(self.rng.random());
         sample.extend(rest.choose_multiple(&mut rng, others));
+        sample.shuffle(&mut rng);
         sample
     }
 }

@@ -232,6 +232,11 @@ impl<'a> Responder<'a> {
                     &Frame::Tape { note: &Note::End { next: 0, will_feed: false }.encode() },
                 );
             }
+            // It confirms an order once a peer says that it has the block too.
+            Frame::Tape { note } if Note::decode(note) == Some(Note::AskSynced) => {
+                let note = Note::Synced { next: u64::MAX, awaited: (0, 0) }.encode();
+                self.answer(now, peer, &Frame::Tape { note: &note });
+            }
             Frame::Follow { .. } => {
                 let mut feeders = self.peers.feeders.lock().expect("no holder panics");
                 if !feeders.contains(&Some(peer)) {

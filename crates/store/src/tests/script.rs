@@ -64,6 +64,8 @@ pub struct Script {
     /// How the next batches come. By default they take each way in turn.
     pub arrival: Option<Arrival>,
     pub chains: BTreeMap<NodeId, Vec<Batch>>,
+    /// What each chain's first batch builds on. A rewind can take that batch, and leave the gap before it.
+    floors: BTreeMap<NodeId, Sequence>,
     unsent: Vec<Batch>,
     forks: BTreeMap<NodeId, Fork>,
     words: BTreeMap<NodeId, Word>,
@@ -94,7 +96,7 @@ impl Script {
 
     /// Where the chain's last gap ends. The script forgets what lies before it.
     pub fn floor(&self, publisher: NodeId) -> Sequence {
-        self.chain(publisher).first().map_or(Sequence::ZERO, |first| first.header().previous.end)
+        self.floors.get(&publisher).copied().unwrap_or_default()
     }
 
     /// Checks what must hold whatever has fallen off retention.
@@ -223,6 +225,9 @@ impl Script {
                 chain.truncate(chain.partition_point(|old| old.header().end() <= header.previous.end));
                 if chain.last().is_some_and(|last| last.header().end() != header.previous.end) {
                     chain.clear();
+                }
+                if chain.is_empty() {
+                    self.floors.insert(header.publisher, header.previous.end);
                 }
                 chain.push(batch.clone());
                 self.unsent.retain(|own| header.publisher != ME || own.header().end() > header.end());
