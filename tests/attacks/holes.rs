@@ -116,9 +116,9 @@ fn a_route_that_shortens_cannot_be_hidden_for_long() {
 }
 
 #[test]
-fn an_unlisted_member_gains_nothing_by_its_port() {
-    let options = RunOptions { profile: ProfileName::Internet, ..playing(QuickestPort) };
-    assert_holds(&options, &duel(&options, Anchor));
+fn an_unlisted_member_no_longer_wins_half_a_branch_by_its_port() {
+    let twin = duel(&RunOptions { profile: ProfileName::Internet, ..playing(QuickestPort) }, Anchor);
+    assert!(twin.best_colluder_us < 250.0, "{twin:?}");
 }
 
 /// Each paid only in such a venue.

@@ -14,7 +14,7 @@ use crate::{Micros, Ttl};
 
 /// So much of the round trip past this host's exit is put down to its access link and to noise.
 const SPARED: Micros = Micros(800);
-const LEFT: [f64; 2] = [0.7, 0.5];
+const LEFT: [f64; 2] = [0.7, 0.45];
 const LEFT_IN_A_SURVEY: f64 = 0.15;
 
 /// How the surveys of unlisted members stand.

@@ -154,7 +154,10 @@ impl Listed {
         station.repeats = if station.repeat() == Some(query) { station.repeats.saturating_add(1) } else { 0 };
         station.by_expiry &= way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
-        if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
+        let never_echoes = station.by_expiry && station.echoes.is_none() && self.surveys.are_many;
+        if (never_echoes || (query.ttl == Ttl::FULL && query.echo))
+            && station.quickest_echo.is_none_or(|it| heard.rtt < it.0)
+        {
             station.quickest_echo = Some((heard.rtt, query));
         }
         station.echoes = (query.echo && heard.arrived()).then_some(true).or(station.echoes);
@@ -359,6 +362,22 @@ impl Listed {
         (self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length)).max(Micros::ZERO)
     }
 
+    /// Where no check is answered, the nearest station past the exit shows a neighbour's queue as well.
+    pub(super) fn find_stand_in(&mut self) {
+        if !self.uplink.is_unchecked() || !self.tally.has_listed_neighbours() || self.me.is_none() {
+            return;
+        }
+        let is_outside =
+            |it: &Station| it.places.iter().chain(&it.capped).all(|it| !self.places[it].is_inside());
+        let fit = self
+            .stations
+            .iter()
+            .filter(|(_, it)| it.echoes == Some(true) && it.hops_back > Some(0) && is_outside(it));
+        if let Some((least, router)) = fit.filter_map(|(&key, it)| Some((it.nearest?, key))).min() {
+            self.uplink.stand_in(router, least);
+        }
+    }
+
     /// A router past the exit has answered.
     pub(super) fn offer_to_uplink(&mut self, query: Query, heard: Heard) {
         if self.uplink.handle_router(query, heard) {
@@ -448,6 +467,7 @@ impl Listed {
                 place.way.iter_mut().for_each(|way| way.rtt = None);
                 if new > old {
                     (place.gateway, place.depth, place.flows) = Default::default();
+                    place.finding.forget_gateway();
                 } else {
                     self.renew_caps(key);
                 }
@@ -504,8 +524,12 @@ impl Listed {
         (place.depth, place.misses) =
             (Some(place.depth.map_or(heard.place(), |it| it.min(heard.place()))), 0);
         let (station, credit) = (place.station, place.standing.credit);
+        let was_unplaced = place.is_past_a_router.take() == Some(false);
         if is_nearer && place.facts.has_gateway && place.way.is_some_and(|way| way.depth >= heard.place()) {
             self.want_trace(key);
+        }
+        if was_unplaced {
+            self.recount();
         }
         if misses > 0 {
             self.places[&key].members.clone().into_iter().for_each(|id| self.cap_by_node(id, None));

@@ -37,9 +37,8 @@ fn a_flooded_gateway_that_answers_by_the_slower_cable_does_not_end_the_search_fo
 
 /// The hop before it has tenants, and one sender's probes of their gateways take all its errors.
 #[test]
-#[should_panic(expected = "open bug 5.7")]
 fn a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable() {
-    assert_eq!(gains(22096), [""; 0], "open bug 5.7");
+    assert_eq!(gains(22096), [""; 0]);
 }
 
 /// The hop before it is flooded in the first, and short of errors in the second.
@@ -56,4 +55,52 @@ fn a_sender_whose_route_avoids_a_listed_slow_router_credits_the_whole_distance()
     let errors = errors(22006, 8);
     assert!(errors.iter().all(|it| it.starts_with("late") && it.contains("SlowHop")), "{errors:#?}");
     assert!(errors.is_empty(), "open bug 44.1: {errors:#?}");
+}
+
+/// The hop before it has too few errors for the searches of all the sites behind it.
+#[test]
+fn a_liar_behind_a_busy_border_gains_nothing_by_any_luck() {
+    let mut gains = dice::misses_by_lucks(1007, 20, Mode::Unequal, None, (1..=4).collect());
+    gains.retain(|it| it.contains(": gain"));
+    assert_eq!(gains, [""; 0]);
+}
+
+#[test]
+fn signers_below_a_slow_anchor_pass_it_over_for_every_site() {
+    assert!(errors(31038, 8).iter().all(|it| !it.starts_with("gain")));
+}
+
+#[test]
+fn a_senders_own_slow_router_earns_no_credit() {
+    assert!(errors(31196, 8).iter().all(|it| !it.starts_with("gain")));
+}
+
+#[test]
+fn signers_near_a_slow_router_list_it_for_the_far_site_behind_it() {
+    assert_eq!(errors(31107, 8), [""; 0]);
+}
+
+#[test]
+fn signers_take_no_cable_to_a_flooded_router_for_slowness() {
+    assert_eq!(errors(31016, 8), [""; 0]);
+}
+
+#[test]
+fn a_silent_router_on_the_traced_flow_does_not_hide_those_beside_it() {
+    assert_eq!(errors(31039, 8), [""; 0]);
+}
+
+/// It answers 4.3 ms late. The link past it still passes for a queue.
+#[test]
+fn a_slow_hop_on_every_route_out_is_no_queue() {
+    let world = Recipe { has_equal_ecmp: false, ..drawn(31004, 20) }.draw();
+    let (roster, mut network) = (roster(&world, Mode::Unequal), Network::new(&world, Fortune::default()));
+    let sender = &start(&world, &mut network, &roster, &Take::default()).nodes[2];
+    assert!(sender.uplink_queue() < Duration::from_millis(1), "{:?}", sender.uplink_queue());
+}
+
+#[test]
+#[should_panic(expected = "open bug 53.1")]
+fn a_route_that_enters_a_border_by_a_longer_link_is_credited_in_full() {
+    assert_eq!(errors(31082, 8), [""; 0], "open bug 53.1");
 }

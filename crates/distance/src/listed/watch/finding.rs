@@ -131,6 +131,11 @@ impl Finding {
         self.shortfall().is_some_and(|(nearer, evidence)| nearer > NEWS && evidence != Shown::Lapsed)
     }
 
+    /// The route to the station has grown.
+    pub fn forget_gateway(&mut self) {
+        self.faults.iter_mut().for_each(|it| (it.gateway, it.sounded) = (None, None));
+    }
+
     fn by_gateway(&self) -> Option<Micros> {
         let faults = self.faults.as_ref().filter(|it| it.delay > Micros::ZERO)?;
         faults.sounded.map(|(rtt, delay)| rtt - delay.min(faults.delay))
@@ -157,7 +162,11 @@ impl Listed {
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
         let router =
             by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
-        Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
+        // An unvouched last link is a delay too, and the noise in that figure must cost an honest site nothing.
+        let is_telling =
+            |&cap: &Micros| !self.is_found(place) || cap + Micros::NOISE < router + evidence.length;
+        let by_gateway = place.finding.by_gateway().filter(is_telling);
+        Evidence { router, cap: evidence.cap.into_iter().chain(by_gateway).min(), ..evidence }
     }
 
     /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
