@@ -152,12 +152,11 @@ impl Listed {
         let Some(heard) = own else { return self.handle_miss(key) };
         let misses = station.misses;
         station.repeats = if station.repeat() == Some(query) { station.repeats.saturating_add(1) } else { 0 };
-        station.by_expiry &= way.is_some();
+        // Its answers to datagrams would keep its missed echoes from ever adding up.
+        let ignores_echoes = !query.echo && misses > 0 && station.echoes.is_none() && station.samples >= 2;
+        station.by_expiry = (station.by_expiry || (ignores_echoes && self.surveys.are_many)) && way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
-        let never_echoes = station.by_expiry && station.echoes.is_none() && self.surveys.are_many;
-        if (never_echoes || (query.ttl == Ttl::FULL && query.echo))
-            && station.quickest_echo.is_none_or(|it| heard.rtt < it.0)
-        {
+        if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
             station.quickest_echo = Some((heard.rtt, query));
         }
         station.echoes = (query.echo && heard.arrived()).then_some(true).or(station.echoes);
