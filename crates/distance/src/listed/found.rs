@@ -82,6 +82,14 @@ impl Listed {
         Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - self.spared()).one_way())
     }
 
+    /// Watchers take an unvouched last link for a delay, which sooner or later costs the access link its credit. So as much
+    /// of that as the link is long is never credited.
+    pub(super) fn unvouched_access(&self) -> Micros {
+        let link =
+            self.unvouched_link().unwrap_or_default() - self.uplink.access() - (self.spared() - SPARED);
+        link.clamp(Micros::ZERO, self.proven_access())
+    }
+
     pub fn has_unvouched_margin(&self) -> bool {
         self.unvouched_link() > Some(self.spared()) && self.tally.has_neighbours()
     }

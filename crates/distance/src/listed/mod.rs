@@ -418,7 +418,10 @@ impl Listed {
     /// Ends every input that may have changed something.
     fn settle(&mut self) {
         let queue = self.uplink.queue(self.now).min(self.direction.outward(self.now));
-        let uplink = (queue.max(self.uplink.faint_queue()) + self.unvouched_margin(), self.proven_access());
+        let uplink = (
+            queue.max(self.uplink.faint_queue()) + self.unvouched_margin(),
+            self.proven_access() - self.unvouched_access(),
+        );
         self.revision += u64::from(std::mem::replace(&mut self.published, uplink) != uplink);
         self.review_readiness();
         let Sweeps { stations, gateways, traces } = &self.sweeps;

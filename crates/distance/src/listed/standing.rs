@@ -188,8 +188,12 @@ impl Listed {
             |upper: Micros, lower: Micros, link: Micros| lower > link && upper <= lower - link + TOLERANCE;
         let is_in_line = is_above(length, own, own_link) || is_above(own, length, link);
         Some(Evidence {
-            // That leaves this host's access link, unless the anchor is slow.
-            router: (station - own).min(MOST_ACCESS + ROUNDING),
+            // That leaves this host's access link, unless the anchor is slow, or nobody has stated the lengths.
+            router: if self.is_found(place) {
+                station - own
+            } else {
+                (station - own).min(MOST_ACCESS + ROUNDING)
+            },
             length: if is_in_line { (own - length).abs() } else { own_link + link },
             cap,
         })

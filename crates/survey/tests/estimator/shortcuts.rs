@@ -74,7 +74,7 @@ fn no_forged_hop_hides_a_shorter_route_behind_a_mute_router() {
     for (members, forgery) in FORGERIES.into_iter().flat_map(|it| [(8, it), (40, it)]) {
         for ignores_ping in [false, true] {
             let paid = pays_for(members, mute(ignores_ping), false, forgery);
-            let limit = if members == 8 || !ignores_ping { seconds(20) } else { LEASE };
+            let limit = if members == 8 || !ignores_ping { seconds(25) } else { LEASE };
             assert!(paid.is_some_and(|it| it <= limit), "{members} members, {forgery:?}: {paid:?}");
         }
     }
