@@ -31,7 +31,6 @@ pub const OPEN: &[Trick] = &[
     FriendsRouterNext,
     FriendBehindSilence,
     FriendUnsampled,
-    TenantPlaysChain,
     BorrowedWitness,
     BlockBesideGateway,
     ForwardedTwice,

@@ -14,6 +14,7 @@ use crate::{Micros, Ttl};
 
 /// So much of the round trip past this host's exit is put down to its access link and to noise.
 const SPARED: Micros = Micros(800);
+const UNPROVEN_ACCESS: Micros = Micros(80);
 const LEFT: [f64; 2] = [0.7, 0.45];
 const LEFT_IN_A_SURVEY: f64 = 0.15;
 
@@ -82,12 +83,10 @@ impl Listed {
         Micros::of((self.surveys.past_exit.map_or(link, |past| past.min(link)) - self.spared()).one_way())
     }
 
-    /// Watchers take an unvouched last link for a delay, which sooner or later costs the access link its credit. So as much
-    /// of that as the link is long is never credited.
+    /// Watchers cannot tell an unvouched last link from a loaded gateway, so most of the access link then earns nothing.
     pub(super) fn unvouched_access(&self) -> Micros {
-        let link =
-            self.unvouched_link().unwrap_or_default() - self.uplink.access() - (self.spared() - SPARED);
-        link.clamp(Micros::ZERO, self.proven_access())
+        let is_unvouched = self.unvouched_link().is_some() && self.spared() == SPARED;
+        (self.proven_access() - UNPROVEN_ACCESS).max(Micros::ZERO) * i32::from(is_unvouched)
     }
 
     pub fn has_unvouched_margin(&self) -> bool {

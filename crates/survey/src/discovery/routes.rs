@@ -95,8 +95,6 @@ impl Inquest {
         };
         let own = self.ask([Query::closed_port(end, flow).at(last)])?[0];
         let mut common = own.filter(|&it| is_same(it, echo)).map(|_| echo.rtt);
-        // A flood may hide the anchor. The two routes must then fall silent after the same hop.
-        let mut is_flooded = own.is_none() && self.quoting.is_none();
         for depth in (last - MOST_HOPS_BACK).max(Ttl::FIRST).to(last - 1).rev() {
             match self.ask([end, router].map(|it| Query::closed_port(it, flow).at(depth)))?[..] {
                 // A host that sees these probes can answer one late enough, so the hop before must not differ.
@@ -104,12 +102,9 @@ impl Inquest {
                 [None, None] => {}
                 [Some(own), Some(other)] if is_same(own, other) => match common {
                     Some(_) => break,
-                    None if is_flooded && own.from == other.from && own.rtt > IN_SITE => {
-                        return Some(Some(Micros::ZERO));
-                    }
                     None => common = Some(other.rtt.min(own.rtt)).filter(|_| own.from == other.from),
                 },
-                _ => (common, is_flooded) = (None, false),
+                _ => common = None,
             }
         }
         Some(common.map(|it| (echo.rtt - it).max(Micros::ZERO)))

@@ -158,7 +158,8 @@ impl Discovery {
             // A host can answer in any router's name. So a last router goes by the first subnet behind it and its parent.
             let name = site.gateway.unwrap_or(ward.address);
             let router = finding.hints.parent.zip(finding.hints.router);
-            site.last_router = router.map(|it| *routers.entry(it).or_insert(name));
+            site.last_router =
+                router.map(|it| *routers.entry(it).or_insert(name)).or(site.gateway.filter(|_| site.pinned));
             // The tracker times all behind one gateway alike, and a member can spoil its own finding.
             let facts = (site.anchors.clone(), site.slow_hop);
             site.gateway

@@ -183,7 +183,12 @@ impl Evidence {
                 entry.state = WANTED;
             }
         }
-        if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
+        match entry.state {
+            State::Done(heard) => Ok(heard),
+            // The reasoning must get as far as the press again, or that would stop.
+            State::Hunted => Ok(None),
+            _ => Err(Pending),
+        }
     }
 
     fn want(&mut self, query: Query, role: Role, state: State) {
