@@ -285,6 +285,7 @@ impl Listed {
             && !place.finding.is_pending()
             && evidence.is_some_and(is_gross);
         let new = match evidence {
+            _ if old.is_beside && self.is_found(place) => Some(self.published.1),
             _ if old.is_beside => Some(self.uplink.access()),
             Some(evidence) if self.awaits_an_anchor(place) => old.credit.min(Some(credit(evidence))),
             Some(evidence) => Some(credit(evidence)),

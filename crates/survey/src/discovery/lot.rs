@@ -167,6 +167,8 @@ impl Lot {
             let poll = Poll { all, own: claim(rules.me), seats: self.watchers.len(), is_overdue, rules };
             if let Some(mut finding) = poll.judge(ward) {
                 finding.hints.end.take_if(|it| !could_share_a_link(it.address, ward.address));
+                // Colluders have named it, and the member could play a route that seems to lead there.
+                finding.anchors.retain(|it| finding.is_close || lot_of(*it) != lot_of(ward.address));
                 has_changed |= ward.take(finding, ward.stage != Stage::Settled);
             }
         }
