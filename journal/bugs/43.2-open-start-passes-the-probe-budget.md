@@ -5,4 +5,4 @@ The author of [one tracker](../one-tracker.md), a model, found it. It is open. F
 Every sender hands the found sites to its tracker at about the same time, while the last surveys still run. The busiest router then took 167 probes in a second at 100 nodes, where a listed venue's took 134, and 157 at 400. The aim is 150, and the old tracker's test held 100.
 On `internet` an early build sent 318 at 200 nodes. Under floods at 40 nodes it was 216 to 586, for an aim of 350.
 
-Spreading the hand-over over a few seconds has not been tried. `a_cold_start_keeps_to_the_probe_budget` is expected to fail.
+[The second attempt](../one-tracker.md#the-old-limits) brought `clean` to 84 at 400 nodes, and `a_cold_start_keeps_to_the_probe_budget` holds 100 again. On `routed`, 60 honest nodes still sent one router 234.
