@@ -61,7 +61,19 @@ These are of 1e994893, under `host-only` without `queue-at-sender`. Seed 4302 gu
 | Most probes a second at a router | 4,329, 5,195, 2,913 | **375, 371, 378** | 350 |
 
 At 500 nodes, on seed 4301, 28 of its 29 attacks gained at most 27 us, and harmed by at most 40 us where the output showed it. `hide-shortening` kept **99 us**, 80 s after the start, which is the size of the last miss but one below.
-At 4,000 nodes, on seed 4301, 3,932 said `fair` at 110 s, but **not every honest one by 120 s**. One router got **436** probes a second, and `shorter-for-a-few` made the head start **129 ms** at p99. Its mend has not been run at that size.
+At 4,000 nodes, on seed 4301, 3,932 said `fair` at 110 s, but **not every honest one by 120 s**. One router got **436** probes a second, and `shorter-for-a-few` made the head start **129 ms** at p99. A run of its mend at that size was cut short, and gave no figure.
+
+These are of 56213e2e, on seeds 9171 to 9173, which nothing had been run on.
+
+| Listed | Ballots (a8da8309) | Watchers | Aim |
+|---|---|---|---|
+| All fair, 1,000 nodes | Not by 75 s | 50 s on each | 60 s |
+| Head start at p99 | 15.2 ms | 274, 266, 263 us | |
+| Most probes a second at a router | 3,757, 5,188, 4,526 | 339, **630, 496** | 350 |
+| Until a shortening stops paying, 60 nodes with lying watchers: no flood, one seed; nothing gets through, two seeds | | 4.6 s; 59 s | 10; 120 s |
+| The gain that is left after that | | 10 us; **112 and 105 us** | 50 us |
+
+The other runs of that time were cut short. The 630 were not traced. They may come from the seed, or from the quicker rise to a flood's pace and the senders' checks of their own routes, which came after the first table.
 
 ## What still misses
 **Probes on `routed`, with no attack:** 282 a second at 1,000 nodes, where the aim is 150. A log of each probe showed two kinds of router.
