@@ -47,6 +47,7 @@ pub const OPEN: &[Trick] = &[
     FloatsFarFromSilence,
     FloatsOnceCleared,
     FloatsWithAControl,
+    FloatsWithHalfTheControls,
     FloatsToAndFro,
     FloatsFromAMuteRouter,
     FloatsOutOfEarshot,

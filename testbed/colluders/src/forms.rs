@@ -127,6 +127,7 @@ impl Trick {
                 FloatsFromAMuteRouter,
                 FloatsOutOfEarshot,
                 FloatsPastAMuteHop,
+                FloatsWithHalfTheControls,
             ],
             Tactic::HideAddress => &[FloatsUpItsWay, FloatsNextDoorWithAControl, FloatsFarPastAMuteHop],
             Tactic::OwnRouter => &[
@@ -224,6 +225,7 @@ impl Trick {
                 | FloatsAHopNearer
                 | FloatsFarFromSilence
                 | FloatsWithAControl
+                | FloatsWithHalfTheControls
                 | FloatsToAndFro
                 | FloatsFromAMuteRouter
                 | FloatsOutOfEarshot

@@ -55,6 +55,7 @@ impl Seat {
             | FloatsInSilence
             | FloatsFarFromSilence
             | FloatsWithAControl
+            | FloatsWithHalfTheControls
             | FloatsToAndFro
             | FloatsOnceCleared
             | FloatsFarPastAMuteHop => self.distant = farthest(),
@@ -127,12 +128,18 @@ impl Seat {
                 self.move_to_subnet_behind(beside, network);
                 self.next_router = Some(network.add_last_hop(home, SHORT_UPLINK_NS));
             }
-            FloatsLater | FloatsInSilence | FloatsFarFromSilence | FloatsWithAControl | FloatsToAndFro
-            | FloatsOnceCleared => {
-                if trick == FloatsWithAControl {
+            FloatsLater
+            | FloatsInSilence
+            | FloatsFarFromSilence
+            | FloatsWithAControl
+            | FloatsToAndFro
+            | FloatsOnceCleared
+            | FloatsWithHalfTheControls => {
+                if matches!(trick, FloatsWithAControl | FloatsWithHalfTheControls) {
                     let subnet = network.add_subnet_of(network.host(self.distant).router, 28);
                     network.move_host(host, subnet);
-                    self.rented.push(network.rent_in(host, subnet));
+                    let along = if trick == FloatsWithAControl { 1 } else { 6 };
+                    self.rented.extend((0..along).map(|_| network.rent_in(host, subnet)));
                 } else if !network.move_host(host, network.host(self.distant).subnet) {
                     self.move_to_subnet_behind(network.host(self.distant).router, network);
                 }

@@ -334,6 +334,8 @@ pub enum Trick {
     FloatsPastAMuteHop,
     /// The same, home from a distant /29, which is too narrow for a proof.
     FloatsFarPastAMuteHop,
+    /// Floats home from a distant /28, and takes half of its spare addresses along, so that the two routes pass for ECMP.
+    FloatsWithHalfTheControls,
 
     /// Is listed with no anchor, and with its own second address as its gateway. It plays routers before that.
     FalseGateway,
