@@ -1,10 +1,10 @@
 # One answer to what stands
 
-Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. In commit d9b187d9, the branch below, the tape alone decides.
+Witnesses decided what stands by six kinds of poll, none of which left a proof. The tape then ran beside them, and the two could differ. Now the tape alone decides.
 
-## Why it is not on main
+## What held it back
 
-The switch may land only after a record of 30 minutes has passed, and [none has](#the-gate). Main still confirms by witnesses. All of these stand in the way:
+The switch had to pass a record of 30 minutes, and [the first three failed](#the-gate). [Later ones](tape-record.md#the-records-again) found more bugs, and two of the last three held. These stood in the way at d9b187d9:
 
 | What | State |
 |---|---|
@@ -17,7 +17,7 @@ The switch may land only after a record of 30 minutes has passed, and [none has]
 | [Old cases](#the-old-cases) | All are now ported and pass, but for three that showed nothing on a busy machine |
 | An opening's number when every disk is lost and its node's clock is wrong | A test on real daemons found [55.7](bugs/55.7-opening-is-signed-before-the-time-is-known.md), which is mended. The other weaker test stays so: with three fast clocks of seven and two right ones down, the venue takes the fast time. A test in `venue_time.rs` bounds that |
 
-The records must then be made again, with the same seeds and limits. Someone must also accept [what it costs](#what-it-costs) a small venue.
+The switch also has [a cost](#what-it-costs) for a small venue.
 
 ## The design
 

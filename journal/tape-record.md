@@ -85,6 +85,9 @@ These were release builds on eight cores, where the earlier ones were debug buil
 | 1f16ad6d | 49203 | 1,425 | | Over 215,000 | The rig asked for the proof of a retired block. It was judged only for its first 1,000 s |
 | 70690aff | 49201 | **1,800** | 445 | 235,878 | Proof: [55.8](bugs/55.8-verify-denies-a-block-of-the-last-clerks.md). A node exited: [55.9](bugs/55.9-a-passing-disk-error-ends-a-start.md). ToTheEnd: [55.10](bugs/55.10-old-blocks-come-at-one-window-a-round-trip.md) |
 | | 49202, 49203 | 765 each | 277 | 316,132 | Stopped for the next build. Beside a compiler, two waits took 39 and 47 s |
+| e878bd37 | 49201 | **1,800** | 453 | 249,625 | A node exited: 55.9. All else held |
+| | 49202 | **1,800** | 434 | 483,558 | **Held** |
+| | 49203 | **1,800** | 492 | 348,354 | **Held** |
 
 A record of rival writers, `writers=1 seed=55002 nodes=4 rate=50 clients=few seconds=600`, held Expiry, Turns and Fence at 70690aff. It had 200 faults, 33 writers and 50,045 confirmed orders. Its judge saw four breaches that we planted.
 
