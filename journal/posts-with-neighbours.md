@@ -43,3 +43,5 @@ One liar held a queue at a post, and that city had a second post. The p99 was 22
 
 Eight other runs on that machine gave no figure. In three, a publisher said that it was cut off. In two, under half of a publisher's orders came out. In three, copies were missing when the run looked, and it now waits for them.
 I take all that for overload, but did not show it. It needs a quiet machine.
+
+Two later runs on that machine did give figures, and their median head starts were **62 and 75 ms**.
