@@ -84,3 +84,20 @@ Each sender must trace each such site once. Within the aim that would take nine 
 I first blamed the tolerance for a hop before silence, and lowering that changed nothing. Allowing for a leaked reply's jitter in the *size* of a shortfall took the finding from 76 us to about 300, and did not bring it sooner.
 
 **Findings are still not signed.** The [reasons](watchers.md#decisions) stand, and nothing was built.
+
+## At full size
+
+These are simulated, on seeds that nothing had been run on. f2bc6635 is before the second batch of mends, and cfd2dfcf after it.
+
+    evencast sim run --nodes 4000 --rate 20000 --seconds 1 --seed N --vouch all --pin-subnets --attack host-only:without=queue-at-sender --no-twin --cipher stand-in --warm-up-limit 125
+
+| Seeds 9301, 9302, 9303 | f2bc6635 | cfd2dfcf | Aim |
+|---|---|---|---|
+| Head start at p99 | 0.45, 47, 68 ms | 343, 323, 298 us | 300 us |
+| At p99.9 | 115, 47, 137 ms | **123**, 0.61, 0.39 ms | |
+| At most | 115, 47, 143 ms | **123, 41**, 0.50 ms | |
+| Added delay at p99 | 32, 41, 32 ms | **34, 40, 39 ms** | 15 ms |
+| Most probes a second at a router | 434, 536, 516 | **3,121, 2,270, 1,924** | 350 |
+
+**No run counts**, because of its added delay, which was not traced. No order was refused.
+The second batch bought its head start with four to seven times as many probes. The likeliest cause is that each sender now checks its own route when a gateway is delayed, which would break the rule that no anomaly makes every sender look. That was not traced either.

@@ -45,3 +45,5 @@ Eight other runs on that machine gave no figure. In three, a publisher said that
 I take all that for overload, but did not show it. It needs a quiet machine.
 
 Two later runs on that machine did give figures, and their median head starts were **62 and 75 ms**.
+
+On twelve cores of their own, at c19304e7, seeds 50011 and 50012 gave medians of 235 and 202 us, where a member with no posts had 25 and 21 ms. Their p99s were **18.8** and 1.65 ms, against the aim of 2.

@@ -54,3 +54,14 @@ Commit 66ae7b02 has three things to try next: more slack, sending notices from t
 ## Not measured again
 
 Four real clerks in one city gave 69 / 100 ms and 0.03% late, against 90 / 150. A real clerk took 0.18 of a core, and a member's replica 0.03. Those figures are from before the tape alone decided.
+
+## On cores of their own
+
+Three runs each of `bench/tape.py`, in a release build of c19304e7, on twelve cores that nothing else used. Times are at the slowest node.
+
+| Clerks | Orders/s | p50, ms | p99, ms | Marked late |
+|---|---|---|---|---|
+| 7 worldwide | 2,000 | 470, 471, 472 | 592, 594, 594 | 0, 0, 0.03% |
+| 4 in one city | 20,000 | 66, 66, 65 | 95, 93, 92 | None |
+
+On twelve other cores, `bench/failover.py --nodes 7` gave a standby its place 1.78 to 1.95 s after the maker died, and 2.39 to 2.66 s after its host died or hung.
