@@ -1,144 +1,142 @@
 #!/usr/bin/env python3
-"""Measures the set of figures from which docs/figures.md takes its tables.
+"""Measures the figures of docs/figures.md.
 
-    bench/figures.py list 'attack-*'    the commands, with their cores and minutes
-    bench/figures.py plan               when each job would start, and on which cores
-    bench/figures.py run                the whole set, into out/figures
-    bench/figures.py write              every table, as out/figures/tables.md
+    bench/figures.py list                               every job and its command
+    bench/figures.py run 'gain-*' --jobs 9              simulations may run side by side
+    bench/figures.py run 'node-*' --build old=../old --build new=.     two checkouts, in turn
+    bench/figures.py show                               what was measured, as tables
+    bench/figures.py show --results bench/measured      the runs behind the page
 
-The set takes under 45 minutes on an otherwise idle machine of 32 cores and 120 GB. Build first:
+Real daemons need an idle machine of 32 cores. Build each checkout first:
 
-    cargo build --release --locked
+    cargo build --release --locked --workspace --bin evencast --example timing
     cargo build --release --locked --manifest-path bench/gossipsub/Cargo.toml
-
-Each job leaves one JSON file, which names the commit that was measured, and the page shows the
-results of one commit only. A job that has a result of this commit is not run again, so a run
-that was stopped can be continued. bench/results.tar.xz has the results behind the page: unpack
-it in out/.
 """
 
 import argparse
-import signal
+import os
+import shutil
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from pathlib import Path
 
-from measured import order, page, speed
-from measured.job import Job, Results, select
-from measured.runner import Runner, head, this_machine
-from measured.schedule import Schedule, timeline
+from measured.jobs import TABLES
+from measured.table import Table
 
 ROOT = Path(__file__).resolve().parent.parent
+JOBS = {job: table for table in TABLES for job in table.jobs}
+SEEDS = [7411, 7412, 7413]
+
+
+@dataclass(frozen=True)
+class Run:
+    commit: str
+    checkout: Path
+    job: str
+    seed: int
+    results: Path
+
+    @property
+    def table(self) -> Table:
+        return JOBS[self.job]
+
+    @property
+    def out(self) -> Path:
+        return self.results / f"{self.commit}-{self.job}-{self.seed}"
+
+    def execute(self) -> int:
+        shutil.rmtree(self.out, ignore_errors=True)
+        self.out.mkdir(parents=True)
+        path = f"{self.checkout}/target/release:{os.environ['PATH']}:/usr/sbin"
+        given = {"PATH": path, "out": str(self.out), "seed": str(self.seed)}
+        with (self.out / "log").open("w") as log:
+            return subprocess.call(
+                ["bash", "-c", self.table.jobs[self.job].replace("$out", '"$out"')],
+                cwd=self.checkout,
+                env=os.environ | given,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def record(self, status: int) -> None:
+        for name, figures in self.table.rows(self.job, self.out).items():
+            row = [self.commit, name, str(self.seed), str(status), *figures]
+            self.table.append(self.results, row)
+            print(*row, sep=",", flush=True)
+        if status:
+            print(f"it failed: see {self.out}/log", file=sys.stderr)
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("action", choices=["list", "plan", "run", "write"])
+    parser.add_argument("action", choices=["list", "run", "show"])
+    parser.add_argument("names", nargs="*", help="jobs, by name or pattern")
+    parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
+    parser.add_argument("--jobs", type=int, default=1, help="how many run at once")
     parser.add_argument(
-        "names",
-        nargs="*",
-        help="jobs by name or pattern, or `simulated`, `apart` or `quiet`",
-    )
-    parser.add_argument(
-        "--minutes",
-        type=float,
-        default=45,
-        help="start no job that would end later, but for those behind the headlines (45; or inf)",
+        "--build",
+        action="append",
+        metavar="COMMIT=DIR",
+        help="a built checkout, and its name in the results; by default this one",
     )
     parser.add_argument(
         "--results", type=Path, default=ROOT / "out/figures", metavar="DIR"
     )
-    parser.add_argument(
-        "--evencast",
-        type=Path,
-        default=ROOT / "target/release/evencast",
-        metavar="FILE",
-    )
-    parser.add_argument(
-        "--commit",
-        default=head(ROOT),
-        help="the one that was built; by default the last that changed the code",
-    )
     return parser.parse_intermixed_args()
 
 
-def show(jobs: list[Job]) -> None:
-    for job in jobs:
-        print(f"{job.name} ({job.cores} cores, {job.minutes:.1f} min): {job.command}")
-    hours = sum(job.cores * job.minutes for job in jobs) / 60
-    print(f"{len(jobs)} jobs, about {hours:.1f} core-hours")
+def select(patterns: list[str]) -> list[str]:
+    jobs = []
+    for pattern in patterns or ["*"]:
+        matches = [job for job in JOBS if fnmatchcase(job, pattern)]
+        if not matches:
+            sys.exit(f"no job is called {pattern!r}; `list` shows them all")
+        jobs += matches
+    return list(dict.fromkeys(jobs))
 
 
-def plan(schedule: Schedule) -> None:
-    last = 0.0
-    for start, job, cores in timeline(schedule):
-        end = start + job.minutes
-        last = max(last, end)
-        print(
-            f"{start:4.1f} to {end:4.1f} min, on cores {cores[0]}-{cores[-1]}: {job.name}"
-        )
-    print(f"about {last:.0f} minutes")
+def this_build() -> str:
+    command = ["git", "describe", "--always", "--dirty", "--exclude=*"]
+    return f"{subprocess.check_output(command, cwd=ROOT, text=True).strip()}={ROOT}"
 
 
-def write(arguments: argparse.Namespace) -> int:
-    results = Results(arguments.results, order.JOBS, arguments.commit)
-    if len(results.missing) == len(order.JOBS):
-        raise ValueError(f"{arguments.results} has no result of {arguments.commit}")
-    page.write(results, arguments.results)
-    if results.missing:
-        print("with no result of this commit:", *results.missing, file=sys.stderr)
-    return 1 if results.missing else 0
+def measure(options: argparse.Namespace) -> bool:
+    """Says whether every run succeeded."""
+    builds = [build.partition("=") for build in options.build or [this_build()]]
+    runs = [
+        Run(commit, Path(checkout).resolve(), job, seed, options.results.resolve())
+        for seed in options.seeds
+        for job in select(options.names)
+        for commit, _, checkout in builds
+    ]
+    pool = ThreadPoolExecutor(options.jobs)
+    futures = {pool.submit(run.execute): run for run in runs}
+    try:
+        for future in as_completed(futures):
+            futures[future].record(future.result())
+    finally:
+        pool.shutdown(cancel_futures=True)
+    return not any(future.result() for future in futures)
 
 
-def run(arguments: argparse.Namespace, schedule: Schedule) -> list[Job]:
-    evencast = arguments.evencast.resolve()
-    if evencast.name != "evencast" or not evencast.is_file():
-        raise ValueError(
-            "--evencast must be a file called evencast, since jobs find it by that name"
-        )
-    if (
-        any(speed.PEER in it.command for it in schedule.waiting)
-        and not (ROOT / speed.PEER).is_file()
-    ):
-        raise ValueError(f"{speed.PEER} is not built; --help has the command")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    return Runner(ROOT, evencast, arguments.commit, arguments.results).run(schedule)
-
-
-def act(arguments: argparse.Namespace) -> int:
-    is_commit = len(arguments.commit) >= 7 and arguments.commit.isalnum()
-    if arguments.action in ("run", "write") and not is_commit:
-        raise ValueError("give the hash of the one commit that was built with --commit")
-    if arguments.action == "write":
-        return write(arguments)
-    jobs = select(order.JOBS, arguments.names)
-    if arguments.action == "list":
-        show(jobs)
-        return 0
-    missing = Results(arguments.results, jobs, arguments.commit).missing
-    jobs = [job for job in jobs if job.name in missing]
-    essential = select(order.JOBS, order.ESSENTIAL)
-    schedule = Schedule(jobs, this_machine(), essential, arguments.minutes)
-    failed = []
-    if arguments.action == "run":
-        failed = run(arguments, schedule)
-    else:
-        plan(schedule)
-    for job, lack in schedule.left_out.items():
-        print(f"{job.name} is left out for want of {lack}", file=sys.stderr)
-    for job in failed:
-        print(
-            f"{job.name} failed: see {arguments.results / job.name}.log",
-            file=sys.stderr,
-        )
-    return 1 if failed or schedule.left_out else 0
+def main() -> None:
+    options = parse()
+    if options.action == "list":
+        for job in select(options.names):
+            print(f"{job}: {JOBS[job].jobs[job]}")
+    elif options.action == "show":
+        for table in TABLES:
+            if (options.results / f"{table.name}.csv").exists():
+                print(*table.markdown(options.results), "", sep="\n")
+    elif not measure(options):
+        sys.exit(1)
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(act(parse()))
-    except ValueError as error:
-        sys.exit(str(error))
-    except KeyboardInterrupt:
-        sys.exit("stopped; the same command continues from here")
+    main()

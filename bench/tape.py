@@ -94,6 +94,9 @@ def main() -> None:
     parser.add_argument(
         "--kill", action="store_true", help="kill each other clerk in turn, for 3 s"
     )
+    parser.add_argument(
+        "--json", type=Path, help="also write the worst figures of any node here"
+    )
     options = parser.parse_args()
     if options.kill and options.loopback:
         parser.error("--kill needs the lab")
@@ -206,6 +209,7 @@ def measure(
     lines = [
         f"{'':14} orders  p50 ms  p99 ms  most  late %  KB/s in, out  cores: {', '.join(THREADS)}"
     ]
+    worst: dict[str, float] = {}
     for node, (times, late), first, last in zip(
         watched, readings.get(60), before, after, strict=True
     ):
@@ -213,13 +217,18 @@ def measure(
         p50, p99, most = (
             times[int(share * (len(times) - 1))] for share in (0.5, 0.99, 1)
         )
+        figures = {"p50_ms": p50, "p99_ms": p99, "most_ms": most}
+        figures["late_percent"] = 100 * late / len(times)
+        worst = {key: max(it, worst.get(key, 0)) for key, it in figures.items()}
         rates = [(last[key] - first[key]) / seconds for key in ("in", "out", *THREADS)]
         lines.append(
-            f"{node['city']:13} {len(times):7} {p50:7.0f} {p99:7.0f} {most:5.0f} {100 * late / len(times):7.3f}"
+            f"{node['city']:13} {len(times):7} {p50:7.0f} {p99:7.0f} {most:5.0f} {figures['late_percent']:7.3f}"
             f"  {rates[0] / 1e3:7.1f} {rates[1] / 1e3:6.1f}  "
             + " ".join(f"{rate / 1e9:.3f}" for rate in rates[2:])
             + ("" if last["clerk?"] else "  no clerk")
         )
+    if options.json:
+        options.json.write_text(json.dumps(worst))
     pooled = sorted(it for times, _ in readings.get() for it in times)
     p50, p99 = (pooled[len(pooled) * share // 100] for share in (50, 99))
     lines.append(f"{'all':13} {len(pooled):7} {p50:7.0f} {p99:7.0f} {pooled[-1]:5.0f}")

@@ -1,6 +1,6 @@
 # The figures of 0.3.0, and what they miss
 
-The code froze at 0084476, and that release's figures are all of that commit. `bench/figures.py write --commit 0084476` writes the page from `bench/results.tar.xz`.
+The code froze at 0084476, and that release's figures are all of that commit. `bench/figures.py write --commit 0084476` writes the page from `bench/results.tar.xz`, both as of 891fc32b.
 The set ran on one machine in 45 minutes. Six of its 161 jobs were left out for want of time, the 128 daemons and the hostile members, and the open venues on real routers ended after 10.
 
 ## What changed, and what is still missed

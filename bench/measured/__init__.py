@@ -1,1 +1,1 @@
-"""The jobs behind the figures in the docs, and the tables made from their results."""
+"""The figures of docs/figures.md: the commands that measure them, and their results."""

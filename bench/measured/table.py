@@ -1,105 +1,70 @@
-"""Tables of figures: each cell says which jobs it reads, which field, and its target."""
+"""Commands that measure the same figures, and the CSV file that has a row for each of their runs."""
 
+import csv
+import json
 import math
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
-from .job import Json, Results
-
-NOT_MEASURED = "not run"
-
-Field = str | Callable[[Json], float | None]
-"""Keys joined by dots, or a function of a job's output. Null means never, or infinitely late."""
-
-Unit = Callable[[float], str]
+Json = dict[str, Any]
+KEYS = ("commit", "job", "seed", "exit")
 
 
-def digits(value: float) -> str:
-    """Three that count, without an exponent."""
-    return f"{value:,.0f}" if abs(value) >= 100 else f"{float(f'{value:.3g}'):f}".rstrip("0").rstrip(".")
-
-
-def span(micros: float) -> str:
-    if abs(micros) < 1000:
-        return f"{round(micros)} us"
-    return f"{digits(micros / 1000)} ms" if abs(micros) < 1e6 else f"{digits(micros / 1e6)} s"
-
-
-def whole(value: float) -> str:
-    return f"{round(value):,}"
-
-
-def seconds(value: float) -> str:
-    return f"{digits(value)} s"
-
-
-def percent(share: float) -> str:
-    return f"{digits(share * 100)}%"
-
-
-def read(output: Json, field: Field) -> float:
-    value: Any
-    if callable(field):
-        value = field(output)
-    else:
-        value = output
-        for key in field.split("."):
-            value = value[int(key) if isinstance(value, list) else key]
-    return math.inf if value is None else float(value)
-
-
-@dataclass(frozen=True)
-class Cell:
-    """The worst of the jobs that `pattern` names, in bold if that misses its target."""
-
-    pattern: str
-    field: Field
-    unit: Unit = span
-    most: float = math.inf
-    least: float | None = None
-    """Given where more is better."""
-    void: Callable[[Json], str | None] = lambda _: None
-    """Why a run has no such figure, if it has none."""
-
-    counts: Callable[[Json], bool] = lambda _: True
-    endless: str = "never"
-
-    def show(self, results: Results) -> str:
-        outputs = results.outputs(self.pattern)
-        if results.has_failed(self.pattern):
-            return "**crashed**"
-        if not outputs:
-            return NOT_MEASURED
-        for output in outputs:
-            if reason := self.void(output):
-                return f"**{reason}**"
-        values = [read(output, self.field) for output in outputs]
-        worst = (max if self.least is None else min)(values)
-        text = self.endless if worst == math.inf else self.unit(worst)
-        misses = worst > self.most if self.least is None else worst < self.least
-        planned = results.planned(self.pattern)
-        partial = f"[{len(outputs)}]" if len(outputs) < planned else ""
-        caveat = "" if all(map(self.counts, outputs)) else "†"
-        return (f"**{text}**" if misses else text) + caveat + partial
-
-
-Row = Sequence[str | Cell]
+def whole_report(text: str) -> dict[str, Json]:
+    return {"": json.loads(text)}
 
 
 @dataclass(frozen=True)
 class Table:
-    title: str
-    jobs: str
-    """The pattern that names all its jobs."""
-    method: str
-    header: Sequence[str]
-    rows: Sequence[Row] | Callable[[Results], Sequence[Row]]
-    """A function, where the product's own catalogue decides them."""
+    name: str
+    jobs: dict[str, str]
+    """Each is a command for bash, in a built checkout. It is given `$seed`, and an empty directory `$out`."""
+    output: str
+    """The file that each job leaves in `$out`."""
+    columns: dict[str, str]
+    """Each figure's place in the output, as keys joined by dots."""
+    parts: Callable[[str], dict[str, Json]] = whole_report
+    """Splits an output that makes several rows. Each key is added to the job's name."""
 
-    def body(self, results: Results) -> str:
-        def line(cells: Row) -> str:
-            return "| " + " | ".join(it if isinstance(it, str) else it.show(results) for it in cells) + " |"
+    def rows(self, job: str, out: Path) -> dict[str, list[str]]:
+        """A run that left no output still has a row, so that it cannot be overlooked."""
+        try:
+            parts = self.parts((out / self.output).read_text())
+        except (OSError, ValueError):
+            parts = {}
+        return {
+            job + suffix: [figure(part, place) for place in self.columns.values()]
+            for suffix, part in (parts or {"": {}}).items()
+        }
 
-        rows = self.rows(results) if callable(self.rows) else self.rows
-        return "\n".join([line(self.header), "|---" * len(self.header) + "|", *map(line, rows)])
+    def append(self, folder: Path, row: list[str]) -> None:
+        with (folder / f"{self.name}.csv").open("a", newline="") as file:
+            header = [] if file.tell() else [[*KEYS, *self.columns]]
+            csv.writer(file, lineterminator="\n").writerows([*header, row])
+
+    def markdown(self, folder: Path) -> Iterator[str]:
+        """Each cell has the figure of every run."""
+        runs = defaultdict(list)
+        with (folder / f"{self.name}.csv").open(newline="") as file:
+            for row in csv.DictReader(file):
+                runs[row["job"], row["commit"]].append(row)
+        columns = ["seed", "exit", *self.columns]
+        yield f"| {self.name} | commit | {' | '.join(columns)} |"
+        yield "|---" * (len(columns) + 2) + "|"
+        for names, rows in sorted(runs.items()):
+            cells = [", ".join(row[column] or "-" for row in rows) for column in columns]
+            yield f"| {' | '.join([*names, *cells])} |"
+
+
+def figure(output: Json, place: str) -> str:
+    """Empty if the output has no such figure. A report's null means never, or infinitely late."""
+    value: Any = output
+    for key in place.split("."):
+        if value is None or key not in value:
+            return ""
+        value = value[key]
+    value = math.inf if value is None else value
+    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"

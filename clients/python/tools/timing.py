@@ -47,13 +47,13 @@ Process = subprocess.Popen[str]
 Row = dict[str, Any]
 
 
-def write_orders(file: Path, rate: int, seconds: float) -> None:
-    """Random arrivals; most orders have 100 to 250 bytes, and one in a thousand has 4,096."""
+def write_orders(file: Path, rate: int, seconds: float, fixed_size: int | None) -> None:
+    """Random arrivals. With no fixed size, most have 100 to 250 bytes, and one in a thousand has 4,096."""
     draw, at_s = random.Random(), 0.0
     with file.open("w") as out:
         for number in range(round(rate * seconds)):
             at_s += draw.expovariate(rate)
-            size = 4096 if draw.random() < 0.001 else draw.randint(100, 250)
+            size = fixed_size or (4096 if draw.random() < 0.001 else draw.randint(100, 250))
             order = f"{number} {draw.randbytes(size // 2).hex()}"[: size - 8]
             out.write(f"{round(at_s * 1e6)} {crc32(order.encode()):08x}{order}\n")
 
@@ -145,7 +145,7 @@ def time_nodes(interface: str, through: str, subscribers: int, file: Path, order
 
 def time_rate(rate: int, options: argparse.Namespace, file: Path) -> Iterator[Row]:
     seconds = options.idle_seconds if rate <= IDLE_RATE else options.seconds
-    write_orders(file, rate, seconds)
+    write_orders(file, rate, seconds, options.bytes)
     kinds = {name: INTERFACES[name][1] for name in options.interfaces}
     timers = {f"forwarder-{kind}": partial(time_forwarder, kind) for kind in kinds.values()}
     timers |= {name: partial(time_nodes, name, options.publish_through or name) for name in kinds}
@@ -165,6 +165,7 @@ def main() -> None:
     parser.add_argument("--subscribers", type=int, nargs="+", default=[1, 50])
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES)[:4])
     parser.add_argument("--publish-through", choices=INTERFACES, help="by default, the one being timed")
+    parser.add_argument("--bytes", type=int, help="the size of every order; by default, mostly 100 to 250")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--idle-seconds", type=float, default=100, help=f"at up to {IDLE_RATE} orders/s")
     options, faulty = parser.parse_args(), 0
