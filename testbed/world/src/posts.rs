@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_netmodel::{Change, CityId, HostId, RouterId};
 use evencast_proto::crypto::SecretKey;
-use evencast_proto::post::siting::{Site, Siting, site_name};
+use evencast_proto::post::siting::{Site, Siting, site_name, surplus};
 use evencast_proto::post::{Delegation, FleetPlan};
 use evencast_types::{NodeId, WallTime};
 use rand::Rng;
@@ -56,9 +56,14 @@ impl Venue {
         owners
     }
 
+    /// With posts or without.
+    pub fn has_lenders(&self) -> bool {
+        self.options.borrow || !self.lenders.is_empty()
+    }
+
     /// The lenders that side with the colluders.
     pub fn traitors(&self) -> Vec<NodeId> {
-        self.lenders.keys().copied().chain(self.owners()).take(self.options.traitors).collect()
+        self.lenders.iter().copied().chain(self.owners()).take(self.options.traitors).collect()
     }
 
     /// Anyone who knows the seed has this key, so it is for tests only.
@@ -77,23 +82,21 @@ impl Venue {
             expires: WallTime::NEVER,
         };
         let (owners, borrow) = (self.owners(), self.options.borrow);
-        let borrows = !owners.contains(&owner) && !self.colludes[owner.index()];
-        let (lenders, are_named) =
-            (if borrow { owners } else { self.lenders_chosen_by(owner) }, !self.named_lenders().is_empty());
+        let borrows = (borrow || !owners.contains(&owner)) && !self.colludes[owner.index()];
         let plan = FleetPlan {
             posts: own.map(delegation).collect(),
-            lends: borrow || (self.lenders.contains_key(&owner) && !are_named),
-            trusts_venue: borrows && are_named,
-            lenders: lenders.iter().filter(|_| borrows).map(|it| self.names[it.index()].clone()).collect(),
+            lends: borrow,
+            trusts_venue: borrows && !self.lenders.is_empty(),
+            lenders: owners
+                .iter()
+                .filter(|&&it| borrow && borrows && it != owner)
+                .map(|it| self.names[it.index()].clone())
+                .collect(),
             ..FleetPlan::default()
         };
-        let given = |ms: Option<f64>, usual| ms.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3));
-        let unlisted_credit = given(self.options.unlisted_credit, plan.unlisted_credit);
-        FleetPlan {
-            unlisted_credit,
-            dense_credit: given(self.options.dense_credit, plan.dense_credit),
-            ..plan
-        }
+        let given = |ms: Option<f64>| ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
+        let unlisted_credit = given(self.options.unlisted_credit).unwrap_or(plan.unlisted_credit);
+        FleetPlan { unlisted_credit, dense_credit: given(self.options.dense_credit), ..plan }
     }
 
     /// The bound that every time source gives, if the options make clocks poor.
@@ -104,7 +107,7 @@ impl Venue {
     /// How far ahead the wall clock of a post, an owner or a borrower runs. None for any other host.
     pub fn kept_clock_error_ns(&self, host: HostId) -> Option<i64> {
         let is_of_fleet = |post: &PostSeat| post.host == host || HostId::from(post.owner) == host;
-        (self.options.borrow || !self.lenders.is_empty() || self.posts.iter().any(is_of_fleet)).then(|| {
+        (self.has_lenders() || self.posts.iter().any(is_of_fleet)).then(|| {
             let mut rng = rng_for(self.seed, &format!("clock {}", host.0));
             let (radius, angle) = (1.0 - rng.random::<f64>(), std::f64::consts::TAU * rng.random::<f64>());
             if let Some(bound) = self.clock_bound() {
@@ -171,10 +174,14 @@ impl Venue {
             let sites = Site::all(members.iter().copied(), hosts.len(), |host, id| {
                 Some(timings_us[host][id.index()])
             });
-            let round = Siting::round(taken.len()).min(usize::from(self.options.posts) - taken.len());
+            let round = Siting::round(taken.len())
+                .min(usize::from(self.options.posts.max(self.options.tried_posts)) - taken.len());
             let steps = Siting::new(&sites, 0).plan(round, |site| taken.contains(&site.router));
             if steps.is_empty() {
-                return entrances;
+                let spare = surplus(&sites, self.options.posts.into(), 0);
+                let kept =
+                    entrances.into_iter().zip(0..).filter(|(_, post)| spare.iter().all(|it| it.0 != *post));
+                return kept.map(|(entrance, _)| entrance).collect();
             }
             for site in steps.iter().map(|step| &sites[step.site]) {
                 let entrance = network.site_entrance(site.members[0].into());

@@ -178,9 +178,9 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
     let soon_s = clock::now().wall.as_nanos() / 1_000_000_000 + RENEW_WITHIN_S;
     Some(if !fleet.clock.is_usable() {
         judge_clock(fleet.clock)
-    } else if !fleet.lenders.is_empty() {
+    } else if !fleet.lenders.is_empty() && fleet.posts.is_empty() {
         loans(fleet)
-    } else if plan.trusts_venue {
+    } else if plan.trusts_venue && fleet.lenders.is_empty() {
         Grade::Warning
             .seen("it trusts the venue's lenders, and the roster names none")
             .fix("ask the signers for `evencast venue lenders`")
@@ -194,6 +194,13 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         Grade::Failure
             .seen(format!("the link of the post {:?} holds a queue of {} us", post.name, post.queue_us))
             .fix("give the post a last router with no other tenant")
+    } else if let Some((post, other)) = fleet.posts.iter().find_map(|it| Some((it, it.neighbour.as_ref()?))) {
+        if post.is_set_aside { Grade::Failure } else { Grade::Warning }
+            .seen(format!(
+                "{other:?} shares the router of the post {:?}, and could queue its link",
+                post.name
+            ))
+            .fix("give the post a last router with no other tenant")
     } else if !fleet.clock.is_tight() {
         judge_clock(fleet.clock)
     } else if fleet.late_for_a_clock > 0 {
@@ -204,6 +211,8 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         Grade::Warning
             .seen(format!("the delegation of {:?} ends within 14 days", post.name))
             .fix("run `evencast posts renew`")
+    } else if !fleet.lenders.is_empty() {
+        loans(fleet)
     } else {
         Grade::Good.seen(format!("{}, all fit", counted(fleet.posts.len(), "post")))
     })

@@ -11,21 +11,19 @@ use super::look::SLIGHT;
 use super::tally::{Seats, Shortfall};
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
-use crate::listed::Listed;
-use crate::listed::credit::Evidence;
+use super::{Errand, Job};
+use crate::listed::credit::{Evidence, TOLERANCE};
 use crate::listed::places::{Key, Place};
 use crate::listed::scouts::NEWS;
-use crate::listed::walk::is_local;
-use crate::{Cause, Micros};
+use crate::listed::walk::{is_local, probe_of};
+use crate::listed::{Listed, Task};
+use crate::probe::Heard;
+use crate::{Cause, Micros, Ttl};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
-/// Watchers see a queue end in about this long.
-const SECOND_SAMPLE_AFTER: Duration = Duration::from_secs(8);
-/// At most about this share of the senders need that sample at once.
-const SECOND_SAMPLE_SPREAD: f64 = 0.3;
 
 /// What watchers have shown of one place.
 #[derive(Default)]
@@ -40,7 +38,7 @@ pub(in crate::listed) struct Finding {
     pub(super) is_seen: bool,
     sight: Sight,
     has_been_confirmed: bool,
-    /// The same, and not by its wardens alone.
+    /// Most of its watchers have once agreed on its route.
     is_counted: bool,
     pub(super) has_lapsed: bool,
     /// Few places have any.
@@ -175,12 +173,18 @@ impl Listed {
         if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
     }
 
-    /// A first sample that would lower the credit is soon followed by the second that it needs.
+    fn is_starting_at(&self, key: Key) -> bool {
+        let finding = &self.places[&key].finding;
+        !self.has_started || !finding.has_been_confirmed || finding.is_pending()
+    }
+
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let (rtt, now, place) = (rtt - self.uplink.standing_queue(), self.now, self.place(key));
+        let can_wait = self.pace.is_small() || !self.is_starting_at(key);
+        let (rtt, place) = (rtt - self.uplink.standing_queue(), self.place(key));
         let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
-        let before = faults.gateway.replace(rtt);
-        // Two samples must agree, since the queue may have ended before its watchers knew.
+        // Two samples should agree, since the queue may have ended before its watchers knew. But in a large venue the
+        // second is a minute away, and a node that is starting would say `fair` before it.
+        let before = faults.gateway.replace(rtt).or((!can_wait).then_some(rtt));
         let agreed =
             before.map(
                 |before| {
@@ -188,10 +192,30 @@ impl Listed {
                 },
             );
         faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
-        if before.is_none() && place.standing.credit.is_some_and(|credit| rtt - faults.delay + NEWS < credit)
-        {
-            let spread = self.pace.joiner_spread().mul_f64(self.rng.random_range(0.0..SECOND_SAMPLE_SPREAD));
-            self.sweeps.gateways.out_of_turn.insert((now + SECOND_SAMPLE_AFTER + spread, key));
+        let cap = rtt - faults.delay;
+        self.check_own_route(key, cap);
+    }
+
+    /// A member can end the delay just before this node's samples, to make its neighbours late. So a sample that would
+    /// lower the credit is followed by a probe that should expire at the anchor, and is void if that does.
+    fn check_own_route(&mut self, key: Key, cap: Micros) {
+        let place = &self.places[&key];
+        let Some(station) = place.anchor().map(|it| &self.stations[&it.address]) else { return };
+        let is_lower = station.floor().is_some_and(|floor| cap + Micros::NOISE < floor + place.length());
+        if let Some(depth) = station.depth.or(place.depth.map(|it| it - 1)).filter(|_| is_lower) {
+            let query = probe_of(key, place.by_echo, self.rng.random()).at(depth.max(Ttl::FIRST));
+            self.send(query, Task::Watch(Errand { site: key, job: Job::OwnRoute }));
+        }
+    }
+
+    pub(super) fn handle_own_route(&mut self, key: Key, heard: Option<Heard>) {
+        let anchor = self.places.get(&key).and_then(Place::anchor).map(|it| it.address);
+        let Some((anchor, heard)) = anchor.zip(heard.filter(Heard::expired)) else { return };
+        let reach = heard.rtt + TOLERANCE - self.uplink.queue(self.now) - self.census.widest(heard.rtt);
+        let is_as_far = heard.from == anchor || self.stations[&anchor].floor().is_some_and(|it| it <= reach);
+        if let Some(faults) = self.place(key).finding.faults.as_mut().filter(|_| is_as_far) {
+            (faults.gateway, faults.sounded) = (None, None);
+            self.review_place(key);
         }
     }
 
@@ -247,7 +271,8 @@ impl Listed {
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
         let is_counted = place.finding.is_counted || told.is_some();
-        let first = || tally.shortfall_by_a_third(&members).filter(|_| !is_counted);
+        let is_first = !is_counted && (place.finding.wardens != 0 || !place.finding.has_been_confirmed);
+        let first = || tally.shortfall_by_a_third(&members).filter(|_| is_first);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
         self.place(key).finding.is_counted = is_counted;
         members.into_iter().for_each(|id| self.count_accusers(id));
@@ -272,7 +297,6 @@ impl Listed {
         set(&mut place.finding);
         let is_confirmed = place.finding.is_confirmed();
         place.finding.has_been_confirmed |= is_confirmed;
-        place.finding.is_counted |= place.finding.sight == Sight::Seen;
         if is_confirmed == was_confirmed {
             return;
         }
@@ -326,9 +350,7 @@ impl Listed {
             self.hasten_gateway(key, self.pace.urgent_spread());
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
-        let place = &self.places[&key];
-        let is_starting = !self.has_started || !place.finding.is_counted;
-        let first = place.gateway.get().filter(|_| has_grown && is_starting);
+        let first = self.places[&key].gateway.get().filter(|_| has_grown && self.is_starting_at(key));
         first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
         told.into_iter().for_each(|it| {

@@ -1,5 +1,6 @@
 //! The owner's side of posts: its channels to them, and every batch's way there.
 
+mod density;
 mod detours;
 mod feeding;
 mod grants;
@@ -44,6 +45,8 @@ const BUSY_TICK: Duration = Duration::from_millis(1);
 const LENT_SHARE: f64 = 0.6;
 /// Probes a second at one router, shared by all the venue's fleets for as long as they place their peers.
 const NEW_FLEETS_POOL: f64 = 8.0;
+/// A post that is back has taken its peers again by then.
+const RECOVERY: Duration = Duration::from_secs(30);
 /// A peer's word that its copies do not come is about an earlier server, until this long after a change.
 const UNSERVED_GRACE: Duration = Duration::from_millis(600);
 
@@ -75,12 +78,13 @@ pub struct FleetPlan {
     /// it can win with a router of its own.
     pub unlisted_credit: Duration,
     /// The most that a fleet with a host near most peers credits anyone, beyond a short length that the venue
-    /// vouches for. No lie, false fact or seat wins more than the two together.
-    pub dense_credit: Duration,
+    /// vouches for. No lie, false fact or seat wins more than the two together. With none, a leg between two listed
+    /// sites is credited only the lengths that the roster has for its two ends.
+    pub dense_credit: Option<Duration>,
     pub fallback: Fallback,
     /// Any member may borrow these posts, and this node's own host.
     pub lends: bool,
-    /// The members among whose posts this node splits its keys. Most of them together could read early.
+    /// The members among whose posts this node splits its keys. Half of them together could read early.
     pub lenders: Vec<String>,
     /// In place of those, it takes whichever lenders the roster names.
     pub trusts_venue: bool,
@@ -91,7 +95,7 @@ impl Default for FleetPlan {
         Self {
             posts: Vec::new(),
             unlisted_credit: Duration::from_millis(2),
-            dense_credit: Duration::from_micros(1500),
+            dense_credit: None,
             fallback: Fallback::Late,
             lends: false,
             lenders: Vec::new(),
@@ -118,6 +122,8 @@ pub(crate) struct Fleet<S: Suite> {
     is_searching: bool,
     /// More than a few have yet to be timed in full by their nearest.
     is_sounding: bool,
+    /// Those with no host near them.
+    far_peers: usize,
     is_dense: bool,
     /// Timings or the roster have shown it to be, at some time.
     was_dense: bool,
@@ -125,14 +131,17 @@ pub(crate) struct Fleet<S: Suite> {
     pub serves_most: bool,
     /// A host is out, or makes its peers late by its clock, a queue or its own slowness.
     has_fault: bool,
+    /// Some host has lately not done its part.
+    pub is_ailing: bool,
+    ails_until: Instant,
     probes_per_s: f64,
     /// The other members that have told this node of a fleet.
     pub other_fleets: usize,
     /// The deepest queue in the owner's own uplink since its last long calm, and how much of it comes and goes.
     pub own_queue: Duration,
     pub own_swing: Duration,
-    /// There is such a queue, and no post has taken over some of the owner's own peers.
-    pub leaves_peers: bool,
+    /// While there is such a queue, how many of the owner's own peers no post has taken over.
+    pub left_peers: usize,
     geometry: Geometry,
     /// For hails and loans. It changes only to shut out a post or the borrowers, since each must then learn it anew.
     fleet_key: [u8; 32],
@@ -163,11 +172,14 @@ impl<S: Suite> Fleet<S> {
             was_dense: false,
             serves_most: false,
             has_fault: false,
+            is_ailing: false,
+            ails_until: Instant::ZERO,
             probes_per_s: 0.0,
             other_fleets: 0,
             own_queue: Duration::ZERO,
             own_swing: Duration::ZERO,
-            leaves_peers: false,
+            left_peers: 0,
+            far_peers: 0,
             geometry: Geometry::default(),
             fleet_key: [0; 32],
             beats: 0,
@@ -390,8 +402,12 @@ impl<S: Suite> Fleet<S> {
             self.stir_all(now.mono, context);
         }
         self.has_fault = self.finds_fault(now.mono);
-        self.leaves_peers = !self.own_queue.is_zero()
-            && context.roster.ids().iter().any(|&peer| context.most_credit(peer).is_some());
+        let own_peers = context.roster.ids().iter().filter(|&&peer| context.most_credit(peer).is_some());
+        self.left_peers = if self.own_queue.is_zero() { 0 } else { own_peers.count() };
+        if self.finds_ailment() {
+            self.ails_until = now.mono + RECOVERY;
+        }
+        self.is_ailing = now.mono < self.ails_until;
         self.go_on_with_lap(now.mono, context);
     }
 
