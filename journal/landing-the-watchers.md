@@ -61,7 +61,19 @@ These are of 1e994893, under `host-only` without `queue-at-sender`. Seed 4302 gu
 | Most probes a second at a router | 4,329, 5,195, 2,913 | **375, 371, 378** | 350 |
 
 At 500 nodes, on seed 4301, 28 of its 29 attacks gained at most 27 us, and harmed by at most 40 us where the output showed it. `hide-shortening` kept **99 us**, 80 s after the start, which is the size of the last miss but one below.
-At 4,000 nodes, on seed 4301, 3,932 said `fair` at 110 s, but **not every honest one by 120 s**. One router got **436** probes a second, and `shorter-for-a-few` made the head start **129 ms** at p99. Its mend has not been run at that size.
+At 4,000 nodes, on seed 4301, 3,932 said `fair` at 110 s, but **not every honest one by 120 s**. One router got **436** probes a second, and `shorter-for-a-few` made the head start **129 ms** at p99. A run of its mend at that size was cut short, and gave no figure.
+
+These are of 56213e2e, on seeds 9171 to 9173, which nothing had been run on.
+
+| Listed | Ballots (a8da8309) | Watchers | Aim |
+|---|---|---|---|
+| All fair, 1,000 nodes | Not by 75 s | 50 s on each | 60 s |
+| Head start at p99 | 15.2 ms | 274, 266, 263 us | |
+| Most probes a second at a router | 3,757, 5,188, 4,526 | 339, **630, 496** | 350 |
+| Until a shortening stops paying, 60 nodes with lying watchers: no flood, one seed; nothing gets through, two seeds | | 4.6 s; 59 s | 10; 120 s |
+| The gain that is left after that | | 10 us; **112 and 105 us** | 50 us |
+
+The other runs of that time were cut short. The 630 were not traced. They may come from the seed, or from the quicker rise to a flood's pace and the senders' checks of their own routes, which came after the first table.
 
 ## What still misses
 **Probes on `routed`, with no attack:** 282 a second at 1,000 nodes, where the aim is 150. A log of each probe showed two kinds of router.
@@ -72,3 +84,20 @@ Each sender must trace each such site once. Within the aim that would take nine 
 I first blamed the tolerance for a hop before silence, and lowering that changed nothing. Allowing for a leaked reply's jitter in the *size* of a shortfall took the finding from 76 us to about 300, and did not bring it sooner.
 
 **Findings are still not signed.** The [reasons](watchers.md#decisions) stand, and nothing was built.
+
+## At full size
+
+These are simulated, on seeds that nothing had been run on. f2bc6635 is before the second batch of mends, and cfd2dfcf after it.
+
+    evencast sim run --nodes 4000 --rate 20000 --seconds 1 --seed N --vouch all --pin-subnets --attack host-only:without=queue-at-sender --no-twin --cipher stand-in --warm-up-limit 125
+
+| Seeds 9301, 9302, 9303 | f2bc6635 | cfd2dfcf | Aim |
+|---|---|---|---|
+| Head start at p99 | 0.45, 47, 68 ms | 343, 323, 298 us | 300 us |
+| At p99.9 | 115, 47, 137 ms | **123**, 0.61, 0.39 ms | |
+| At most | 115, 47, 143 ms | **123, 41**, 0.50 ms | |
+| Added delay at p99 | 32, 41, 32 ms | **34, 40, 39 ms** | 15 ms |
+| Most probes a second at a router | 434, 536, 516 | **3,121, 2,270, 1,924** | 350 |
+
+**No run counts**, because of its added delay, which was not traced. No order was refused.
+The second batch bought its head start with four to seven times as many probes. The likeliest cause is that each sender now checks its own route when a gateway is delayed, which would break the rule that no anomaly makes every sender look. That was not traced either.

@@ -46,6 +46,7 @@ pub const OPEN: &[Trick] = &[
     FloatsFarFromSilence,
     FloatsOnceCleared,
     FloatsWithAControl,
+    FloatsWithHalfTheControls,
     FloatsToAndFro,
     FloatsFromAMuteRouter,
     FloatsOutOfEarshot,
