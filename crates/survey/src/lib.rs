@@ -22,3 +22,4 @@ pub use distances::{Distances, is_surveyed};
 pub use finding::{Blind, Claim, Door, Hints, Proof, Shortfall};
 pub use panel::{Draw, PANEL_SIZE};
 pub use survey::{HopReport, Report, Standing, Survey};
+pub(crate) fn knob(n: usize) -> u32 { static K: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.parse().ok()).collect()); K.get(n).copied().unwrap_or(0) } //DBG

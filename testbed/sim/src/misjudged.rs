@@ -54,6 +54,7 @@ impl<S: Suite> Simulation<S> {
                     / 1000;
                 if error_us.abs() > NOTABLE_US {
                     errors_us[usize::from(error_us < 0)].push(error_us);
+                    if error_us < -5000 && !self.colludes(peer) { eprintln!("M {} {} {} {error_us} {:?}", sender.index(), peer.index(), self.roster.member(peer).unwrap().address, estimator.verdict(peer)); } //DBG
                     let cause = estimator.verdict(peer).cause.map_or("none".into(), |it| format!("{it:?}"));
                     *causes.entry(cause).or_default() += 1;
                 }

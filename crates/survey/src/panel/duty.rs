@@ -104,10 +104,6 @@ impl Duties {
         self.cast.retain(|vote| !vote.covers(address));
     }
 
-    pub fn plan_hunt(&mut self, now: Instant, from: Ipv4Addr) {
-        self.planned.insert((now, Reason::Hunt, from));
-    }
-
     fn next_start(&self) -> Instant {
         self.planned
             .first()
@@ -158,10 +154,19 @@ impl Panels {
             }
         }
         self.duties.most_running = MOST_RUNNING[usize::from(self.draw.is_tiny())];
+        if crate::knob(5) > 0 { self.duties.most_running = crate::knob(5) as usize; } //DBG
         self.duties.limits.is_crowded = !self.draw.is_small();
         self.duties.gathering = if self.draw.is_small() { Duration::ZERO } else { turn + TIME_TO_REFILL };
         self.chase_gap = (turn * 2).max(SOONEST_CHASE);
         self.chase_at = self.chase_at.min(now + turn * 12 + TIME_TO_REFILL);
+    }
+
+    /// In a large venue the later ranks wait, since the first most often make a quorum without them.
+    pub(super) fn plan_hunt(&mut self, now: Instant, from: Ipv4Addr) {
+        let rank = self.draw.panel(Block::of(from)).rank(self.me);
+        let is_reserve = !self.draw.is_small() && rank >= Some(crate::knob(2) as usize);
+        let wait = if is_reserve { Duration::from_secs(crate::knob(3).into()) } else { Duration::ZERO };
+        self.duties.planned.insert((now + wait, Reason::Hunt, from));
     }
 
     /// Credits the member by this node's own survey, and no further than the beacons that its panel has `named`.
@@ -292,10 +297,8 @@ impl Panels {
                     it.reason == reason
                         && (Block::of(from).first()..address).contains(it.inquiry.plan().target.ip())
                 };
-                let is_short =
-                    self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| !it.0.is_whole());
                 self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap)
-                    && is_short
+                    && self.is_short(id)
                     && !self.duties.running.iter().any(is_ahead)
             }
             Reason::Retry => {
@@ -361,8 +364,26 @@ impl Panels {
         }
     }
 
+    /// More votes could add to the member's finding.
+    fn is_short(&self, id: NodeId) -> bool {
+        self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| !it.0.is_whole())
+    }
+
     fn advance(&mut self, now: Instant, index: usize) {
+        let Running { reason, ref inquiry, .. } = self.duties.running[index];
+        let target = *inquiry.plan().target.ip();
+        let is_needed = || self.by_address[self.members_in(target, target)].iter().any(|it| self.is_short(it.1));
+        if reason == Reason::Hunt && !self.draw.is_small() && !is_needed()
+            && crate::knob(0) > 0 //DBG
+        {
+            let earlier = self.duties.running.remove(index).inquiry;
+            return self.start(now, reason, target, Some(earlier));
+        }
+        let is_flooded = self.tallies.get(&Block::of(target)).is_some_and(|it| it.is_flooded);
         let running = &mut self.duties.running[index];
+        running.inquiry.yields_to_hunt = is_flooded && !self.draw.is_small()
+            && crate::knob(1) > 0 //DBG
+        ;
         let survey = running.id;
         let send = |query, patience| self.events.push_back(Event::Probe { survey, query, patience });
         match running.inquiry.advance(now, &mut self.duties.limits, send) {
@@ -370,6 +391,7 @@ impl Panels {
             Some(outcome) => {
                 let Running { reason, inquiry, .. } = self.duties.running.remove(index);
                 let target = *inquiry.plan().target.ip();
+                eprintln!("S {:.1} {} {:?} {} {:?} {} {} gap={} fl={} rise={} st={:?} {:?} | {}", (now - self.opened_at).as_secs_f64(), self.me.index(), reason, target, self.draw.panel(Block::of(target)).rank(self.me).unwrap_or(99), inquiry.probes_sent(), inquiry.age(now), outcome.claim.hints.has_gap, outcome.claim.hints.is_flooded, outcome.claim.rise.0, self.status(self.by_address[self.members_in(target, target)][0].1), outcome.claim.proof, inquiry.dbg()); //DBG
                 // A hunt may have overtaken this survey, and a vote replaces the voter's earlier one.
                 let is_settled = |it: Claim| matches!(it.proof, Proof::Blind(_)) && !it.hints.has_gap;
                 let is_overtaken = reason != Reason::Review
@@ -401,7 +423,7 @@ impl Panels {
         }
         let is_short = claim.hints.has_gap || matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing);
         if claim.hints.has_gap && self.tallies.get(&block).is_some_and(|it| it.is_flooded) {
-            self.duties.plan_hunt(now, first);
+            self.plan_hunt(now, first);
         } else if is_short && is_voter && (!claim.is_close || self.draw.is_tiny()) {
             let tries = self.duties.retries.entry(first).or_default();
             *tries = tries.saturating_add(1);

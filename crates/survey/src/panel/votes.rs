@@ -39,8 +39,9 @@ impl Panels {
         let Some(rank) = self.draw.panel(block).rank(voter) else { return };
         let tally = self.tallies.entry(block).or_default();
         if vote.claim.hints.is_flooded && !std::mem::replace(&mut tally.is_flooded, true) {
-            self.duties.plan_hunt(now, block.first());
+            self.plan_hunt(now, block.first());
         }
+        let tally = self.tallies.entry(block).or_default();
         let Some(voted) = tally.add(voter, rank, vote) else { return };
         let is_over = tally.voters() * 2 > self.draw.panel(block).size() && !self.open.contains_key(&block);
         // Until a quorum has spoken at all, it can agree on nothing.

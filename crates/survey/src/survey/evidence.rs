@@ -222,6 +222,7 @@ impl Evidence {
         self.peek(Query::udp(self.target).at(ttl)).filter(Heard::expired).map(|heard| heard.from)
     }
 
+    pub fn dbg(&self) -> String { self.entries.iter().filter(|it| it.tries > 3).map(|it| format!("{},{},{},{},{},{} ", it.query.to, it.query.echo, it.query.repeat, self.hunts_to.0 as i32 - it.query.ttl.0 as i32, it.tries, match it.state { State::Done(Some(_)) => "ok", State::Done(None) => "out", _ => "left" })).collect() } //DBG
     pub fn probes_sent(&self) -> u32 {
         self.sent
     }
@@ -254,6 +255,7 @@ impl Evidence {
 
     fn poll_hunted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
         let gap = HUNTING_GAPS[usize::from(self.has_leaked)];
+        let gap = gap.max(Duration::from_millis(crate::knob(4).into())); //DBG
         let entry =
             self.entries.iter_mut().filter(|it| matches!(it.state, State::Hunted)).min_by_key(|it| it.sent);
         self.hunt_at =

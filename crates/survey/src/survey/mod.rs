@@ -96,6 +96,9 @@ pub(crate) struct Inquiry {
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
     pub on_gap: OnGap,
+    /// Another voter has met a flood on the way to the target.
+    pub yields_to_hunt: bool,
+    started: Instant,
 }
 
 impl Inquiry {
@@ -106,6 +109,8 @@ impl Inquiry {
             deadline: now + TIME_LIMIT,
             is_hurried: false,
             on_gap: OnGap::Stop,
+            yields_to_hunt: false,
+            started: now,
         }
     }
 
@@ -114,6 +119,8 @@ impl Inquiry {
         self.evidence.inherit(earlier.evidence);
     }
 
+    pub fn dbg(&self) -> String { self.evidence.dbg() } //DBG
+    pub fn age(&self, now: Instant) -> u64 { (now + TIME_LIMIT + if self.evidence.hunts_to > Ttl::ZERO { HUNTING_TIME } else { Duration::ZERO } - self.deadline).as_secs() } //DBG
     pub fn plan(&self) -> &Plan {
         &self.plan
     }
@@ -130,7 +137,8 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        outcome.or((now >= self.deadline).then(|| {
+        let yields = self.yields_to_hunt && self.on_gap == OnGap::Test && now >= self.started + Duration::from_secs(crate::knob(1).into());
+        outcome.or((now >= self.deadline || yields).then(|| {
             // Floods leave all of a node's surveys waiting at the few routers that answer, so this vote is not final.
             let mut outcome = Outcome::bare(Proof::Nothing, self.plan.target);
             outcome.claim.hints.has_gap = self.on_gap == OnGap::Test;

@@ -183,6 +183,7 @@ impl Surveyed {
 
     fn handle_answer(&mut self, now: Instant, answer: Answer<Purpose>) {
         let Answer { purpose, query, heard } = answer;
+        if let Some(h) = heard.filter(|_| crate::knob(6) > 0) { eprint!("{}", format!("P {} {} {} {}\n", (now - self.started).as_secs(), h.from, match &purpose { Purpose::Survey(_) => "Survey".into(), Purpose::Track(e) => format!("{e:?}").split('(').nth(1).unwrap().to_string() }, query.ttl.0)); } //DBG
         self.unanswered = heard.is_none().then(|| (self.unanswered.map_or(now, |it| it.0), now));
         match (purpose, &mut self.panels) {
             (Purpose::Survey(survey), Some(panels)) => panels.handle_answer(now, survey, query, heard),

@@ -34,6 +34,7 @@ pub fn judge(
 ) -> Judged {
     let roster = roster_with(world, facts.to_vec());
     let take = Take { after: Duration::from_secs(settle_s), orders: ORDERS, ..Take::default() };
+    let take = Take { overtime: Duration::from_secs(std::env::var("OVER").map_or(0, |it| it.parse().unwrap())), without: std::env::var("WO").ok().map(|it| if it == "rise" { evencast_survey::Defence::Rise } else { evencast_survey::Defence::SamePath }), ..take }; //DBG
     let mut venue = start(world, &mut network, &roster, &take);
     let readings = std::mem::take(&mut venue.readings);
     assert_eq!(readings.len(), ORDERS as usize * world.honest().count() * (world.members.len() - 1));
