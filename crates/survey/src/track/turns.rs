@@ -379,7 +379,10 @@ impl Tracker {
                         .into_iter()
                         .for_each(|query| self.send(query, Task::Watch(id)));
                 }
-                if need == Need::Routine && turn % 2 == 1 && self.is_small() {
+                // Bursts that have passed for a branch also leave the anchor to be sounded, which takes all its turns.
+                let has_time = need == Need::Routine || !self.is_sounded(&self.anchors[&id]);
+                // Two turns in four, since an anchor that alternates with a trace may have only the even ones.
+                if has_time && turn % 4 < 2 && self.is_small() {
                     self.time_a_branch_again(id);
                 }
             }

@@ -101,8 +101,9 @@ fn a_credit_is_right_soon_after_bursts_that_have_passed_for_branches() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 25.3")]
 fn no_peer_is_early_soon_after_bursts() {
-    let credits = credits_after_bursts(Some(GATEWAY), 1311, true).map(Option::unwrap);
-    assert_eq!(credits, [60; 3], "open bug 25.3");
+    // The first leaves its anchor to be sounded, and the second gives it only the even turns.
+    for (blind, seed) in [(GATEWAY, 1311), (BROADCAST, 979)] {
+        assert_eq!(credits_after_bursts(Some(blind), seed, true), [Some(60); 3], "seed {seed}");
+    }
 }
