@@ -225,8 +225,11 @@ impl Listed {
         let is_in_lot = |id| {
             place_of(id).map_or_else(|| home.as_ref().is_some_and(|it| it.members.contains(&id)), is_its)
         };
-        page.words
-            .retain(|&(id, word)| (page.first..=page.last).contains(&id) && is_in_lot(id) && is_sound(word));
+        if !lot.tally.is_repeat(seat, &page) {
+            page.words.retain(|&(id, word)| {
+                (page.first..=page.last).contains(&id) && is_in_lot(id) && is_sound(word)
+            });
+        }
         let changed = lot.tally.file(seat, &page);
         home.into_iter().for_each(|home| home.delay = lot.tally.delay(&home.members));
         let mut places = changed

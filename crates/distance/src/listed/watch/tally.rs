@@ -1,9 +1,9 @@
 //! Counts what a lot's watchers say. Every figure is the one that most of them bear out, so a minority moves none
 //! past what some honest watcher has measured.
 
-use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -39,12 +39,20 @@ pub(super) struct Tally {
     heard: Seats,
     heard_lately: Seats,
     has_called_roll: bool,
-    words: BTreeMap<NodeId, Vec<(u8, Word)>>,
+    /// In order of member, and then as they came.
+    words: Vec<Said>,
+}
+
+/// A word about a member, and who says it.
+struct Said {
+    about: NodeId,
+    word: Word,
+    seats: Seats,
 }
 
 impl Tally {
     pub fn new(watchers: Vec<NodeId>) -> Self {
-        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: BTreeMap::new() }
+        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new() }
     }
 
     /// Keeps what those who stay have said of the members that `stay`.
@@ -56,11 +64,19 @@ impl Tally {
             kept.filter_map(|it| *it.0).fold(0, |all, seat| all | 1 << seat)
         };
         (self.heard, self.heard_lately) = (keep(self.heard), keep(self.heard_lately));
-        for words in self.words.values_mut() {
-            *words =
-                words.iter().filter_map(|&(seat, word)| Some((moved[usize::from(seat)]?, word))).collect();
-        }
-        self.words.retain(|&id, words| stays(id) && !words.is_empty());
+        self.words.iter_mut().for_each(|it| it.seats = keep(it.seats));
+        self.words.retain(|it| stays(it.about) && it.seats != 0);
+    }
+
+    /// Where the words about these members lie.
+    fn span(&self, first: NodeId, last: NodeId) -> Range<usize> {
+        self.words.partition_point(|it| it.about < first)..self.words.partition_point(|it| it.about <= last)
+    }
+
+    fn about(&self, id: NodeId) -> impl Iterator<Item = &Said> {
+        self.words[self.words.partition_point(|it| it.about < id)..]
+            .iter()
+            .take_while(move |it| it.about == id)
     }
 
     pub fn seat_of(&self, id: NodeId) -> Option<u8> {
@@ -82,39 +98,76 @@ impl Tally {
         let (before, own) = ((self.heard, self.quorum()), self.seat_of(me).map_or(0, |seat| 1 << seat));
         (self.heard, self.has_called_roll) =
             (self.heard & (std::mem::take(&mut self.heard_lately) | own), true);
-        self.words.values_mut().for_each(|words| words.retain(|it| self.heard & 1 << it.0 != 0));
+        self.words.iter_mut().for_each(|it| it.seats &= self.heard);
+        self.words.retain(|it| it.seats != 0);
         before != (self.heard, self.quorum())
+    }
+
+    /// Whether the watcher has said just this before, as it has in most pages.
+    pub fn is_repeat(&self, seat: u8, page: &Page) -> bool {
+        let known =
+            self.words[self.span(page.first, page.last)].iter().filter(|it| it.seats & 1 << seat != 0);
+        known.map(|it| (it.about, it.word)).eq(page.words.iter().copied())
     }
 
     /// Takes in a page whose words are all about the lot's members. Returns those whose counts may have changed, or
     /// `None` if anyone's may.
     pub fn file(&mut self, seat: u8, page: &Page) -> Option<Vec<NodeId>> {
-        let mut old = Vec::new();
-        for (&id, words) in self.words.range_mut(page.first..=page.last) {
-            old.extend(words.extract_if(.., |it| it.0 == seat).map(|it| (id, it.1)));
-        }
-        for &(id, word) in &page.words {
-            let words = self.words.entry(id).or_default();
-            if !words.iter().any(|it| it.0 == seat && discriminant(&it.1) == discriminant(&word)) {
-                words.push((seat, word));
-            }
-        }
-        let is_same = old == page.words;
-        let gone = old.iter().filter(|it| !page.words.contains(it));
-        let changed = gone.chain(page.words.iter().filter(|it| !old.contains(it))).map(|it| it.0);
-        let changed = if is_same { Vec::new() } else { changed.collect() };
+        let has_split = || page.words.iter().any(|it| matches!(it.1, Word::Split(_)));
+        let changed =
+            if self.is_repeat(seat, page) && !has_split() { Vec::new() } else { self.replace(seat, page) };
         let is_new = self.heard & 1 << seat == 0;
         (self.heard, self.heard_lately) = (self.heard | 1 << seat, self.heard_lately | 1 << seat);
         (!is_new || self.heard() < self.quorum()).then_some(changed)
     }
 
+    /// Returns the members of whom the watcher now says something else.
+    fn replace(&mut self, seat: u8, page: &Page) -> Vec<NodeId> {
+        let (mut old, bit) = (Vec::new(), 1 << seat);
+        self.words.retain_mut(|it| {
+            if it.seats & bit != 0 && (page.first..=page.last).contains(&it.about) {
+                old.push((it.about, it.word));
+                it.seats &= !bit;
+            }
+            it.seats != 0
+        });
+        page.words.iter().for_each(|&(about, word)| self.add(Said { about, word, seats: bit }));
+        if self.words.len() < self.words.capacity() / 2 {
+            self.words.shrink_to_fit();
+        }
+        let gone = old.iter().filter(|it| !page.words.contains(it));
+        gone.chain(page.words.iter().filter(|it| !old.contains(it))).map(|it| it.0).collect()
+    }
+
+    /// A watcher has one word of each kind about a member.
+    fn add(&mut self, new: Said) {
+        let span = self.span(new.about, new.about);
+        let known = &mut self.words[span.clone()];
+        if known
+            .iter()
+            .any(|it| it.seats & new.seats != 0 && discriminant(&it.word) == discriminant(&new.word))
+        {
+            return;
+        }
+        // Splits stay apart, since their order breaks a tie between them.
+        match known.iter_mut().find(|it| it.word == new.word && !matches!(new.word, Word::Split(_))) {
+            Some(same) => same.seats |= new.seats,
+            None => {
+                if self.words.len() == self.words.capacity() {
+                    self.words.reserve_exact(1 + self.words.len() / 4);
+                }
+                self.words.insert(span.end, new);
+            }
+        }
+    }
+
     /// The words about any of `members` that `pick` takes, one from each watcher, and who said them.
-    fn said<T>(&self, members: &[NodeId], pick: impl Fn(Word) -> Option<T>) -> (Vec<T>, Seats) {
+    fn said<T: Clone>(&self, members: &[NodeId], pick: impl Fn(Word) -> Option<T>) -> (Vec<T>, Seats) {
         let (mut picked, mut seats) = (Vec::new(), 0);
-        for &(seat, word) in members.iter().filter_map(|id| self.words.get(id)).flatten() {
-            if let Some(it) = pick(word).filter(|_| seats & 1 << seat == 0) {
-                picked.push(it);
-                seats |= 1 << seat;
+        for said in members.iter().flat_map(|&id| self.about(id)) {
+            if let Some(it) = pick(said.word) {
+                picked.extend(std::iter::repeat_n(it, (said.seats & !seats).count_ones() as usize));
+                seats |= said.seats;
             }
         }
         (picked, seats)
@@ -130,7 +183,7 @@ impl Tally {
 
     /// The watchers who have seen the route as it is listed.
     fn clear(&self, members: &[NodeId]) -> Seats {
-        self.heard & !self.lefts(members).1 & !self.unseen(members)
+        self.heard & !self.leavers(members) & !self.unseen(members)
     }
 
     /// Whether the route to the site of `members` has been seen, as listed or not. That moves no credit, so the word of
@@ -152,12 +205,17 @@ impl Tally {
         self.shortfall_by((self.watchers.len() / 3).max(1) + 1, members)
     }
 
+    fn leavers(&self, members: &[NodeId]) -> Seats {
+        self.said(members, |word| matches!(word, Word::Left(_)).then_some(())).1
+    }
+
     fn lefts(&self, members: &[NodeId]) -> (Vec<Left>, Seats) {
         self.said(members, |word| if let Word::Left(it) = word { Some(it) } else { None })
     }
 
     fn shortfall_by(&self, enough: usize, members: &[NodeId]) -> Option<Shortfall> {
-        let mut lefts = Some(self.lefts(members).0).filter(|it| it.len() >= enough)?;
+        let mut lefts =
+            (self.leavers(members).count_ones() as usize >= enough).then(|| self.lefts(members).0)?;
         lefts.sort_unstable_by_key(|it| std::cmp::Reverse(it.nearer));
         let is_shown_by_most =
             |shown: &Shown| lefts.iter().filter(|it| it.evidence == *shown).count() >= self.quorum();
