@@ -4,6 +4,7 @@
 //! its echoes, and its many ways tell a branch from a change of route. A tiny one has too few ways for that, but it can
 //! afford to send datagrams besides, and their round trips are only ever a cap.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use evencast_types::Instant;
@@ -12,6 +13,7 @@ use rand::seq::SliceRandom;
 
 use super::places::{Key, Least, Place, Station};
 use super::scouts::NEWS;
+use super::table::Blank;
 use super::{Listed, PATIENCE, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
@@ -54,6 +56,13 @@ struct Lone {
     query: Query,
     /// How often the same datagram has since been slower. Its reply may take another branch.
     slower: u8,
+}
+
+impl Blank for Flows {
+    fn blank() -> &'static Self {
+        static BLANK: LazyLock<Flows> = LazyLock::new(Flows::default);
+        &BLANK
+    }
 }
 
 impl Flows {
@@ -245,7 +254,7 @@ impl Listed {
         let gateways = self.places.values().filter(|it| it.facts.has_gateway).map(|it| &it.flows);
         let stations = self.stations.values().filter(|it| it.gauge.is_some() || !it.places.is_empty());
         let mut flows = stations.map(|it| &it.flows).chain(gateways);
-        let is_open = self.has_branches() && (flows.any(Flows::are_wanted) || self.has_open_races());
+        let is_open = self.has_branches() && (flows.any(|it| it.are_wanted()) || self.has_open_races());
         self.pace.is_tiny() && (is_open || self.places.values().any(Place::seeks_rivals))
     }
 }

@@ -17,6 +17,7 @@ mod queue;
 mod rivals;
 mod scouts;
 mod standing;
+mod table;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -35,7 +36,7 @@ use evencast_types::{Anchor, Instant, NodeId, PrefixNote, Roster};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::alarm::Alarms;
 use crate::gauge::Census;
@@ -45,6 +46,7 @@ use exit::Exit;
 use note::Note;
 use pace::{Pace, Sweeps};
 use places::{Key, Place, Station, timed_anchors};
+use table::Table;
 use uplink::{Errand, Uplink};
 use watch::word::Parting;
 
@@ -111,8 +113,8 @@ pub struct Listed {
     rng: ChaCha8Rng,
     prober: Prober<Task>,
     peers: Vec<Peer>,
-    places: FxHashMap<Key, Place>,
-    stations: FxHashMap<Key, Station>,
+    places: Table<Place>,
+    stations: Table<Station>,
     sweeps: Sweeps,
     pace: Pace,
     census: Census,
@@ -200,8 +202,8 @@ impl Listed {
             rng: ChaCha8Rng::from_seed(seed),
             prober: Prober::new(source, &seed),
             peers: Vec::new(),
-            places: FxHashMap::default(),
-            stations: FxHashMap::default(),
+            places: Table::default(),
+            stations: Table::default(),
             sweeps: Sweeps::default(),
             pace: Pace { budget: Budget::new(now), members: 1, traced_share: 0.0 },
             census: Census::default(),
@@ -312,8 +314,8 @@ impl Listed {
         // A search for a nearer way out goes through the places in turn, so that it misses none.
         let count = self.places.len();
         let first = self.uplink.search().map_or_else(|| self.rng.random_range(0..count), |nth| nth % count);
-        let mut places = self.places.iter().skip(first).chain(&self.places);
-        let outside = places.find(|it| !it.1.is_inside()).map(|it| *it.0);
+        let places = || self.places.iter();
+        let outside = places().skip(first).chain(places()).find(|it| !it.1.is_inside()).map(|it| *it.0);
         for (mut query, errand) in self.uplink.poll(self.now, outside, self.rng.random()) {
             if let Some(key) = outside.filter(|_| errand == Errand::OtherWay) {
                 query.to.set_ip(self.address_beyond(key, query.ttl));

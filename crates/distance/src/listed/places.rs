@@ -11,6 +11,7 @@ use super::Listed;
 use super::branches::Flows;
 use super::fall::Fall;
 use super::rivals::Rivals;
+use super::table::Rare;
 use super::walk::{Walk, Way};
 use super::watch::Finding;
 use crate::gauge::{Census, Gauge};
@@ -88,7 +89,7 @@ pub(super) struct Place {
     pub upper: Option<Key>,
     pub lower: Vec<Key>,
     pub gateway: Least,
-    pub flows: Flows,
+    pub flows: Rare<Flows>,
     /// How far away the gateway has seemed at its nearest.
     pub depth: Option<Ttl>,
     /// Whether its next probe is an echo, and whether the last that it answered was.
@@ -112,7 +113,7 @@ pub(super) struct Place {
     pub awaits_a_hop: bool,
     pub fall: Fall,
     pub finding: Finding,
-    pub rivals: Rivals,
+    pub rivals: Rare<Rivals>,
     pub trace: Option<Box<Walk>>,
     /// It has a turn in the sweep of traces.
     pub awaits_trace: bool,
@@ -176,7 +177,7 @@ pub(super) struct Station {
     /// The places for which it is an anchor that is not timed.
     pub capped: Vec<Key>,
     pub gauge: Option<Gauge>,
-    pub flows: Flows,
+    pub flows: Rare<Flows>,
     /// It ignores echoes, or has a private address, so it is timed by probes that expire there.
     pub by_expiry: bool,
     /// Whether it still answers echoes, if it ever has.
@@ -346,7 +347,7 @@ impl Listed {
             upper: None,
             lower: Vec::new(),
             gateway: Least::default(),
-            flows: Flows::default(),
+            flows: Rare::default(),
             depth: None,
             by_echo: true,
             answered_echo: None,
@@ -362,7 +363,7 @@ impl Listed {
             awaits_a_hop: false,
             fall: Fall::default(),
             finding: Finding::default(),
-            rivals: Rivals::default(),
+            rivals: Rare::default(),
             trace: None,
             awaits_trace: false,
             was_refused: false,
@@ -427,7 +428,7 @@ impl Listed {
     pub(super) fn time_at(&mut self, key: Key, station: Option<Key>) {
         let old = std::mem::replace(&mut self.place(key).station, station);
         if old != station {
-            self.place(key).rivals = Rivals::default();
+            self.place(key).rivals = Rare::default();
             station.into_iter().for_each(|station| self.open_station(station).places.push(key));
             old.into_iter().for_each(|old| self.leave_station(old, key, |station| &mut station.places));
         }
@@ -437,7 +438,7 @@ impl Listed {
         if !self.stations.contains_key(&key) {
             self.sweeps.stations.insert(self.now, self.rng.random(), key);
         }
-        self.stations.entry(key).or_default()
+        self.stations.get_or_default(key)
     }
 
     /// A station lasts while a place needs it.

@@ -4,12 +4,14 @@
 //! slower cable, by which Linux then sends every reply. A prompt gateway caps both, so only other places are searched.
 //! What is found is only ever a cap.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::places::{Key, Least, Place, Station};
+use super::table::Blank;
 use super::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
@@ -35,6 +37,13 @@ pub(super) struct Rivals {
     candidate: Option<(Query, Micros, u8)>,
 }
 
+impl Blank for Rivals {
+    fn blank() -> &'static Self {
+        static BLANK: LazyLock<Rivals> = LazyLock::new(Rivals::default);
+        &BLANK
+    }
+}
+
 impl Place {
     /// The depth of a hop that is hidden, if the credit depends on it.
     pub fn wanted_hop(&self) -> Option<Ttl> {
@@ -42,7 +51,7 @@ impl Place {
     }
 
     pub fn seeks_rivals(&self) -> bool {
-        let Rivals { sent, heard, candidate, .. } = self.rivals;
+        let Rivals { sent, heard, candidate, .. } = *self.rivals;
         // A gateway that answers only echoes may have been met by the slower cable too.
         let is_borne_out = !self.flows.are_unanswered()
             && self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
@@ -138,7 +147,8 @@ impl Listed {
         let station = place.station.map(|it| &self.stations[&it]);
         let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
         if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
-            place.rivals.least.sample(*rtt);
+            let rtt = *rtt;
+            place.rivals.least.sample(rtt);
         }
         place.rivals.candidate = None;
         self.review_place(key);

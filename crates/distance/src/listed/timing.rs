@@ -185,8 +185,8 @@ impl Listed {
             return;
         }
         self.recall_at = self.now + self.sweeps.gateways.period * 4;
-        let flows = self.stations.values_mut().map(|it| &mut it.flows);
-        flows.chain(self.places.values_mut().map(|it| &mut it.flows)).for_each(Flows::pardon);
+        let flows = self.stations.values_mut().filter_map(|it| it.flows.if_used());
+        flows.chain(self.places.values_mut().filter_map(|it| it.flows.if_used())).for_each(Flows::pardon);
         let silent = self.places.iter().filter(|it| it.1.misses > 0 && it.1.facts.has_gateway);
         for key in silent.map(|it| *it.0).collect::<Vec<_>>() {
             (self.place(key).misses, self.place(key).by_echo) =
@@ -397,7 +397,7 @@ impl Listed {
     /// all that exposes a slow hop, so that cap stays until it has been asked again.
     pub(super) fn renew_caps(&mut self, key: Key) {
         let place = self.place(key);
-        (place.flows, place.gateway.is_outdated) = (Flows::default(), true);
+        (place.flows, place.gateway.is_outdated) = (Default::default(), true);
         self.hasten_gateway(key, self.pace.joiner_spread());
     }
 
@@ -449,7 +449,7 @@ impl Listed {
         let station = self.stations.get_mut(&key).expect("it has just been sampled");
         (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
         (station.flows, station.quickest_echo) =
-            (Flows::default(), station.quickest_echo.filter(|_| new < old));
+            (Default::default(), station.quickest_echo.filter(|_| new < old));
         let (places, mut moved) = (station.places.clone(), 0);
         for key in places {
             let place = self.places.get_mut(&key).expect("a station lists only places that exist");
