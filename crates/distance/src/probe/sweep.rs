@@ -1,6 +1,6 @@
 //! Gives each station one turn in every sweep, and sometimes one out of turn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -15,8 +15,9 @@ const LAP: u64 = 1 << 32;
 /// rate at once, with no timer to move.
 #[derive(Default)]
 pub struct Sweep {
-    /// How far the hand will have gone at each station's next turn.
-    turns: BTreeSet<(u64, Station)>,
+    /// How far the hand will have gone at each station's next turn, in order.
+    turns: VecDeque<(u64, Station)>,
+    next_turn_at: Option<Instant>,
     hand: u64,
     hand_at: Instant,
     pub period: Duration,
@@ -29,23 +30,34 @@ impl Sweep {
 
     pub fn insert(&mut self, now: Instant, place: u32, station: Station) {
         self.set_period(now, self.period);
-        self.turns.insert((self.hand + u64::from(place), station));
+        self.add_turn((self.hand + u64::from(place), station));
+    }
+
+    fn add_turn(&mut self, turn: (u64, Station)) {
+        if self.turns.back().is_none_or(|&last| last < turn) {
+            self.turns.push_back(turn);
+        } else if let Err(nth) = self.turns.binary_search(&turn) {
+            self.turns.insert(nth, turn);
+        }
+        self.plan();
     }
 
     pub fn remove(&mut self, station: Station) {
         self.turns.retain(|it| it.1 != station);
+        self.plan();
     }
 
     pub fn set_period(&mut self, now: Instant, period: Duration) {
         let travelled = ((now - self.hand_at).div_duration_f64(self.period) * LAP as f64) as u64;
         self.hand =
-            self.turns.first().map_or(self.hand, |next| next.0.min(self.hand.saturating_add(travelled)));
+            self.turns.front().map_or(self.hand, |next| next.0.min(self.hand.saturating_add(travelled)));
         (self.hand_at, self.period) = (now, period);
+        self.plan();
     }
 
-    fn next_turn_at(&self) -> Instant {
+    fn plan(&mut self) {
         let travel = |next: &(u64, _)| self.period.mul_f64((next.0 - self.hand) as f64 / LAP as f64);
-        self.turns.first().map_or(Instant::NEVER, |next| self.hand_at + travel(next))
+        self.next_turn_at = self.turns.front().map(|next| self.hand_at + travel(next));
     }
 
     /// The next station that is due, and whether it was brought forward.
@@ -53,15 +65,18 @@ impl Sweep {
         if self.out_of_turn.first().is_some_and(|it| it.0 <= now) {
             return self.out_of_turn.pop_first().map(|it| (it.1, true));
         }
-        let due = Some(self.next_turn_at()).filter(|&due| due <= now)?;
-        let (place, station) = self.turns.pop_first()?;
-        self.turns.insert((place + LAP, station));
+        let due = self.next_turn_at.filter(|&due| due <= now)?;
+        let (place, station) = self.turns.pop_front()?;
         // After a stall the hand goes on from where it was, without a rush to catch up.
         (self.hand, self.hand_at) = (place, due.max(now - Duration::from_millis(20)));
+        self.add_turn((place + LAP, station));
         Some((station, false))
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.out_of_turn.first().map_or(Instant::NEVER, |it| it.0).min(self.next_turn_at())
+        self.out_of_turn
+            .first()
+            .map_or(Instant::NEVER, |it| it.0)
+            .min(self.next_turn_at.unwrap_or(Instant::NEVER))
     }
 }
