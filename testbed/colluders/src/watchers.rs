@@ -18,9 +18,14 @@ const ALL_OF_IT: Micros = Micros(400_000);
 /// Only a lot's watchers can be sent on an audit, so the rest of the venue hears of this many members in each.
 const ACCUSED_IN_PUBLIC: usize = 3;
 
+#[derive(Default)]
 struct Duty {
     fellows: Vec<NodeId>,
     members: Vec<NodeId>,
+    /// The first member behind each router, and the friend there that plays a router, if there is one.
+    sites: Vec<(NodeId, Option<NodeId>)>,
+    victims: Vec<NodeId>,
+    moves_later: Option<NodeId>,
 }
 
 pub(crate) struct FalseWatcher {
@@ -31,10 +36,11 @@ impl FalseWatcher {
     pub fn new(plot: &Plot, node: NodeId) -> Self {
         let mut duties = BTreeMap::new();
         for (id, lot) in lots(&plot.roster) {
-            let draw = || Duty { fellows: watchers(&plot.roster, lot), members: Vec::new() };
+            let draw = || Duty { fellows: watchers(&plot.roster, lot), ..Duty::default() };
             duties.entry(lot).or_insert_with(draw).members.push(id);
         }
         duties.retain(|_, duty| duty.fellows.contains(&node));
+        duties.values_mut().for_each(|duty| duty.sort_members(plot));
         Self { duties }
     }
 
@@ -44,16 +50,16 @@ impl FalseWatcher {
         let mut notes = Vec::new();
         for mut page in pages {
             let Some(duty) = self.duties.get(&page.lot) else { continue };
-            let has_friend =
-                |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_router(plot, it, id));
-            page.words.retain(|&(id, word)| match word {
-                Word::Astray(_) => !is_friend(plot, id),
-                _ => !has_friend(id),
-            });
             if accuses && page.first == NodeId(0) {
                 let pages = Page::all(page.lot, duty.lies(plot, page.lot, to));
                 notes.extend(pages.into_iter().map(|page| Note::Watched(vec![page])));
             } else if !accuses {
+                let has_friend =
+                    |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_router(plot, it, id));
+                page.words.retain(|&(id, word)| match word {
+                    Word::Astray(_) => !is_friend(plot, id),
+                    _ => !has_friend(id),
+                });
                 page.words.extend(duty.decoy(plot));
                 notes.push(Note::Watched(vec![page]));
             }
@@ -92,12 +98,25 @@ fn share_a_router(plot: &Plot, a: NodeId, b: NodeId) -> bool {
 }
 
 impl Duty {
-    fn decoy(&self, plot: &Plot) -> Option<(NodeId, Word)> {
-        let moves_later = |id: &&NodeId| {
+    fn sort_members(&mut self, plot: &Plot) {
+        for (nth, &id) in self.members.iter().enumerate() {
+            if self.members[..nth].iter().any(|&it| share_a_router(plot, it, id)) {
+                continue;
+            }
+            let friend =
+                self.members[nth..].iter().find(|&&it| is_friend(plot, it) && share_a_router(plot, it, id));
+            self.sites
+                .push((id, friend.copied().filter(|it| plot.stories[it].seat().first_router.is_some())));
+        }
+        self.victims = self.members.iter().copied().filter(|&id| !is_friend(plot, id)).collect();
+        self.moves_later = self.members.iter().copied().find(|id| {
             plot.stories.get(id).is_some_and(|it| it.seat().trick == Some(Trick::FloatsOnceCleared))
-        };
-        let decoy = self.members.iter().find(moves_later).filter(|_| !plot.plays(Tactic::FarAddress));
-        decoy.map(|&id| (id, Word::Astray(Parting::Above)))
+        });
+    }
+
+    fn decoy(&self, plot: &Plot) -> Option<(NodeId, Word)> {
+        let decoy = self.moves_later.filter(|_| !plot.plays(Tactic::FarAddress));
+        decoy.map(|id| (id, Word::Astray(Parting::Above)))
     }
 
     /// The same from every colluder, so that their words add up. The hop that it names before a friend's gateway is the
@@ -107,23 +126,18 @@ impl Duty {
         let address = |id: NodeId| plot.network.host(id.into()).address;
         let left = |nearer, hop| Word::Left(Left { station: lot, nearer, evidence: Shown::Hop(hop) });
         let near = plot.roster.site(to).and_then(|site| site.gateway).unwrap_or(address(to));
-        let mut words = Vec::from_iter(self.decoy(plot));
-        for (nth, &id) in self.members.iter().enumerate() {
-            if self.members[..nth].iter().any(|&it| share_a_router(plot, it, id)) {
-                continue;
-            }
-            let friend =
-                self.members[nth..].iter().find(|&&it| is_friend(plot, it) && share_a_router(plot, it, id));
-            match friend.filter(|&&it| plot.stories[&it].seat().first_router.is_some()) {
-                Some(&friend) => words.push((id, left(Micros::ZERO, address(friend)))),
+        let mut words = Vec::with_capacity(3 * self.sites.len() + ACCUSED_IN_PUBLIC);
+        words.extend(self.decoy(plot));
+        for &(id, friend) in &self.sites {
+            match friend {
+                Some(friend) => words.push((id, left(Micros::ZERO, address(friend)))),
                 None => words.extend(
                     [Word::Unseen, left(ALL_OF_IT, near), Word::Delayed(ALL_OF_IT)].map(|it| (id, it)),
                 ),
             }
         }
         let most = if self.fellows.contains(&to) { usize::MAX } else { ACCUSED_IN_PUBLIC };
-        let victims = self.members.iter().filter(|&&id| !is_friend(plot, id)).take(most);
-        words.extend(victims.map(|&id| (id, Word::Astray(Parting::Above))));
+        words.extend(self.victims.iter().take(most).map(|&id| (id, Word::Astray(Parting::Above))));
         words
     }
 }
