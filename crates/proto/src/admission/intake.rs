@@ -31,6 +31,8 @@ const FEWEST_RELAYS: usize = 8;
 /// Those who take turns get one read in this many, however busy the rest are.
 const TURN_EVERY: u64 = 8;
 const RATION_BYTES: usize = 5;
+/// The room that a backlog took is given back down to this, once it is over.
+const USUAL_ROOM: usize = 64;
 
 /// Whose datagram it is. Only its seal can tell, since anyone can write any name on it. A peer's kinds of datagram
 /// are kept apart, so that what others make it send costs its own batches nothing.
@@ -212,6 +214,11 @@ impl Intake {
         let in_turn = self.popped.is_multiple_of(TURN_EVERY).then(|| self.pop_in_turn()).flatten();
         let waiting = in_turn.or_else(|| self.pop_ahead()).or_else(|| self.pop_in_turn())?;
         self.release(waiting.payer);
+        if self.is_empty() {
+            self.passing.shrink_to(USUAL_ROOM);
+            self.others.shrink_to(USUAL_ROOM);
+            self.holdings.shrink_to(USUAL_ROOM);
+        }
         Some((waiting.arrived, waiting.datagram))
     }
 

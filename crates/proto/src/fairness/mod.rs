@@ -102,14 +102,21 @@ struct Question {
 
 #[derive(Default)]
 struct Watched {
-    own: Window<9>,
+    own: Window<9, ()>,
     floor: Floor,
-    venue: Window<25>,
-    neighbours: Window<7>,
     /// When the last of `own` came.
     heard: Option<Instant>,
     /// Halved at each ranking.
     batches: u32,
+    /// In a large venue, a quiet publisher waits for seconds to be asked about.
+    answers: Option<Box<Answers>>,
+}
+
+/// What peers have said about one publisher.
+#[derive(Default)]
+struct Answers {
+    venue: Window<25>,
+    neighbours: Window<7>,
     credit_us: Option<u32>,
     cause: Option<Cause>,
     /// The least and the most that its clock can be ahead of this node's, however lopsided the way.
@@ -123,7 +130,7 @@ pub(crate) struct Fairness {
     pub shortfall: Shortfall,
     pub host: Host,
     rng: ChaCha8Rng,
-    watched: FxHashMap<NodeId, Watched>,
+    watched: FxHashMap<NodeId, Box<Watched>>,
     clocks: Clocks,
     pollster: Pollster,
     /// The latest reading of both clocks.
@@ -160,7 +167,7 @@ impl Fairness {
     pub fn handle_arrival(&mut self, now: Instant, publisher: NodeId, offset_ns: i64) {
         let watched = self.watched.entry(publisher).or_default();
         if watched.heard.is_none_or(|at| now >= at + SAMPLE_EVERY) {
-            watched.own.push(now, publisher, micros(offset_ns));
+            watched.own.push(now, (), micros(offset_ns));
             watched.heard = Some(now);
         }
         if let Some(clocks) = self.now {
@@ -287,22 +294,25 @@ impl Fairness {
             self.clocks.handle_exchange(now, peer, ahead_us, one_way, answer.has_sure_clock);
         }
         if let Some(watched) = self.watched.get_mut(&peer) {
-            (watched.credit_us, watched.cause) = (answer.credit_us, answer.cause);
+            let answers = watched.answers.get_or_insert_default();
+            (answers.credit_us, answers.cause) = (answer.credit_us, answer.cause);
             let ahead_of = |wall| micros(answer.arrived.nanos_after(wall));
-            watched.clock_us = Some((ahead_of(arrived.wall), ahead_of(asked.wall)));
+            answers.clock_us = Some((ahead_of(arrived.wall), ahead_of(asked.wall)));
         }
         let clock = self.correction_among_peers(now, context);
         for (publisher, offset_us) in publishers.into_iter().zip(answer.offsets_us) {
             let Some(watched) = self.watched.get_mut(&publisher) else { continue };
+            let answers = watched.answers.get_or_insert_default();
             match (draw, offset_us) {
-                (Draw::Venue, Some(us)) => watched.venue.replace(now, peer, us),
-                (Draw::Neighbour, Some(us)) => watched.neighbours.replace(now, peer, us),
+                (Draw::Venue, Some(us)) => answers.venue.replace(now, peer, us),
+                (Draw::Neighbour, Some(us)) => answers.neighbours.replace(now, peer, us),
                 _ => {}
             }
-            if now >= watched.judge_at {
+            if now >= answers.judge_at {
                 let standing = watched.standing(now, context, publisher, clock);
-                watched.judged = standing.map(|it| (it.finding, it.behind_first_us.unwrap_or(0)));
-                watched.judge_at = now + JUDGE_EVERY;
+                let answers = watched.answers.get_or_insert_default();
+                answers.judged = standing.map(|it| (it.finding, it.behind_first_us.unwrap_or(0)));
+                answers.judge_at = now + JUDGE_EVERY;
             }
         }
     }
@@ -332,8 +342,8 @@ impl Fairness {
             has_sure_clock: self.correction(now, context).is_some_and(|it| it.is_sure),
             ..Summary::default()
         };
-        for (finding, behind_us) in self.watched.values().map(|it| it.judged.unwrap_or((Finding::Unknown, 0)))
-        {
+        for judged in self.watched.values().map(|it| it.answers.as_ref()?.judged) {
+            let (finding, behind_us) = judged.unwrap_or((Finding::Unknown, 0));
             summary.add(finding, behind_us);
         }
         summary
@@ -349,11 +359,13 @@ impl Watched {
         clock: Option<Correction>,
     ) -> Option<Standing> {
         let (offset_us, batches) = self.own.median(now)?;
-        let reports = self.venue.median(now);
+        let unasked = Answers::default();
+        let answers = self.answers.as_deref().unwrap_or(&unasked);
+        let reports = answers.venue.median(now);
         // The publisher gets no copy of its own.
         let venue_us = reports.filter(|&(_, count)| count >= enough(context.peer_count().saturating_sub(1)));
         let liars = |count| most_liars(count, context.peer_count() + 1, ODDS).min(count / 2);
-        let first_us = venue_us.and_then(|_| self.venue.nth(now, liars));
+        let first_us = venue_us.and_then(|_| answers.venue.nth(now, liars));
         let behind = |theirs: Option<(i32, usize)>| {
             Some(offset_us.saturating_sub(clock?.us).saturating_sub(theirs?.0))
         };
@@ -362,11 +374,11 @@ impl Watched {
             offset_us,
             behind_first_us: behind(first_us),
             behind_venue_us: behind(venue_us),
-            behind_neighbours_us: behind(self.neighbours.median(now)),
+            behind_neighbours_us: behind(answers.neighbours.median(now)),
             clock_us: venue_us.map(|(us, _)| us.saturating_neg()),
             reports: reports.map_or(0, |(_, count)| count),
-            credit_us: self.credit_us,
-            cause: self.cause,
+            credit_us: answers.credit_us,
+            cause: answers.cause,
             half_round_trip_us: context.peers[publisher.index()].rtt().map(|rtt| rtt.as_micros() as u32 / 2),
             finding: Finding::Unknown,
         };
@@ -376,7 +388,7 @@ impl Watched {
         standing.finding = standing.judge(Evidence {
             batches,
             has_sure_clocks: clock.is_some_and(|it| it.is_sure),
-            its_clock_is_off: self.clock_us.zip(clock).is_some_and(|(its, own)| is_off(its, own)),
+            its_clock_is_off: answers.clock_us.zip(clock).is_some_and(|(its, own)| is_off(its, own)),
         });
         Some(standing)
     }

@@ -1,28 +1,28 @@
 //! The median of the latest few readings.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
+use smallvec::SmallVec;
 
 /// An older reading says nothing of the present.
 pub(super) const LIFE: Duration = Duration::from_secs(300);
 
 /// Up to `N` readings in microseconds, each with the peer that it came from and the second in which it did.
 #[derive(Default)]
-pub(super) struct Window<const N: usize>(VecDeque<(i32, u32, NodeId)>);
+pub(super) struct Window<const N: usize, Peer = NodeId>(SmallVec<[(i32, u32, Peer); 2]>);
 
-impl<const N: usize> Window<N> {
-    pub fn push(&mut self, now: Instant, from: NodeId, micros: i32) {
+impl<const N: usize, Peer: Copy + Eq> Window<N, Peer> {
+    pub fn push(&mut self, now: Instant, from: Peer, micros: i32) {
         if self.0.len() == N {
-            self.0.pop_front();
+            self.0.remove(0);
         }
-        self.0.push_back((micros, second(now), from));
+        self.0.push((micros, second(now), from));
     }
 
     /// A peer has one voice, however often it is asked.
-    pub fn replace(&mut self, now: Instant, from: NodeId, micros: i32) {
-        self.0.retain(|&(_, _, peer)| peer != from);
+    pub fn replace(&mut self, now: Instant, from: Peer, micros: i32) {
+        self.0.retain(|(_, _, peer)| *peer != from);
         self.push(now, from, micros);
     }
 

@@ -10,7 +10,8 @@ pub(crate) struct Seen {
     /// A body may leave ahead of those before it, and each takes up to 200 counters.
     body: WideWindow,
     pub timed: ReplayWindow,
-    share: ReplayWindow,
+    /// Only lenders send shares.
+    share: Option<Box<ReplayWindow>>,
 }
 
 impl Seen {
@@ -19,7 +20,7 @@ impl Seen {
             Lane::Control => self.control.is_new(counter),
             Lane::Body => self.body.is_new(counter),
             Lane::Timed => self.timed.is_new(counter),
-            Lane::Share => self.share.is_new(counter),
+            Lane::Share => self.share.as_ref().is_none_or(|it| it.is_new(counter)),
         }
     }
 
@@ -28,7 +29,7 @@ impl Seen {
             Lane::Control => self.control.insert(counter),
             Lane::Body => self.body.insert(counter),
             Lane::Timed => self.timed.insert(counter),
-            Lane::Share => self.share.insert(counter),
+            Lane::Share => self.share.get_or_insert_default().insert(counter),
         }
     }
 }

@@ -78,6 +78,8 @@ pub(crate) struct Streams<L> {
     pub present_since: Option<Instant>,
     streams: Vec<Stream>,
     settled: FxHashMap<NodeId, Settled>,
+    /// The latest batches of each tail, so that the log is not read as each becomes final.
+    tails: FxHashMap<NodeId, VecDeque<Place>>,
     /// By id. The tape may know a member before the roster does.
     final_heads: Vec<Place>,
     /// The chains that have yet to be held to what the tape has said.
@@ -116,6 +118,7 @@ impl<L: Store> Streams<L> {
             present_since: None,
             streams: Vec::new(),
             settled: FxHashMap::default(),
+            tails: FxHashMap::default(),
             final_heads: Vec::new(),
             unreviewed: BTreeSet::new(),
             unsigned: VecDeque::new(),

@@ -1,6 +1,5 @@
 //! Makes each chain agree with the tape. What follows a chain's final head is its *tail*, and only that can be withdrawn.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::{NodeId, Now, Sequence};
@@ -23,8 +22,6 @@ const MOST_UNSIGNED: usize = 1024;
 #[derive(Default)]
 pub(super) struct Settled {
     closure: Option<Closure>,
-    /// The latest batches of the tail, so that the log is not read as each becomes final.
-    tail: VecDeque<Place>,
     /// Those that this node had not passed when it was told of them.
     seams: Vec<Seam>,
 }
@@ -32,8 +29,10 @@ pub(super) struct Settled {
 impl<L: Store> Streams<L> {
     pub(super) fn extend_tail(&mut self, publisher: NodeId, place: Place) {
         if place.end > self.final_head(publisher).end {
-            let tail = &mut self.settled.entry(publisher).or_default().tail;
+            let tail = self.tails.entry(publisher).or_default();
             tail.drain(..usize::from(tail.len() == LONGEST_TAIL));
+            // Most have one or two batches, and would be given room for four.
+            tail.reserve_exact(usize::from(tail.len() < 2));
             tail.push_back(place);
         }
     }
@@ -45,10 +44,10 @@ impl<L: Store> Streams<L> {
             self.final_heads.resize(len, Place::default());
             self.final_heads[publisher.index()] = place;
         }
-        let Some(Settled { closure, tail, seams }) = self.settled.get_mut(&publisher) else { return false };
+        let Some(tail) = self.tails.get_mut(&publisher) else { return false };
         let last = std::iter::from_fn(|| tail.pop_front_if(|it| it.end <= place.end)).last();
-        if closure.is_none() && tail.is_empty() && seams.is_empty() {
-            self.settled.remove(&publisher);
+        if tail.is_empty() {
+            self.tails.remove(&publisher);
         }
         last == Some(place)
     }
@@ -242,8 +241,8 @@ impl<L: Store> Streams<L> {
     }
 
     pub(super) fn cut_tail(&mut self, publisher: NodeId, to: Place) {
-        if let Some(settled) = self.settled.get_mut(&publisher) {
-            while settled.tail.pop_back_if(|it| it.end > to.end).is_some() {}
+        if let Some(tail) = self.tails.get_mut(&publisher) {
+            while tail.pop_back_if(|it| it.end > to.end).is_some() {}
         }
     }
 }
