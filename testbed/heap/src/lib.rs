@@ -5,6 +5,8 @@
 
 #![allow(unsafe_code)]
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
@@ -12,7 +14,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::LazyLock;
 
-use mimalloc::MiMalloc;
+use recent::Recent;
 
 const VARIABLE: &CStr = c"EVENCAST_SIMULATING";
 
@@ -36,26 +38,24 @@ pub struct Heap;
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { if *IS_SIMULATING { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        unsafe { if *IS_SIMULATING { Recent.alloc(layout) } else { System.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { if *IS_SIMULATING { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+        unsafe { if *IS_SIMULATING { Recent.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: see above.
-        unsafe {
-            if *IS_SIMULATING { MiMalloc.dealloc(block, layout) } else { System.dealloc(block, layout) }
-        }
+        unsafe { if *IS_SIMULATING { Recent.dealloc(block, layout) } else { System.dealloc(block, layout) } }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: see above.
         unsafe {
             if *IS_SIMULATING {
-                MiMalloc.realloc(block, layout, size)
+                Recent.realloc(block, layout, size)
             } else {
                 System.realloc(block, layout, size)
             }
