@@ -1,8 +1,8 @@
 //! Takes many items through rounds of work on many threads, on a machine that may be busy.
 //!
-//! No thread has a share of the items, and none leads. Each takes the next item, and whichever finishes
-//! a round's last item plans the next round. So a thread that has lost its core holds up the others
-//! only if it was in the middle of an item, and threads offer their cores between items to make that rare.
+//! No thread leads. Each takes the items that it had last, which are still in its cache, and then any other.
+//! Whichever finishes a round's last item plans the next round. So a thread that has lost its core holds up the
+//! others only if it was in the middle of an item, and threads offer their cores between items to make that rare.
 
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -20,9 +20,10 @@ struct Table<'a, T, P, F> {
     plan: F,
     /// `None` before the first round.
     task: Option<P>,
-    /// Taken from the end, where the last round's slowest items are.
-    waiting: Vec<&'a mut T>,
+    /// Taken from the end, where the last round's slowest items are. Each has the thread that last took it.
+    waiting: Vec<(&'a mut T, usize)>,
     done: Vec<&'a mut T>,
+    done_by: Vec<usize>,
     in_hand: usize,
     is_over: bool,
 }
@@ -49,17 +50,18 @@ impl<'a, T, P, F> Shared<'a, T, P, F> {
 }
 
 impl<T, P: Copy, F: FnMut(&[&mut T]) -> Option<Round<P>>> Shared<'_, T, P, F> {
-    fn serve(&self, is_alone: bool, work: &impl Fn(&mut T, P)) {
+    fn serve(&self, thread: usize, is_alone: bool, work: &impl Fn(&mut T, P)) {
         let _farewell = Farewell(self);
         let (mut table, mut yielded) = (self.lock(), Instant::now());
         while !table.is_over {
-            if let (Some(task), Some(item)) = (table.task, table.waiting.pop()) {
+            if let (Some(task), Some(item)) = (table.task, table.take(thread)) {
                 table.in_hand += 1;
                 drop(table);
                 work(item, task);
                 table = self.lock();
                 table.in_hand -= 1;
                 table.done.push(item);
+                table.done_by.push(thread);
                 if !table.waiting.is_empty() && yielded.elapsed() > YIELD_EVERY {
                     drop(table);
                     std::thread::yield_now();
@@ -77,13 +79,18 @@ impl<T, P: Copy, F: FnMut(&[&mut T]) -> Option<Round<P>>> Shared<'_, T, P, F> {
     }
 }
 
-impl<T, P: Copy, F: FnMut(&[&mut T]) -> Option<Round<P>>> Table<'_, T, P, F> {
+impl<'a, T, P: Copy, F: FnMut(&[&mut T]) -> Option<Round<P>>> Table<'a, T, P, F> {
+    fn take(&mut self, thread: usize) -> Option<&'a mut T> {
+        let own = self.waiting.iter().rposition(|it| it.1 == thread);
+        Some(self.waiting.remove(own.or(self.waiting.len().checked_sub(1))?).0)
+    }
+
     /// Does the light rounds itself, up to the next that is worth sharing.
     fn start_round(&mut self, is_alone: bool, work: &impl Fn(&mut T, P)) {
         while let Some(Round { task, is_light }) = (self.plan)(&self.done) {
             if !is_light && !is_alone {
                 self.task = Some(task);
-                return std::mem::swap(&mut self.waiting, &mut self.done);
+                return self.waiting.extend(self.done.drain(..).zip(self.done_by.drain(..)));
             }
             self.done.iter_mut().for_each(|item| work(item, task));
         }
@@ -100,13 +107,13 @@ pub(crate) fn run<T: Send, P: Copy + Send>(
     work: impl Fn(&mut T, P) + Sync,
 ) {
     let is_alone = items.len() == 1;
-    let done = items.iter_mut().collect();
-    let table = Table { plan, task: None, waiting: Vec::new(), done, in_hand: 0, is_over: false };
+    let (done_by, done) = (vec![0; items.len()], items.iter_mut().collect());
+    let table = Table { plan, task: None, waiting: Vec::new(), done, done_by, in_hand: 0, is_over: false };
     let shared = Shared { table: Mutex::new(table), changed: Condvar::new() };
     if is_alone {
-        shared.serve(true, &work);
+        shared.serve(0, true, &work);
     } else {
-        pool.broadcast(|_| shared.serve(false, &work));
+        pool.broadcast(|thread| shared.serve(thread.index(), false, &work));
     }
 }
 
