@@ -23,29 +23,26 @@ const MOST_UNCOPIED: usize = 2048;
 /// The end and the size of each own batch that is not confirmed.
 type Unconfirmed = VecDeque<(Sequence, u64)>;
 
-/// How to take one record back.
+/// How to take one record back. A disk holds thousands, and nearly all are of batches.
 enum Undo {
     Signed,
     Batch {
         publisher: NodeId,
         tip: Option<BatchId>,
     },
-    /// As `Batch`, for one that started its chain afresh.
-    Afresh {
-        publisher: NodeId,
-        tip: Option<BatchId>,
-        start: Sequence,
-    },
-    /// As `Afresh`. For the node's own chain it also has what was signed, and what was unconfirmed.
-    Rewind {
-        publisher: NodeId,
-        tip: Option<BatchId>,
-        start: Sequence,
-        own: Option<Box<(Vec<BatchId>, Unconfirmed)>>,
-    },
+    /// For a rewind, or a batch that started its chain afresh.
+    Chain(Box<FormerChain>),
     Fork,
     /// With the word that it replaced.
-    Word(Word),
+    Word(Box<Word>),
+}
+
+struct FormerChain {
+    publisher: NodeId,
+    tip: Option<BatchId>,
+    start: Sequence,
+    /// Before a rewind of the node's own chain: what was signed, and what was unconfirmed.
+    own: Option<(Vec<BatchId>, Unconfirmed)>,
 }
 
 /// A batch that the core has just handed over.
@@ -211,25 +208,22 @@ impl Disk {
                 self.unconfirmed_bytes -= self.unconfirmed.pop_back().map_or(0, |(_, bytes)| bytes);
             }
             Undo::Fork => drop(self.forks.pop()),
-            Undo::Word(word) if word == Word { publisher: word.publisher, ..Word::default() } => {
+            Undo::Word(word) if *word == Word { publisher: word.publisher, ..Word::default() } => {
                 self.words.remove(&word.publisher);
             }
-            Undo::Word(word) => self.words.extend([(word.publisher, word)]),
+            Undo::Word(word) => self.words.extend([(word.publisher, *word)]),
             Undo::Batch { publisher, tip } => {
                 self.tips[publisher.index()] = tip;
                 self.damage.forget_after(publisher, self.end(publisher) - 1);
             }
-            Undo::Rewind { publisher, tip, start, own } => {
+            Undo::Chain(former) => {
+                let FormerChain { publisher, tip, start, own } = *former;
                 self.tips[publisher.index()] = tip;
                 self.starts.insert(publisher, start);
                 if let Some(own) = own {
-                    (self.signed, self.unconfirmed) = *own;
+                    (self.signed, self.unconfirmed) = own;
                     self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
                 }
-            }
-            Undo::Afresh { publisher, tip, start } => {
-                self.tips[publisher.index()] = tip;
-                self.starts.insert(publisher, start);
             }
         }
     }
@@ -294,7 +288,7 @@ impl Disk {
             }
             if !(start..=end).contains(&header.previous.end) {
                 self.starts.insert(publisher, header.previous.end);
-                undo = Undo::Afresh { publisher, tip, start };
+                undo = Undo::Chain(Box::new(FormerChain { publisher, tip, start, own: None }));
             }
         }
         if self.tips.len() <= publisher.index() {
@@ -315,13 +309,13 @@ impl Disk {
         self.damage.forget_after(publisher, to.end - 1);
         let mut own = None;
         if publisher == self.me {
-            own = Some(Box::new((self.signed.clone(), self.unconfirmed.clone())));
+            own = Some((self.signed.clone(), self.unconfirmed.clone()));
             let shelves = self.desk.archive.shelves();
             self.signed.retain(|&id| shelves.get(id).batch.header().end() <= to.end);
             self.unconfirmed.retain(|it| it.0 <= to.end);
             self.unconfirmed_bytes = self.unconfirmed.iter().map(|it| it.1).sum();
         }
-        Undo::Rewind { publisher, tip, start, own }
+        Undo::Chain(Box::new(FormerChain { publisher, tip, start, own }))
     }
 
     /// A disk that keeps no records knows of none.
@@ -352,7 +346,7 @@ impl Store for Disk {
             &Record::Rewind { publisher, to, .. } => self.rewind(publisher, to),
             Record::Word(word) => {
                 let none = Word { publisher: word.publisher, ..Word::default() };
-                Undo::Word(self.words.insert(word.publisher, *word).unwrap_or(none))
+                Undo::Word(self.words.insert(word.publisher, *word).unwrap_or(none).into())
             }
         };
         self.undo.push_back((self.desk.archive.now_ns(), undo));

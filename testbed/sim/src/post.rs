@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use evencast_netmodel::Visit;
-use evencast_proto::crypto::Suite;
+use evencast_proto::crypto::{Suite, TAG_BYTES};
 use evencast_proto::wire::MAX_DATAGRAM_BYTES;
 use rustc_hash::FxHashMap;
 
@@ -18,7 +18,7 @@ use crate::sender::Shared;
 pub const TICK_NS: u64 = 250_000;
 
 const UNPADDED_BYTES: usize = 128;
-const PADDING: [u8; MAX_DATAGRAM_BYTES - UNPADDED_BYTES] = [0; _];
+const PADDING: [u8; MAX_DATAGRAM_BYTES - UNPADDED_BYTES - TAG_BYTES] = [0; _];
 const MOST_SPARE_PILES: usize = 4;
 /// Room for this many letters is never given back.
 const LEAST_ROOM: usize = 32;
@@ -28,7 +28,7 @@ pub(crate) enum Content<S: Suite> {
     Copy { burst: Arc<Shared<S>>, payload: u16 },
     /// Any other datagram between two nodes' own sockets.
     Datagram(Box<[u8]>),
-    /// A datagram of the largest size, without the zeros that fill it. A start has millions of such hellos in flight.
+    /// A datagram of the largest size, without the zeros that fill it. A start has millions of such hellos and pings.
     Padded(Box<[u8]>),
     /// A whole IPv4 packet.
     Packet(Box<[u8]>),
@@ -44,16 +44,21 @@ pub(crate) enum Content<S: Suite> {
 
 impl<S: Suite> Content<S> {
     pub fn of_datagram(datagram: &[u8]) -> Self {
-        match datagram.split_at_checked(UNPADDED_BYTES) {
-            Some((head, tail)) if tail == PADDING => Self::Padded(head.into()),
-            _ => Self::Datagram(datagram.into()),
+        if datagram.len() == MAX_DATAGRAM_BYTES
+            && let Some(tag) = datagram[UNPADDED_BYTES..].strip_prefix(&PADDING)
+        {
+            return Self::Padded([&datagram[..UNPADDED_BYTES], tag].concat().into());
         }
+        Self::Datagram(datagram.into())
     }
 
     /// As its receiver gets it.
     pub fn whole(self) -> Self {
         match self {
-            Self::Padded(head) => Self::Datagram([&head[..], &PADDING].concat().into()),
+            Self::Padded(ends) => {
+                let (head, tag) = ends.split_at(UNPADDED_BYTES);
+                Self::Datagram([head, &PADDING, tag].concat().into())
+            }
             other => other,
         }
     }
