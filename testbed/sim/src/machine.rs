@@ -23,6 +23,7 @@ pub struct Usage {
     pub datagrams_out: u64,
     pub bytes_in: u64,
     pub bytes_out: u64,
+    pub hellos: u64,
     pub batches: u64,
     pub copies_planned: u64,
     /// Datagrams that found the socket's buffer full.

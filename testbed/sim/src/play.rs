@@ -79,6 +79,10 @@ impl<S: Suite> Simulation<S> {
         report.extra.insert("ordinary_node".into(), json!(ordinary));
         report.extra.insert("busiest_node".into(), json!(busiest));
         report.extra.insert("busiest_publisher".into(), json!(publisher));
+        report.extra.insert("idle_node".into(), json!(self.idle[0]));
+        report.extra.insert("busiest_idle_node".into(), json!(self.idle[1]));
+        let hellos: u64 = self.nodes().map(|node| self.usage(node).hellos).sum();
+        report.extra.insert("hellos_per_node".into(), (hellos / self.nodes().count() as u64).into());
         let overflowed: u64 = self.nodes().map(|node| self.usage(node).overflowed).sum();
         report.extra.insert("datagrams_overflowed".into(), overflowed.into());
         report.extra.insert("counters".into(), json!(self.counters()));

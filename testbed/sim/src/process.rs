@@ -176,6 +176,7 @@ impl<S: Suite> Process<S> {
         match output {
             Output::Datagram { to, bytes } => {
                 if matches!(Datagram::decode(&bytes), Some(Datagram::Hello(_))) || is_call(&bytes) {
+                    machine.usage.hellos += 1;
                     machine.work(world.costs.hello_ns);
                 }
                 self.sender.send_now(machine, world.network.host_at(*to.ip()), to, &bytes, step)

@@ -22,6 +22,7 @@ use crate::options::Config;
 use crate::outbox::{Happening, Step};
 use crate::post::{Content, Letter, Post, TICK_NS};
 use crate::shard::Shard;
+use crate::spending::Spending;
 use crate::tape::{TURN_NS, skips_first_openings};
 use crate::treachery::Treachery;
 use crate::world::World;
@@ -59,6 +60,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) tape: Option<Tape>,
     /// When the tape has its next turn.
     tape_ns: u64,
+    /// The median and the busiest node in the last seconds of the warm-up, when no order is published.
+    pub(crate) idle: [Spending; 2],
     pub(crate) pool: Arc<rayon::ThreadPool>,
     now_ns: u64,
 }
@@ -148,6 +151,7 @@ impl<S: Suite> Simulation<S> {
             reach: None,
             tape: Some(Tape::new(&roster, config.tape_habits(!skips_first_openings(&venue)), venue.seed)),
             tape_ns: 0,
+            idle: Default::default(),
             roster,
             secrets: BTreeMap::new(),
             old_rosters: BTreeMap::new(),

@@ -14,6 +14,7 @@ use crate::host::{Demand, Host};
 use crate::outbox::News;
 use crate::post::TICK_NS;
 use crate::simulation::Simulation;
+use crate::spending::Reading;
 
 const SECOND_NS: u64 = 1_000_000_000;
 /// Probes are timed by the kernel, so handling their replies up to this much later changes no estimate.
@@ -35,6 +36,8 @@ const SETTLED_DESPITE: f64 = 0.002;
 const MOST_SETTLING_S: u64 = 600;
 /// Convergence is judged on this many senders' estimates.
 const WATCHED_SENDERS: usize = 200;
+/// Idle traffic is a mean over so many seconds.
+const IDLE_S: usize = 10;
 
 /// How long a venue took to become fair, in virtual seconds. `None` if it had not by the limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -120,7 +123,10 @@ impl<S: Suite> Simulation<S> {
         let (owners, mut means_ns, mut legs_ns) = (self.venue.owners(), Vec::new(), Vec::new());
         // Nodes pick their neighbours by timing the handshakes, which long steps would stretch.
         let handshakes_s = 1 + self.roster.ids().len() as u64 / NODES_GREETED_PER_S;
+        let mut readings = Vec::new();
         for second in 1..=limit_s {
+            readings.truncate(IDLE_S - 1);
+            readings.insert(0, Reading::take(self));
             let venue = self.venue.clone();
             for habit in venue.habits.iter().filter(|it| (second - 1) % it.every_s == it.at_s) {
                 self.apply_all([&habit.action]);
@@ -174,6 +180,8 @@ impl<S: Suite> Simulation<S> {
             }
         }
         self.change_hosts(|host, _| host.demand = None);
+        let [median, most, _] = readings.last().map(|it| it.ordinary_and_busiest(self)).unwrap_or_default();
+        self.idle = [median, most];
 
         let mut by_time: Vec<_> =
             honest.iter().map(|id| (ready_ns[id.index()].unwrap_or(u64::MAX), orders[id.index()])).collect();
