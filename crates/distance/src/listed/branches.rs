@@ -251,11 +251,14 @@ impl Listed {
 
     /// Some way has shown branches, and the quickest may not have been found on all.
     pub(super) fn seeks_branches(&self) -> bool {
+        if !self.pace.is_tiny() {
+            return false;
+        }
         let gateways = self.places.values().filter(|it| it.facts.has_gateway).map(|it| &it.flows);
         let stations = self.stations.values().filter(|it| it.gauge.is_some() || !it.places.is_empty());
         let mut flows = stations.map(|it| &it.flows).chain(gateways);
         let is_open = self.has_branches() && (flows.any(|it| it.are_wanted()) || self.has_open_races());
-        self.pace.is_tiny() && (is_open || self.places.values().any(Place::seeks_rivals))
+        is_open || self.places.values().any(Place::seeks_rivals)
     }
 }
 

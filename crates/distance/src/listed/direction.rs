@@ -47,6 +47,7 @@ impl Direction {
         distance: Duration,
         is_queue: bool,
     ) {
+        self.baselines.reserve_exact((publisher.index() + 1).saturating_sub(self.baselines.len()));
         self.baselines.resize(self.baselines.len().max(publisher.index() + 1), None);
         let (offset_us, now_ms) = ((offset_ns / 1000) as i32, (now.as_nanos() / 1_000_000) as u32);
         let baseline = &mut self.baselines[publisher.index()];

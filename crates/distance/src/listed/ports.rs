@@ -60,9 +60,22 @@ impl Listed {
     fn needs_race(&self, id: NodeId) -> bool {
         let peer = &self.peers[id.index()];
         let gauge = peer.place.and_then(|place| self.stations[&self.places[&place].station?].gauge);
-        let has_branches = |gauge: Gauge| gauge.samples >= 2 && !gauge.is_flat(&self.census);
         peer.race.wins < if self.races_hard() { WINS_IF_TINY } else { 1 }
-            && gauge.is_some_and(|gauge| has_branches(gauge) || self.pace.is_small() || self.pace.is_busy())
+            && gauge.is_some_and(|gauge| self.races_behind(gauge))
+    }
+
+    fn races_behind(&self, gauge: Gauge) -> bool {
+        (gauge.samples >= 2 && !gauge.is_flat(&self.census)) || self.pace.is_small() || self.pace.is_busy()
+    }
+
+    /// It goes by stations, since in a large venue most of them rule out all of their peers.
+    fn needs_any_race(&self) -> bool {
+        let raced =
+            self.stations.values().filter(|it| it.gauge.is_some_and(|gauge| self.races_behind(gauge)));
+        raced
+            .flat_map(|it| &it.places)
+            .flat_map(|key| &self.places[key].members)
+            .any(|&id| self.needs_race(id))
     }
 
     fn races_hard(&self) -> bool {
@@ -96,7 +109,7 @@ impl Listed {
         }
         let ids = self.roster.ids();
         let mut places = (0..ids.len()).map(|step| (self.races.next + step) % ids.len());
-        let open = places.find(|&place| self.needs_race(ids[place]));
+        let open = self.needs_any_race().then(|| places.find(|&place| self.needs_race(ids[place]))).flatten();
         // A peer that never answers is raced again only when all the others have had their turn.
         let has_lapped = open.is_none_or(|place| place < self.races.next);
         let gap = match has_lapped {

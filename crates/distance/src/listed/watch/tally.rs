@@ -3,7 +3,6 @@
 
 use std::mem::discriminant;
 use std::net::Ipv4Addr;
-use std::ops::Range;
 
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -68,11 +67,6 @@ impl Tally {
         self.words.retain(|it| stays(it.about) && it.seats != 0);
     }
 
-    /// Where the words about these members lie.
-    fn span(&self, first: NodeId, last: NodeId) -> Range<usize> {
-        self.words.partition_point(|it| it.about < first)..self.words.partition_point(|it| it.about <= last)
-    }
-
     fn about(&self, id: NodeId) -> impl Iterator<Item = &Said> {
         self.words[self.words.partition_point(|it| it.about < id)..]
             .iter()
@@ -105,8 +99,8 @@ impl Tally {
 
     /// Whether the watcher has said just this before, as it has in most pages.
     pub fn is_repeat(&self, seat: u8, page: &Page) -> bool {
-        let known =
-            self.words[self.span(page.first, page.last)].iter().filter(|it| it.seats & 1 << seat != 0);
+        let is_covered = |it: &&Said| (page.first..=page.last).contains(&it.about);
+        let known = self.words.iter().filter(|it| it.seats & 1 << seat != 0).filter(is_covered);
         known.map(|it| (it.about, it.word)).eq(page.words.iter().copied())
     }
 
@@ -141,7 +135,8 @@ impl Tally {
 
     /// A watcher has one word of each kind about a member.
     fn add(&mut self, new: Said) {
-        let span = self.span(new.about, new.about);
+        let first = self.words.partition_point(|it| it.about < new.about);
+        let span = first..first + self.words[first..].iter().take_while(|it| it.about == new.about).count();
         let known = &mut self.words[span.clone()];
         if known
             .iter()
