@@ -67,6 +67,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.locality.tell(&mut self.context, [peer]);
         }
         self.estimator.handle_peer_up(now, peer);
+        self.publisher.aged_at_peers.handle_session(peer);
         self.renew_bypass(peer);
         self.leases.forget(peer);
         self.fleet.handle_new_session(now, peer);

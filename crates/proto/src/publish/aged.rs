@@ -18,32 +18,51 @@ struct Asked {
 }
 
 #[derive(Default)]
-pub(crate) struct AgedAtPeers(Vec<Asked>);
+pub(crate) struct AgedAtPeers {
+    /// In order of id.
+    asked: Vec<Asked>,
+    /// No peer that is up is due sooner.
+    due: Instant,
+}
 
 impl AgedAtPeers {
     /// Nothing waits for the answers. Without them, a start only reads more ids.
     pub fn ask(&mut self, now: Instant, context: &mut Context) {
-        if self.0.is_empty() {
-            let asked = |peer| Asked { peer, due: now, aged: Sequence::ZERO };
-            self.0 = assessors_of(&context.roster, context.me).into_iter().map(asked).collect();
+        if now < self.due {
+            return;
         }
-        for Asked { peer, due, .. } in &mut self.0 {
-            if *due <= now && context.is_up(*peer) {
-                context.send(*peer, &Frame::AskAged {});
-                *due = now + ASK_EVERY;
+        if self.asked.is_empty() {
+            let asked = |peer| Asked { peer, due: now, aged: Sequence::ZERO };
+            self.asked = assessors_of(&context.roster, context.me).into_iter().map(asked).collect();
+        }
+        self.due = Instant::NEVER;
+        for Asked { peer, due, .. } in &mut self.asked {
+            if context.is_up(*peer) {
+                if *due <= now {
+                    context.send(*peer, &Frame::AskAged {});
+                    *due = now + ASK_EVERY;
+                }
+                self.due = self.due.min(*due);
             }
         }
     }
 
+    pub fn handle_session(&mut self, peer: NodeId) {
+        if self.asked.binary_search_by_key(&peer, |asked| asked.peer).is_ok() {
+            self.due = Instant::ZERO;
+        }
+    }
+
     pub fn handle_answer(&mut self, from: NodeId, aged: Sequence) {
-        if let Some(asked) = self.0.iter_mut().find(|asked| asked.peer == from) {
+        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer == from) {
             (asked.due, asked.aged) = (Instant::NEVER, aged);
         }
     }
 
     /// The end up to which two thirds of them call the chain old.
     pub fn end(&self) -> Sequence {
-        let is_agreed = |end: &_| self.0.iter().filter(|it| it.aged >= *end).count() >= quorum(self.0.len());
-        self.0.iter().map(|asked| asked.aged).filter(is_agreed).max().unwrap_or_default()
+        let is_agreed =
+            |end: &_| self.asked.iter().filter(|it| it.aged >= *end).count() >= quorum(self.asked.len());
+        self.asked.iter().map(|asked| asked.aged).filter(is_agreed).max().unwrap_or_default()
     }
 }
