@@ -87,6 +87,7 @@ pub(crate) struct Rationer {
 impl Rationer {
     /// Call it for each well-signed timed batch.
     pub fn handle_batch(&mut self, arrived: Instant, publisher: NodeId, batch_bytes: usize) {
+        self.flows.reserve_exact((publisher.index() + 1).saturating_sub(self.flows.len()));
         self.flows.resize(self.flows.len().max(publisher.index() + 1), Flow::default());
         self.flows[publisher.index()].work_us += micros(cost::of_batch(batch_bytes));
         self.unjudged.push((publisher, arrived));

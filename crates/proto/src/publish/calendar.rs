@@ -99,6 +99,14 @@ impl Calendar {
         self.first_slot += past;
     }
 
+    /// A burst takes over 100 kB, which a node that seldom publishes would keep for good.
+    pub fn forget_if_over(&mut self, now: Instant) {
+        let slot = slot_at_or_after(now);
+        if self.first_slot + self.loads.len() as u64 <= slot {
+            *self = Self { first_slot: slot, loads: VecDeque::new() };
+        }
+    }
+
     fn load(&self, slot: u64) -> Load {
         let index = slot.checked_sub(self.first_slot);
         index.and_then(|index| self.loads.get(index as usize)).copied().unwrap_or_default()

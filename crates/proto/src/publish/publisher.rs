@@ -502,6 +502,7 @@ impl Publisher {
     }
 
     pub fn handle_burst_sent(&mut self, now: Instant, id: BurstId) {
+        self.planner.calendar.forget_if_over(now);
         if let Some(flying) = self.flying.iter_mut().find(|flying| flying.batch.header().end() == id.0) {
             let credited = flying.instant.max(now + self.planner.audience.nearest());
             flying.release_at = credited + self.first_landing.max(RELEASE_GUARD);
