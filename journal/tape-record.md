@@ -88,6 +88,11 @@ These were release builds on eight cores, where the earlier ones were debug buil
 | e878bd37 | 49201 | **1,800** | 453 | 249,625 | A node exited: 55.9. All else held |
 | | 49202 | **1,800** | 434 | 483,558 | **Held** |
 | | 49203 | **1,800** | 492 | 348,354 | **Held** |
+| f137c29c | 49201 | **1,800** | 574 | 283,469 | **Held** |
+| | 49202 | **1,800** | 565 | 476,299 | **Held** |
+| | 49203 | **1,800** | 503 | 353,305 | Proof, once: [67.1](bugs/67.1-joiner-gives-up-the-blocks-before-the-latest-checkpoint.md) |
+
+The last set had 1,642 faults, and each of its 1,113,073 confirmed orders was on the tape once.
 
 A record of rival writers, `writers=1 seed=55002 nodes=4 rate=50 clients=few seconds=600`, held Expiry, Turns and Fence at 70690aff. It had 200 faults, 33 writers and 50,045 confirmed orders. Its judge saw four breaches that we planted.
 

@@ -496,10 +496,18 @@ impl Archive {
 
     /// An archive beside this one, with one segment that begins at `first`.
     pub fn draft(&self, first: u64, base: &[u8]) -> io::Result<Self> {
-        let dir = self.reader.dir.join(DRAFT);
-        let _ = fs::remove_dir_all(&dir);
-        let mut draft = Self::open(Reader::new(&dir, Instant::ZERO), u64::MAX)?;
+        self.drop_draft();
+        let mut draft = self.last_draft()?;
         draft.begin_segment(first, base).map(|()| draft)
+    }
+
+    /// As an earlier attempt has left it.
+    pub(crate) fn last_draft(&self) -> io::Result<Self> {
+        Self::open(Reader::new(&self.reader.dir.join(DRAFT), Instant::ZERO), u64::MAX)
+    }
+
+    pub(crate) fn drop_draft(&self) {
+        let _ = fs::remove_dir_all(self.reader.dir.join(DRAFT));
     }
 
     /// Puts the draft in the place of the closed segments that hold these blocks, unless they have been retired.

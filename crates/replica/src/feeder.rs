@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Outbox;
 use crate::archive::{ReadError, Reader};
-use crate::note::{Form, Note, PIECE_BYTES, PRESENT, WINDOW_PIECES};
+use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, PRESENT, WINDOW_BYTES, WINDOW_PIECES};
 
 /// A follower renews it three times as often.
 pub(crate) const LEASE: Duration = Duration::from_millis(1500);
@@ -149,7 +149,9 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
         if form == Form::Start || offset == u32::MAX {
             break;
         }
-        (number, offset) = (found.place.numbers.end, 0);
+        let beyond = offset.saturating_sub(total.next_multiple_of(PIECE_BYTES as u32));
+        number = found.place.numbers.end;
+        offset = if ask.form == Form::Whole { beyond.min(MOST_WINDOWS * WINDOW_BYTES) } else { 0 };
     }
     Some(())
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use evencast_proto::Suite;
-use evencast_tape::{Hash, Ledger};
+use evencast_tape::{Hash, Ledger, Rejection};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::archive::Archive;
@@ -17,6 +17,8 @@ use crate::{Entry, Outbox};
 
 const ENTRIES_PER_TURN: usize = 32;
 
+type Tape<'a> = (&'a Archive, &'a Roster);
+
 pub(crate) struct Mender {
     numbers: Range<u64>,
     /// The hash that the last of those must have, if the first builds on a peer's checkpoint.
@@ -24,6 +26,8 @@ pub(crate) struct Mender {
     /// Where the draft ends.
     ledger: Ledger,
     draft: Archive,
+    /// An earlier attempt began the draft.
+    is_resumed: bool,
     pub sources: Sources,
 }
 
@@ -31,32 +35,49 @@ fn base(archive: &Archive, first: u64) -> Option<Ledger> {
     Ledger::decode(&archive.reader().base(first).ok()?.read().ok()?)
 }
 
+/// With where it ends.
+fn unfinished_draft((archive, roster): Tape<'_>, start: &Ledger, end: u64) -> Option<(Archive, Ledger)> {
+    let mut draft =
+        archive.last_draft().ok().filter(|it| base(it, start.blocks()).as_ref() == Some(start))?;
+    let ledger = draft.resume(roster).ok()?.ledger;
+    (ledger.blocks() < end).then_some((draft, ledger))
+}
+
 impl Mender {
     /// None if nothing before the damaged block is sound, or if it has been retired.
-    pub fn begin(archive: &Archive, damaged: u64, peers: Vec<Peer>) -> io::Result<Option<Self>> {
+    pub fn begin(tape @ (archive, _): Tape<'_>, damaged: u64, peers: Vec<Peer>) -> io::Result<Option<Self>> {
         let firsts = archive.firsts();
         let (before, after) = firsts.split_at(firsts.partition_point(|&it| it <= damaged));
         let ledger = before.iter().rev().find_map(|&first| base(archive, first));
-        ledger.zip(after.first()).map(|(ledger, &end)| Self::new(archive, ledger, end, peers)).transpose()
+        ledger.zip(after.first()).map(|(ledger, &end)| Self::new(tape, ledger, end, peers)).transpose()
     }
 
     /// For the awaited blocks from a peer's `checkpoint` on. With nothing to check that against, it begins at their start.
-    pub fn begin_at(archive: &Archive, checkpoint: Ledger, peers: Vec<Peer>) -> io::Result<Option<Self>> {
+    pub fn begin_at(
+        tape @ (archive, _): Tape<'_>,
+        checkpoint: Ledger,
+        peers: Vec<Peer>,
+    ) -> io::Result<Option<Self>> {
         let awaited = archive.reader().awaited();
         let Some(next) = base(archive, awaited.end)
             .filter(|it| it.blocks() == awaited.end && checkpoint.blocks() > awaited.start)
         else {
-            return Self::begin(archive, awaited.start, peers);
+            return Self::begin(tape, awaited.start, peers);
         };
-        let mender = Self::new(archive, checkpoint, awaited.end, peers)?;
+        let mender = Self::new(tape, checkpoint, awaited.end, peers)?;
         Ok(Some(Self { last_hash: Some(next.tip().hash), ..mender }))
     }
 
-    fn new(archive: &Archive, ledger: Ledger, end: u64, mut peers: Vec<Peer>) -> io::Result<Self> {
-        let draft = archive.draft(ledger.blocks(), &ledger.encode())?;
+    fn new(tape @ (archive, _): Tape<'_>, start: Ledger, end: u64, mut peers: Vec<Peer>) -> io::Result<Self> {
+        let numbers = start.blocks()..end;
+        let (draft, ledger) = match unfinished_draft(tape, &start, end) {
+            Some(begun) => begun,
+            None => (archive.draft(numbers.start, &start.encode())?, start),
+        };
         peers.sort_unstable_by_key(|it| std::cmp::Reverse(it.round_trip));
         Ok(Self {
-            numbers: ledger.blocks()..end,
+            is_resumed: ledger.blocks() > numbers.start,
+            numbers,
             last_hash: None,
             ledger,
             draft,
@@ -84,13 +105,19 @@ impl Mender {
                 return self.finish(archive).map(|()| None);
             }
             let fetched = || Entry::decode(self.sources.present()?.ready(wanted)?.1);
-            let follows =
-                |it: &Entry| after.append::<S>(&it.certified, roster).is_ok_and(|it| !it.is_empty());
-            let Some(mut entry) = archive.reader().entry(wanted).ok().or_else(fetched).filter(follows) else {
+            let entry = archive.reader().entry(wanted).ok().or_else(fetched);
+            let added = entry.as_ref().map(|it| after.append::<S>(&it.certified, roster).map(<[_]>::len));
+            // Old clerks' keys can sign anything, so the draft may be what is false.
+            if added == Some(Err(Rejection::Fork)) && std::mem::take(&mut self.is_resumed) {
+                archive.drop_draft();
+                return Ok(None);
+            }
+            let Some(mut entry) = entry.filter(|_| matches!(added, Some(Ok(1..)))) else {
                 return Ok(self.sources.ask(now, wanted, Form::Whole, out).then_some(self));
             };
             let last = entry.certified.blocks.iter().find(|it| it.number + 1 == self.numbers.end);
             if last.zip(self.last_hash).is_some_and(|(block, hash)| block.hash() != hash) {
+                archive.drop_draft();
                 return Ok(None);
             }
             entry.start_at(wanted);

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 pub const PIECE_BYTES: usize = 1180;
 /// The most pieces in one answer. A burst of more would crowd the timed copies in the asker's socket.
 pub const WINDOW_PIECES: usize = 64;
+/// A far peer is asked for up to so many answers in one round trip.
+pub const MOST_WINDOWS: u32 = 16;
+pub const WINDOW_BYTES: u32 = (WINDOW_PIECES * PIECE_BYTES) as u32;
 /// In place of a checkpoint's number: the ledger at the end of the peer's tape.
 pub const PRESENT: u64 = u64::MAX - 1;
 
@@ -23,7 +26,7 @@ pub enum Form {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note<'a> {
     /// Send the entries from this byte of the one that has this block. If I `follow`, go on with new ones.
-    /// The highest offset asks only for the answer's end.
+    /// An offset past a whole entry's last piece leads on into the next ones. The highest asks only for the answer's end.
     Ask { number: u64, offset: u32, form: Form, follow: bool },
     /// Part of the entry of the blocks `first..next`.
     Piece { first: u64, next: u64, form: Form, total: u32, offset: u32, bytes: &'a [u8] },

@@ -18,6 +18,7 @@ use crate::note::Form;
 use crate::step_back::{Step, StepBack};
 use crate::transfer::Piece;
 
+/// After a job that has led nowhere.
 const REST: Duration = Duration::from_secs(1);
 
 enum Job {
@@ -33,6 +34,10 @@ pub(crate) struct Repairs {
 }
 
 impl Repairs {
+    pub fn is_busy(&self) -> bool {
+        self.job.is_some()
+    }
+
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
         match (&mut self.job, piece.form) {
             (Some(Job::Mend(it)), Form::Whole) => it.handle_piece(from, piece),
@@ -51,7 +56,11 @@ impl Repairs {
 
     pub fn handle_too_old(&mut self, from: NodeId) {
         match &mut self.job {
-            Some(Job::Mend(it)) => self.wants_newest |= it.sources.give_up(from),
+            Some(Job::Mend(it)) => {
+                if it.sources.give_up(from) && !std::mem::replace(&mut self.wants_newest, true) {
+                    self.begun_at = Instant::ZERO;
+                }
+            }
             Some(Job::StepBack(it)) => it.handle_too_old(from),
             None => {}
         }
@@ -70,7 +79,7 @@ impl Repairs {
             Some(Job::Mend(mender)) => mend(mender.advance::<S>(now, archive, roster, out)?),
             Some(Job::StepBack(it)) if it.end != awaited.end || awaited.is_empty() => None,
             Some(Job::StepBack(mut it)) => match it.advance::<S>(now, roster, out) {
-                Some(Step::From(ledger)) => mend(Mender::begin_at(archive, *ledger, peers())?),
+                Some(Step::From(ledger)) => mend(Mender::begin_at((archive, roster), *ledger, peers())?),
                 Some(Step::TooOld) => archive.retire_before(awaited.end).map(|()| None)?,
                 Some(Step::Unanswered) => {
                     self.wants_newest = false;
@@ -88,11 +97,13 @@ impl Repairs {
                 }
                 match damaged {
                     None if self.wants_newest => Some(Job::StepBack(StepBack::new(awaited.end, peers()))),
-                    _ => mend(Mender::begin(archive, first, peers())?),
+                    _ => mend(Mender::begin((archive, roster), first, peers())?),
                 }
             }
         };
-        self.wants_newest &= awaited == archive.reader().awaited();
+        if awaited != archive.reader().awaited() {
+            (self.wants_newest, self.begun_at) = (false, Instant::ZERO);
+        }
         Ok(())
     }
 }

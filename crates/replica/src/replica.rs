@@ -67,6 +67,8 @@ pub enum Trouble {
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
 struct Jump {
     number: u64,
+    /// The earliest that was on offer.
+    earliest: u64,
     transfer: Transfer,
     give_up_at: Instant,
     offers: Vec<(u64, Peer)>,
@@ -175,7 +177,7 @@ impl<S: Suite> Replica<S> {
 
     /// Whether [`Self::advance`] has work that no note will announce.
     pub fn is_waiting(&self) -> bool {
-        self.lacking_since.is_some() || !self.is_caught_up
+        self.lacking_since.is_some() || !self.is_caught_up || self.repairs.is_busy()
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -476,18 +478,19 @@ impl<S: Suite> Replica<S> {
             // A lone clerk that has lost its disk would otherwise begin the tape again.
             self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
             self.roll_call = None;
-            self.try_offer(now, offers);
+            self.try_offer(now, offers.last().map_or(0, |it| it.0), offers);
         } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
             self.roll_call = None;
         }
     }
 
     /// The earliest checkpoint comes first, since it gives up least.
-    fn try_offer(&mut self, now: Instant, mut offers: Vec<(u64, Peer)>) {
+    fn try_offer(&mut self, now: Instant, earliest: u64, mut offers: Vec<(u64, Peer)>) {
         self.jump = offers.pop().map(|(number, peer)| {
             let mut transfer = Transfer::new(peer.id, peer.round_trip);
             transfer.ask(now, number, Form::Start, false, &mut self.out);
-            Jump { number, transfer, give_up_at: now + CHECKPOINT_PATIENCE + 8 * peer.round_trip, offers }
+            let give_up_at = now + CHECKPOINT_PATIENCE + 8 * peer.round_trip;
+            Jump { number, earliest, transfer, give_up_at, offers }
         });
     }
 
@@ -496,7 +499,7 @@ impl<S: Suite> Replica<S> {
         let Some(bytes) = jump.transfer.checkpoint() else {
             if now >= jump.give_up_at {
                 self.is_caught_up |= jump.offers.is_empty();
-                return self.try_offer(now, jump.offers);
+                return self.try_offer(now, jump.earliest, jump.offers);
             }
             if now >= jump.transfer.asked_at + jump.transfer.round_trip + BUSY_PATIENCE {
                 jump.transfer.ask(now, jump.number, Form::Start, false, &mut self.out);
@@ -505,6 +508,10 @@ impl<S: Suite> Replica<S> {
         };
         let is_good = |it: &Ledger| it.blocks() > self.ledger.blocks() && it.is_genuine::<S>(&self.roster);
         match Ledger::decode(&bytes).filter(is_good) {
+            // Peers keep blocks from before it.
+            Some(ledger) if ledger.blocks() > jump.earliest && self.trouble().is_none() => {
+                self.leap(now, ledger)
+            }
             Some(ledger) => {
                 let begun = self.archive.begin_again(ledger.blocks(), &bytes);
                 self.land(now, ledger, begun);
@@ -515,7 +522,7 @@ impl<S: Suite> Replica<S> {
                     Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
                 jump.offers.splice(..0, (jump.number != LATEST).then_some((LATEST, peer)));
                 self.is_caught_up |= jump.offers.is_empty();
-                self.try_offer(now, jump.offers);
+                self.try_offer(now, jump.earliest, jump.offers);
             }
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 
 use crate::Outbox;
-use crate::note::{Form, Note, PIECE_BYTES, WINDOW_PIECES};
+use crate::note::{Form, Note, PIECE_BYTES, WINDOW_BYTES, WINDOW_PIECES};
 
 /// All that one peer can make this node hold, but for the one entry that it needs next.
 const MOST_BYTES_AHEAD: usize = 8 << 20;
@@ -42,6 +42,8 @@ pub(crate) struct Transfer {
     pub claimed: u64,
     /// Something new has come since it was last asked.
     pub has_progress: bool,
+    /// The block and the offset that it was last asked for.
+    asked_for: (u64, u32),
     /// By first block.
     parts: BTreeMap<u64, Part>,
     held_bytes: usize,
@@ -49,8 +51,8 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     pub fn new(peer: NodeId, round_trip: Duration) -> Self {
-        let (asked_at, claimed, has_progress, parts, held_bytes) = Default::default();
-        Self { peer, round_trip, asked_at, claimed, has_progress, parts, held_bytes }
+        let (asked_at, claimed, has_progress, asked_for, parts, held_bytes) = Default::default();
+        Self { peer, round_trip, asked_at, claimed, has_progress, asked_for, parts, held_bytes }
     }
 
     /// `wanted` is the next block that this node needs.
@@ -144,6 +146,13 @@ impl Transfer {
         self.held_bytes = self.parts.values().map(size).sum();
     }
 
+    /// Asks for the window of whole entries that follows the last one asked for.
+    pub fn ask_further(&mut self, now: Instant, out: &mut Outbox) {
+        let (number, offset) = (self.asked_for.0, self.asked_for.1 + WINDOW_BYTES);
+        (self.asked_at, self.asked_for) = (now, (number, offset));
+        out.push((self.peer, Note::Ask { number, offset, form: Form::Whole, follow: false }.encode().into()));
+    }
+
     pub fn ask(&mut self, now: Instant, wanted: u64, form: Form, follow: bool, out: &mut Outbox) {
         let number = if form == Form::Start { wanted } else { self.frontier(wanted) };
         if form == Form::Bare {
@@ -157,7 +166,7 @@ impl Transfer {
         let (offset, form) = begun.map_or((0, form), |part| (part.bytes.len() as u32, part.form));
         let is_full = number > wanted
             && (self.parts.len() >= MOST_ENTRIES_AHEAD || self.held_bytes >= MOST_BYTES_AHEAD);
-        (self.asked_at, self.has_progress) = (now, false);
+        (self.asked_at, self.asked_for, self.has_progress) = (now, (number, offset), false);
         if !is_full {
             out.push((self.peer, Note::Ask { number, offset, form, follow }.encode().into()));
         }

@@ -184,7 +184,9 @@ fn leapt() -> Venue {
 #[test]
 fn a_member_far_behind_goes_on_from_the_end_and_fetches_the_rest_across_a_restart() {
     let mut venue = leapt();
-    venue.run(4 * SECOND);
+    while venue.nodes[2].reader.awaited().end >= 2900 && venue.blocks.len() < 3120 {
+        venue.run(venue::STEP);
+    }
     let awaited = venue.nodes[2].reader.awaited();
     venue.start(2);
     assert!(
@@ -197,14 +199,27 @@ fn a_member_far_behind_goes_on_from_the_end_and_fetches_the_rest_across_a_restar
 }
 
 #[test]
-#[should_panic(expected = "open bug 55.10")]
 fn restarts_do_not_keep_a_member_from_fetching_the_blocks_that_it_leapt_over() {
     let mut venue = leapt();
     for _ in 0..30 {
         venue.start(2);
         venue.run(SECOND);
     }
-    assert!(venue.nodes[2].reader.awaited().is_empty(), "open bug 55.10");
+    assert!(venue.nodes[2].reader.awaited().is_empty());
+    venue.assert_all_agree();
+}
+
+#[test]
+fn a_far_member_fetches_old_blocks_many_windows_at_a_time() {
+    let mut venue = leapt();
+    venue.one_way = Duration::from_millis(100);
+    venue.start(2);
+    let seconds = (1..100).find(|_| {
+        venue.run(SECOND);
+        venue.nodes[2].reader.awaited().is_empty()
+    });
+    assert!(seconds.is_some_and(|it| it < 10), "{seconds:?}");
+    venue.assert_all_agree();
 }
 
 #[test]
@@ -256,6 +271,33 @@ fn a_member_past_everyones_retention_starts_from_a_checkpoint() {
     );
     venue.start(4);
     venue.assert_all_agree();
+}
+
+#[test]
+fn a_joiner_that_can_believe_only_the_latest_checkpoint_fetches_the_blocks_before_it() {
+    let mut venue = Venue::new(3, 2);
+    for node in 0..2 {
+        venue.nodes[node].retention_bytes = 400_000;
+        venue.start(node);
+    }
+    venue.nodes[2].replica = None;
+    venue.run(30 * SECOND);
+    venue.is_ticking = false;
+    let offered = venue.nodes[0].reader.safe_start();
+    // The checkpoint that peers offer is of no use, as if its clerks had left.
+    venue.meddler = Box::new(move |_, _, _, note| match Note::decode(&note)? {
+        Note::Piece { first, next, form: Form::Start, .. } if first == offered => Some(
+            Note::Piece { first, next, form: Form::Start, total: 1, offset: 0, bytes: &[0] }.encode().into(),
+        ),
+        _ => Some(note),
+    });
+    venue.start(2);
+    while venue.nodes[2].reader.numbers().end == 0 {
+        venue.run(venue::STEP);
+    }
+    venue.meddler = Box::new(|_, _, _, note| Some(note));
+    venue.assert_all_agree();
+    assert_eq!(venue.nodes[2].reader.numbers(), venue.nodes[0].reader.numbers());
 }
 
 #[test]

@@ -15,7 +15,6 @@ use rand_chacha::ChaCha8Rng;
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const STEPS_PER_BLOCK: u64 = 10;
-const ONE_WAY: Duration = Duration::from_millis(10);
 
 pub fn secret(id: u16) -> SecretKey {
     SecretKey::from_bytes(blake3::hash(&id.to_le_bytes()).into())
@@ -65,6 +64,7 @@ pub struct Venue {
     pub orders_per_block: usize,
     pub is_ticking: bool,
     pub loss: f64,
+    pub one_way: Duration,
     pub meddler: Meddler,
     ledger: Ledger,
     log: Log,
@@ -112,6 +112,7 @@ impl Venue {
             orders_per_block: 3,
             is_ticking: true,
             loss: 0.0,
+            one_way: Duration::from_millis(10),
             meddler: Box::new(|_, _, _, note| Some(note)),
             log: Log { batches: HashMap::new() },
             head: Place::default(),
@@ -147,7 +148,7 @@ impl Venue {
         let others = self.roster.ids().iter().filter(|id| id.index() != index);
         let peer = |&id: &NodeId| Peer {
             id,
-            round_trip: 2 * ONE_WAY + Duration::from_micros(id.index().abs_diff(index) as u64),
+            round_trip: 2 * self.one_way + Duration::from_micros(id.index().abs_diff(index) as u64),
             is_clerk: self.roster.clerks().contains(&id),
         };
         replica.set_peers(others.map(peer).collect());
@@ -178,7 +179,7 @@ impl Venue {
                     let note = (self.meddler)(self.now, from, to.index(), note)
                         .filter(|_| !self.rng.random_bool(self.loss));
                     // Those that leave together arrive in any order.
-                    let key = (self.now + ONE_WAY, self.rng.random());
+                    let key = (self.now + self.one_way, self.rng.random());
                     self.flying.extend(note.map(|note| (key, (from, to.index(), note))));
                 }
             }
