@@ -51,3 +51,13 @@ Three of ten is within what the tape must bear, and the seven hear the same byte
 | A clerk that holds a head vetoes an opening that passes over it | One clerk keeps a new key from ever publishing |
 
 Only the signers know who ran, and naming the clerks is how they say so.
+
+## The mend: wait, and lose nothing
+
+All three rules tried to go on. But since [50.1](50.1-empty-disks-begin-a-second-tape.md), the first block needs every clerk, so one founding clerk can already hold the venue up. A veto at that moment gives a liar nothing new.
+
+Each clerk's greeting now says how many chains from before the tape its log holds. While under a third hold as many as the one with the most, no clerk votes, and `status` names those that do. The signers name them as the clerks, and restart the tape. Clerks that are only fetching a listed key's chain catch up by themselves.
+
+It counts chains, and not their heads, because one clerk's stray would otherwise stop every such upgrade. It waits needlessly if the only orders that most clerks lack are past everyone's retention.
+
+`clerks_that_have_never_run_begin_no_tape_without_the_old_orders` in `tests/operate/upgrade.rs` shows it, on ten daemons and the files of 0.3.0. It replaces the two expected failures, since the ideal tape has no greetings.

@@ -21,4 +21,18 @@ The tape's time may never fall, so it waits for the clocks to pass it. That foll
 ## The fix
 
 Since 7cbe2836, `status` says that the clerks' clocks were ahead, and for how many seconds more every order is late. The same trial then gave 3,578 s.
-Nothing bounds how far the time may leap while the clerks run without a break, and no alert watches it.
+
+## Doubting a leap
+
+A clerk that votes now keeps its steady time through a leap of over 5 s. It follows only once the leap has lasted for its own length, or for ten minutes, or once the tape has (`crates/clerk/src/clerk/leaps.rs`). Orders are late meanwhile, and on time as soon as the clocks are right.
+
+| Option | Verdict |
+|---|---|
+| The whole node ignores the leap | A leap looks just like a pause of the host, after which orders that have timed out would be published |
+| The venue keeps the hour after the clocks are corrected | Every instant would be an hour off for good, and owners of posts, who go by their own clocks, always late |
+| The tape's time falls back | It breaks TapeOrder, and every engine's clock |
+| Never follow a leap | Clocks that were slow and are put right would make every order late until the clerks restart |
+| **Only the clerk doubts it, for a while** | Kept. After a true leap, or a pause of all clerks, orders are late for up to ten minutes |
+
+**What is left.** A clerk that starts has no steady time to go by, so it cannot tell fast clocks from a venue that was down for an hour. Nor can one tell a lasting error from a correction.
+In `testbed/clerks/tests/clerks/outages.rs`, `clocks_that_were_an_hour_fast_for_a_while_make_no_later_order_late` shows the mend, and the test after it is expected to fail.

@@ -7,20 +7,22 @@ pub fn roll() -> [u8; 32] {
     given().unwrap_or_else(rand::random)
 }
 
-/// A production daemon's parts, with the dice that a test gives, and as the later release that a test names.
+/// A production daemon's parts, with the dice that a test gives, and as the later release or the false clerk that a test names.
 pub fn parts() -> Parts {
     Parts {
         dice: given(),
         #[cfg(feature = "testbed")]
-        release: release(),
+        release: evencast_proto::wire::Release::later(test_setting("EVENCAST_TEST_WIRES_AHEAD").unwrap_or(0)),
+        #[cfg(feature = "testbed")]
+        conduct: test_setting("EVENCAST_TEST_FALSE_CLERK")
+            .map(|seed| Box::new(evencast_clerks::FalseClerk::new(seed)) as _),
         ..Parts::production()
     }
 }
 
 #[cfg(feature = "testbed")]
-fn release() -> evencast_proto::wire::Release {
-    let wires = std::env::var("EVENCAST_TEST_WIRES_AHEAD").ok().and_then(|it| it.parse().ok());
-    evencast_proto::wire::Release::later(wires.unwrap_or(0))
+fn test_setting<T: std::str::FromStr>(variable: &str) -> Option<T> {
+    std::env::var(variable).ok()?.parse().ok()
 }
 
 #[cfg(feature = "testbed")]

@@ -122,6 +122,24 @@ fn every_node_has_the_same_tape_after_a_crash_an_empty_disk_and_a_join() {
 }
 
 #[test]
+fn a_false_clerk_neither_stops_nor_splits_the_tape() {
+    let (mut venue, honest) = (Venue::started(&NAMES), &NAMES[..3]);
+    NAMES.iter().for_each(|name| venue.wait_until_voting(name));
+    venue.stop("nyc", "TERM");
+    let mut command = venue.command("node --config nyc.toml");
+    command.env("EVENCAST_TEST_FALSE_CLERK", "1");
+    venue.start_with("nyc", command);
+    // That is a whole round of the leaders' terms.
+    let orders = Vec::from_iter((0..1000).map(|number| number.to_string()));
+    fs::write(venue.path("orders"), orders.join("\n")).unwrap();
+    let evencast = env!("CARGO_BIN_EXE_evencast");
+    venue
+        .shell(&format!("{evencast} publish --api unix:ams.sock --rate 45 --timeout 60 < orders > outcomes"));
+    venue.wait_for_tape(honest, &Vec::from_iter(orders.iter().map(String::as_str)));
+    assert!(venue.status("nyc")["tape"]["bytes_sent"].as_u64() > Some(0));
+}
+
+#[test]
 fn with_no_quorum_the_tape_stops_and_says_so_while_the_stream_goes_on() {
     let names = &NAMES[..3];
     let mut venue = Venue::started(names);

@@ -164,6 +164,37 @@ fn an_unsigned_venue_of_the_third_release_goes_on_from_its_files() {
 }
 
 #[test]
+fn clerks_that_have_never_run_begin_no_tape_without_the_old_orders() {
+    const NEW: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
+    let mut venue = left_by("0.3.0/unsigned");
+    let mut members = String::new();
+    for (name, id) in NEW.iter().zip(5..) {
+        let key = venue.ok(&format!("keygen {name}.key"));
+        members += &format!(
+            "[[member]]\nid = {id}\nname = '{name}'\nkeys = ['{key}']\naddress = '127.0.1.{id}:7400'\n"
+        );
+        venue.shell(&format!("sed s/ams/{name}/ ams.toml > {name}.toml"));
+    }
+    let file = fs::read_to_string(venue.path("venue.toml")).unwrap();
+    fs::write(venue.path("venue.toml"), file.replacen("[[prefix]]", &(members + "[[prefix]]"), 1)).unwrap();
+    NAMES.iter().chain(&NEW).for_each(|name| venue.start(name));
+    for name in ["ams", "g"] {
+        wait_until(|| {
+            let tape = &venue.status(name)["tape"];
+            assert!(tape["next"].as_u64() < Some(1), "the tape has begun");
+            tape["clerk"]["detail"].as_str().is_some_and(|it| it.contains("the nodes 1 2 3 as the clerks"))
+        });
+    }
+    venue.ok("venue found");
+    venue.ok("venue clerks 1 2 3");
+    wait_until(|| venue.status("ams")["roster_number"] == 2);
+    venue.restart_tape("ams");
+    venue.publish("g", "upgraded");
+    let all = "first old-key leaver old-disk new-key restarted new-disk last upgraded";
+    ["nyc", "g"].iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
+}
+
+#[test]
 fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change() {
     let mut venue = third_release("unsigned", &NAMES, 8, 4);
     let key = venue.ok("keygen lon.key");

@@ -106,6 +106,8 @@ pub enum Standing {
     AwaitingFounders,
     AwaitingMembers,
     AwaitingSigners,
+    /// Only these clerks hold all that was confirmed before the tape.
+    AwaitingHolders(Vec<NodeId>),
     Failed(String),
 }
 
@@ -126,6 +128,14 @@ impl fmt::Display for Standing {
                 "too many clerks have lost their disks, so it waits to hear from every member"
             }
             Self::AwaitingSigners => "too few of the clerks in office are left, so it waits for the signers",
+            Self::AwaitingHolders(holders) => {
+                let holders = Vec::from_iter(holders.iter().map(NodeId::to_string)).join(" ");
+                return write!(
+                    f,
+                    "under a third of the clerks hold all the orders from before the upgrade, so the signers must \
+                     name the nodes {holders} as the clerks, and then restart the tape"
+                );
+            }
             Self::Failed(why) => why,
         })
     }

@@ -19,6 +19,8 @@ pub struct Office {
 pub struct Hello {
     pub office: Office,
     pub blocks: u64,
+    /// How many publishers' chains from before the tape its log holds.
+    pub old_chains: usize,
     /// The number that the sender drew at its start, for as long as it does not dare to vote.
     pub nonce: Option<u64>,
     /// The sender has forgotten nothing that it knows of, so its silence about a vote means something.

@@ -5,6 +5,7 @@
 
 pub mod benchmark;
 mod disk;
+mod false_clerk;
 mod flow;
 mod host;
 mod race;
@@ -14,6 +15,7 @@ mod suite;
 mod venue;
 
 pub use disk::SimDisk;
+pub use false_clerk::FalseClerk;
 pub use host::{Conduct, Host};
 pub use race::{News, Races};
 pub use record::Record;

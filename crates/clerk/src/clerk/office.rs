@@ -82,6 +82,12 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if !self.recall.is_sure() && !self.is_caught_up {
             return Err(Standing::CatchingUp);
         }
+        if !self.recall.is_sure()
+            && self.ledger.blocks() == 0
+            && let Some(holders) = self.recall.too_few_holders(&bench, (self.me, self.desk.inheritance.len()))
+        {
+            return Err(Standing::AwaitingHolders(holders));
+        }
         let decided = self.recall.decide::<S>((&bench, seat), &self.ledger, idle, self.hears_everyone, now);
         decided.map_err(|wait| match wait {
             Wait::LostBlocks => Standing::LostBlocks,

@@ -148,10 +148,17 @@ impl Recall {
         self.store.put(FOLDER, b"votes", &encode(&self.votes));
     }
 
-    pub fn hello_to(&self, id: NodeId, office: Office, blocks: u64) -> Hello {
+    pub fn hello_to(&self, id: NodeId, office: Office, blocks: u64, old_chains: usize) -> Hello {
         let asked = self.hellos.get(&id).and_then(|it| it.0.nonce);
         let answer = asked.map(|nonce| (nonce, self.votes.get(&id).copied()));
-        Hello { office, blocks, nonce: self.nonce, is_witness: self.own.health == Health::Whole, answer }
+        Hello {
+            office,
+            blocks,
+            old_chains,
+            nonce: self.nonce,
+            is_witness: self.own.health == Health::Whole,
+            answer,
+        }
     }
 
     /// True if it asks something new, and so should be answered at once.
@@ -178,6 +185,16 @@ impl Recall {
         self.hello(id, now).is_some_and(|it| it.nonce.is_some() && it.office == office)
             && self.is_caught_up(id, blocks, now)
             && self.epochs_paid <= now + EPOCH_BURST
+    }
+
+    /// The clerks that hold every chain from before the tape, if they are too few to name its head. The others would
+    /// then begin the tape without it, and cannot take their word. A liar gains no more by this than by staying away.
+    pub fn too_few_holders(&self, bench: &Bench, (me, own): (NodeId, usize)) -> Option<Vec<NodeId>> {
+        let chains = |id| if id == me { Some(own) } else { self.hellos.get(&id).map(|it| it.0.old_chains) };
+        let most = bench.ids().filter_map(chains).max()?;
+        let holders: Vec<_> = bench.ids().filter(|&id| chains(id).is_none_or(|it| it == most)).collect();
+        let has_begun = bench.ids().filter_map(|id| self.hellos.get(&id)).any(|it| it.0.blocks > 0);
+        (holders.len() < bench.third() && !has_begun).then_some(holders)
     }
 
     /// The nonces that a handover should name.

@@ -54,7 +54,9 @@ impl Clerking {
     }
 
     pub fn awaits_signers(&self) -> bool {
-        self.office.as_ref().is_some_and(|it| it.clerk.status().standing == Standing::AwaitingSigners)
+        self.office.as_ref().is_some_and(|it| {
+            matches!(it.clerk.status().standing, Standing::AwaitingSigners | Standing::AwaitingHolders(_))
+        })
     }
 
     pub fn status(&self) -> Option<ClerkStatus> {

@@ -77,8 +77,8 @@ impl TapeStatus {
         let no_quorum = || {
             if self.needs_restart {
                 return format!(
-                    "too many clerks were removed or replaced before they had handed over; if no node has more \
-                     blocks, the signers can go on with `evencast venue restart-tape {} {}`",
+                    "too many clerks were removed or replaced before they had handed over, or have never run; if no \
+                     node has more blocks, the signers can go on with `evencast venue restart-tape {} {}`",
                     self.next, self.hash
                 );
             }

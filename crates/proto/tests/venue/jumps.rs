@@ -119,6 +119,29 @@ fn the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_
     assert!(matches!(net.records(1)[before], Record::Fork { .. }));
 }
 
+fn has_the_proof_after(starts: usize) -> bool {
+    let (mut net, _) = crate::strays::confirm_past_a_stray(5, 1);
+    for _ in 1..starts {
+        net.kill(0);
+        net.start(0);
+        net.run(ms(4000));
+    }
+    let before = net.records(1).len();
+    return_after_retention(&mut net);
+    matches!(net.records(1)[before], Record::Fork { .. })
+}
+
+#[test]
+fn it_has_it_after_eight_starts_of_the_publisher() {
+    assert!(has_the_proof_after(8));
+}
+
+#[test]
+#[should_panic(expected = "open bug 11.4")]
+fn it_has_it_after_nine() {
+    assert!(has_the_proof_after(9), "open bug 11.4");
+}
+
 /// Node 0 of four starts twice, and the logs wrap. Others then join together. Returns the jumps that the founders know.
 fn join_after_retention(net: &mut Net, is_publisher_down: bool, liars: &[usize]) -> Vec<Jump> {
     let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());

@@ -47,6 +47,17 @@ fn a_clerks_new_key_starts_though_another_of_five_clerks_is_down() {
 }
 
 #[test]
+fn it_starts_once_that_clerk_is_back_and_keeps_its_orders() {
+    let mut net = Net::new(5, 1).with_clerks(0..5).started();
+    let mut orders = net.publish(0, 1, 10, ms(500));
+    return_with_nothing(&mut net);
+    net.start(4);
+    net.wait_until_open();
+    orders.extend(net.publish(0, 1, 10, ms(1000)));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
 fn a_new_key_on_a_new_disk_does_not_build_on_what_one_peer_has_forged_with_the_old_key() {
     let mut net = venue_with_an_order();
     let previous = head(&mut net, 1);

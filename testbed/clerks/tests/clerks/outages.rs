@@ -141,6 +141,35 @@ fn the_tape_goes_on_however_wrong_the_clocks_are() {
     }
 }
 
+/// How many batches are late in 5 s, after every clock has been an hour fast for a while.
+fn late_after_a_leap(restarts: bool) -> usize {
+    let mut venue = running(14, 4, 4);
+    venue.hosts.iter_mut().for_each(|it| it.skew_ms = 3_600_000);
+    if restarts {
+        (0..4).for_each(|at| venue.kill(at));
+        venue.start_all();
+    }
+    venue.run(8000);
+    assert_live(&mut venue, 5000);
+    venue.hosts.iter_mut().for_each(|it| it.skew_ms = 0);
+    venue.run(3000);
+    let before = late(&venue);
+    venue.run(5000);
+    assert_live(&mut venue, 15_000);
+    late(&venue) - before
+}
+
+#[test]
+fn clocks_that_were_an_hour_fast_for_a_while_make_no_later_order_late() {
+    assert_eq!(late_after_a_leap(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug 38.1")]
+fn nor_do_they_if_the_clerks_started_meanwhile() {
+    assert_eq!(late_after_a_leap(true), 0, "open bug 38.1");
+}
+
 #[test]
 fn the_tape_goes_on_when_a_sync_takes_longer_than_the_engines_timeouts() {
     for (sync_ms, ms) in [(100, 3000), (450, 15_000), (1500, 60_000)] {
