@@ -116,6 +116,9 @@ impl Source<'_> {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
+    if path.is_dir() {
+        return Err(FileError::new(path, "it is a directory, so the name of a file is empty or cut short"));
+    }
     let mut text = String::new();
     File::open(path)
         .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))
