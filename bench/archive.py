@@ -116,14 +116,30 @@ def by_python(archive: Archive, last: int) -> int:
     return orders
 
 
-def by_websocket(archive: Archive, last: int) -> int:
+def by_python_columns(archive: Archive, last: int) -> int:
+    orders = 0
+    with evencast.Tape(archive.api, start=0) as tape:
+        for block in tape.columns():
+            orders += sum(len(data) == ORDER_BYTES for data in block.data)
+            if block.number == last:
+                break
+    return orders
+
+
+def by_websocket_columns(archive: Archive, last: int) -> int:
+    return by_websocket(archive, last, "text")
+
+
+def by_websocket(archive: Archive, last: int, counted: str = "orders") -> int:
     orders = 0
     with unix_connect(
         archive.api.removeprefix("unix:"), "ws://localhost/v1/stream", close_timeout=0
     ) as socket:
+        if counted != "orders":
+            socket.send(json.dumps({"type": "columns"}))
         socket.send(json.dumps({"type": "tape", "from": 0}))
         for message in map(json.loads, socket):
-            orders += len(message.get("orders", ()))
+            orders += len(message.get(counted, ()))
             if message.get("number") == last and not message.get("more"):
                 break
     return orders
@@ -168,7 +184,14 @@ def main() -> None:
         )
         venue_file = first.folder / "rosters.toml"
         with first.following(copy.api, venue_file) as process:
-            for read in by_rust, by_python, by_websocket, by_command:
+            for read in (
+                by_rust,
+                by_python,
+                by_python_columns,
+                by_websocket,
+                by_websocket_columns,
+                by_command,
+            ):
                 runs = []
                 for _ in range(RUNS):
                     first.drop_from_cache()
@@ -183,7 +206,7 @@ def main() -> None:
                 rates = " ".join(f"{1 / run[0]:.2f}" for run in runs)
                 _, client, archive = map(max, *runs)
                 print(
-                    f"{read.__name__:13} {rates} million orders/s; us of CPU for each: client {client:.2f}, archive {archive:.2f}"
+                    f"{read.__name__:20} {rates} million orders/s; us of CPU for each: client {client:.2f}, archive {archive:.2f}"
                 )
             began = time.monotonic()
             with copy.following(first.api, venue_file):

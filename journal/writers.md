@@ -6,7 +6,7 @@ Only the node that took an order knows its id, so a trader could not move to ano
 
 1. **A writer numbers its orders, and the tape counts each turn once.** So a node keeps no state for it, and sending again is safe anywhere, at any time. Each new connection begins with every turn that the tape has not shown. A turn that has gone stale is sent empty.
 2. **A writer's number is the block in which its opening stands.** An opening says which block its sender had reached, and fences only a writer from before that. So one that was held up for 8 s does no harm.
-3. **Any turn renews the lease, by the tape's time.** There is no renewal message and no closing. Leases end between blocks, so an engine cancels first and matches afterwards.
+3. **Any turn renews the lease, from its instant.** There is no renewal message and no closing. Leases end between blocks, so an engine cancels first and matches afterwards.
 4. **A standby repeats an opening that stands only if the name is free**, five times a lease.
 5. **The clerks keep the open writers in the cut**, which every certificate covers, so checkpoints have them. A block states the writers that it concerns, before and after. A reader replays one function over the block's orders, and needs no state.
 6. **A firm is named by a signed roster**, and by default each node is one by itself. The clerks judge a block by that block's roster. Names belong to firms, so a stranger has no way to speak of another's writer.
@@ -52,4 +52,4 @@ Four writers also ran for 370 s on five nodes, through 100 kills, pauses and los
 
 ## What it costs
 
-An idle writer, and each standby, sends five empty orders a second to the whole venue. Every subscriber gets them, and gets an order twice if its writer has moved (60.11).
+An idle writer, and each standby, sends five empty orders a second to the whole venue. Every subscriber gets them, and gets an order again, marked as a repeat, if its writer has moved.

@@ -13,4 +13,7 @@ A writer also takes an id of the caller's, and nothing looks at it. `Writer.publ
 
 **Likely cause.** A node does not remember the ids of writers' orders.
 
-**Fixed.** A node now remembers that a writer has used an id, and refuses a plain order under it as `old_id`, so the retry stays unknown. A writer sends no id of its caller's twice in 300 s, and the command takes no `--id` with `--writer`. A retry at a node that never had the order would still publish it, and two writers do not know each other's ids.
+**Fixed.** A node now remembers that a writer has used an id, and refuses a plain order under it as `old_id`, so the retry stays unknown.
+
+That left a retry at a node that never had the order, and two writers that were given one id. Both are closed by [making the id say whose it is](../orders-across-nodes.md): a writer takes no id of its caller's, and every node refuses a plain order under a writer's id.
+`test_no_node_publishes_a_writers_order_as_a_plain_one` in `clients/python/tests/test_several_nodes.py` shows it.

@@ -6,4 +6,4 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 
 With one endpoint, the node's own sequence keeps an unknown order before all later ones.
 
-**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.
+**Fixed.** With several endpoints, [each order expires with its timeout](../orders-across-nodes.md), so none can count after the publisher has moved on. `test_a_publisher_that_moves_keeps_its_orders_in_turn` in `clients/python/tests/test_several_nodes.py` shows it.

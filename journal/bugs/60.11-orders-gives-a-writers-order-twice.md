@@ -6,4 +6,4 @@ A tester, a model, found it at e6427c91 on real daemons, working from the manual
 
 The page on trading admits it. But the promise Once has no such condition, and the changelog does not warn existing subscribers, which meet this as soon as any other member uses a writer. Both copies have one id and one turn, so the libraries could mark the second.
 
-**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.
+**Fixed.** A cursor [remembers the turns that each firm's writers have shown](../orders-across-nodes.md), and marks the second copy. The clients of 0.3.0 cannot. `clients/python/tests/test_several_nodes.py` shows it, and each library's cursor has a test.

@@ -15,4 +15,6 @@ The manual says that a client moves when its node is down. A busy publisher alwa
 
 Once it has moved and `a` is back, `publisher.publish(b"one", retry_of=first.id)` answers unknown at once, without asking `a`. Likewise `evencast publish --api a,b --retry ID` asks only `a`, and answers unknown for an order that `b` has confirmed.
 
-**Open.** `clients/python/tests/test_open_failover_bugs.py` has a test that is expected to fail.
+**Mended in part.** A retry now asks every endpoint, and waits for one that is down. A publisher moves as soon as its orders in doubt have expired, and goes on asking after them.
+
+**What is left.** An order with no expiry of its own holds the publisher until its timeout. [No client can do better](../orders-across-nodes.md#why-a-publisher-must-wait) without letting that order count after later ones, which is 60.10. In `clients/python/tests/test_several_nodes.py`, the first test is expected to fail, and the second bounds it.

@@ -211,6 +211,7 @@ impl Peer {
                 batch: None,
                 repeat: false,
                 expired: false,
+                firm: None,
                 conditions: Default::default(),
                 bytes,
             };

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from evencast import Abandoned, Arrival, KeyReplaced, Order, Restart
+from evencast import Abandoned, Arrival, KeyReplaced, Order, Restart, Turn
 from evencast._cursor import Cursor
+from evencast._pending import RENEWAL
 
 FIXTURES = Path(__file__).parents[3] / "crates/client/fixtures"
 
@@ -125,3 +126,24 @@ def test_a_position_names_its_last_order_while_that_stands(event: Abandoned | Re
     cursor = Cursor({})
     assert cursor.admit(order(10, 1)) and cursor.admit(event)
     assert ("last" in reopened(cursor, brief=True).save()["memory"]["7"]) == is_kept
+
+
+def test_a_writers_turn_is_a_repeat_only_if_its_own_firm_has_shown_its_bytes() -> None:
+    cursor = Cursor({})
+    story = [
+        (3, 3, 1, 1, b"forged", True),
+        (2, 1, 4, 4, b"d", True),
+        (2, 1, 5, 5, b"", True),
+        (1, 1, 1, 1, b"a", True),
+        (1, 1, 2, RENEWAL, b"", True),
+        (1, 1, 3, 3, b"c", True),
+        (1, 1, 4, 4, b"d", False),
+        (1, 1, 5, 5, b"e", True),
+        (1, 1, 5, 5, b"e", False),
+    ]
+    for sequence, (publisher, firm, turn, id, data, expected) in enumerate(story):
+        event = order(sequence, id, data=data)
+        event.publisher, event.firm, event.writer = publisher, firm, Turn("m", 9, turn)
+        assert is_new(cursor, event) == expected, sequence
+        cursor = reopened(cursor, brief=True)
+    assert cursor.save()["writers"]["1"] == [{"name": "m", "number": 9, "turns": [[1, 5]]}]

@@ -53,12 +53,9 @@ def test_settling_a_writers_unknown_order_does_not_double_it(venue):
     require(times_counted(venue, b"buy") <= 1, "the order counts twice")
 
 
-def test_a_writers_order_under_one_id_counts_once(venue):
-    with Writer("maker", venue.unix(0), lease_s=60) as writer:
+def test_a_writer_takes_no_id_that_another_may_have_used(venue):
+    with Writer("maker", venue.unix(0), lease_s=60) as writer, pytest.raises(ValueError, match="ids itself"):
         writer.publish(b"buy", id=7)
-        with suppress(EvencastError):
-            writer.publish(b"buy", id=7)
-    require(times_counted(venue, b"buy") == 1, "the order counts twice")
 
 
 def test_orders_gives_a_confirmed_order_that_its_node_fetched_after_the_expiry(venue):

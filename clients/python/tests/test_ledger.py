@@ -6,7 +6,7 @@ import pytest
 
 from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
 from evencast._ledger import Ledger
-from evencast._publisher import _age_s, _choose_id
+from evencast._publisher import _age_s, new_id
 from evencast._wire import Refusing, Time, ask_time
 
 NODE_NS = 7 * 10**12
@@ -91,7 +91,7 @@ def test_an_order_carries_its_deadline_and_is_not_sent_after_it() -> None:
 
 
 def test_a_retry_that_the_node_may_have_forgotten_only_asks() -> None:
-    desk, id = Desk(), _choose_id(None, None) - (151 << 32)
+    desk, id = Desk(), new_id() - (151 << 32)
     late = desk.add(id, is_retry=True, age_s=_age_s(id))
     assert (desk.sent(), desk.deadline_ns) == ([(id, False)], 0)
     desk.refuse(id, Refusal.EXPIRED)

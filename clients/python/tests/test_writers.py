@@ -100,8 +100,11 @@ def test_a_retry_is_not_published_again_by_another_of_its_endpoints(venue):
     venue.kill(0)
     nodes = f"{venue.unix(0)},{venue.unix(1)}"
     with Publisher(nodes) as publisher, pytest.raises(evencast.OutcomeUnknown):
-        publisher.publish(b"once", retry_of=7)
-    assert subprocess.run([venue.binary, "publish", "--retry", "7", "once", "--api", nodes]).returncode == 3
+        publisher.publish(b"once", retry_of=7, timeout_s=3)
+    retry = [venue.binary, "publish", "--retry", "7", "once", "--timeout", "3", "--api", nodes]
+    assert subprocess.run(retry).returncode == 3
+    assert run(venue, 1, "publish", "last")[0] == 0
+    assert [it.data for it in standing(blocks_until(venue, 1, b"last"))] == [b"once", b"last"]
 
 
 def test_nodes_of_two_firms_are_refused_at_once(venue, monkeypatch):
@@ -165,3 +168,23 @@ def test_a_stock_websocket_client_is_a_writer(venue):
             writer.publish(b"last")
     [stale] = [it for block in blocks_until(venue, 2, b"last") for it in block.orders if it.data == b"stale"]
     assert (stale.void, stale.writer) == ("fenced", Turn("maker", number, 3))
+
+
+def test_columns_say_all_that_a_blocks_orders_do(venue):
+    with Writer("maker", venue.unix(0), **LONG) as writer, Publisher(venue.unix(0)) as publisher:
+        writer.submit(b"quote", expires_in_s=60)
+        for data in [b"\xff", b"", *[b"x" * 4000] * 100]:
+            publisher.submit(data)
+    assert run(venue, 0, "publish", "last")[0] == 0
+    blocks = blocks_until(venue, 0, b"last")
+    with Tape(venue.unix(0), start=0) as tape:
+        assert [it.block() for _, it in zip(blocks, tape.columns(), strict=False)] == blocks
+    with stream(venue, 0) as rows, stream(venue, 0) as columns:
+        columns.send(json.dumps({"type": "columns"}))
+        for socket in rows, columns:
+            socket.send(json.dumps({"type": "tape", "from": 0}))
+        orders, names = [], ["publisher", "sequence", "id", "instant_ns", "time_ns", "late", "text"]
+        while not any(it.get("text") == "last" for it in orders):
+            orders, told = hear(rows, "block")["orders"], hear(columns, "columns")
+            plain = [{name: told[name][at] for name in names} for at in range(len(told["text"]))]
+            assert [told["whole"].get(str(at), it) for at, it in enumerate(plain)] == orders

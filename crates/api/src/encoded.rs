@@ -31,7 +31,14 @@ impl Default for Encoded {
 
 impl Encoded {
     /// Sends every order of the batch.
-    pub fn send(&self, wire: &mut Wire, batch: Batch, arrived: WallTime, arrival: Arrival) {
+    pub fn send(
+        &self,
+        wire: &mut Wire,
+        batch: Batch,
+        arrived: WallTime,
+        arrival: Arrival,
+        complete: impl Fn(Event) -> Event,
+    ) {
         let place = FxBuildHasher.hash_one((batch.header().publisher, batch.header().first));
         let slot = &self.0[place as usize % SLOTS]
             [if wire.is_websocket() { 2 } else { usize::from(wire.takes_hashes) }];
@@ -47,7 +54,7 @@ impl Encoded {
         }
         let start = wire.buffers.output.len();
         feed::orders(&batch, arrived, arrival)
-            .for_each(|order| wire.send(&Message::Event(Event::Order(order))));
+            .for_each(|order| wire.send(&Message::Event(complete(Event::Order(order)))));
         if let Ok(mut slot) = slot.try_write() {
             wire.buffers.output[start..].clone_into(&mut slot.frames);
             slot.source = Some((batch, arrived, arrival));
@@ -88,7 +95,7 @@ mod tests {
         for (batch, arrived_ns, arrival) in cases {
             let [through_shared, alone] = [&shared, &Encoded::default()].map(|encoded| {
                 let mut wire = Wire::default();
-                encoded.send(&mut wire, batch.clone(), WallTime::from_nanos(arrived_ns), arrival);
+                encoded.send(&mut wire, batch.clone(), WallTime::from_nanos(arrived_ns), arrival, |it| it);
                 wire.buffers.output
             });
             assert!(alone.ends_with(batch.orders().next().unwrap().bytes));

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use arc_swap::ArcSwap;
 use evencast_client::{CloseReason, Event, History, Message, Positions};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Roster, Sequence};
 
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
-use crate::feed::Feed;
+use crate::feed::{Feed, with_firm};
 use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
@@ -21,6 +22,7 @@ use crate::wire::Wire;
 pub struct Subscription {
     log: Reader,
     clock: crate::tape::VenueClock,
+    roster: Arc<ArcSwap<Roster>>,
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
@@ -92,6 +94,7 @@ impl Subscription {
         Self {
             log: log.clone(),
             clock: Arc::clone(&context.venue_clock),
+            roster: Arc::clone(&context.roster),
             tail,
             feed,
             records: Vec::new(),
@@ -172,7 +175,7 @@ impl Subscription {
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
-            wire.send(&Message::Event(event));
+            wire.send(&Message::Event(with_firm(event, &self.roster)));
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
@@ -227,7 +230,7 @@ impl Subscription {
                 }
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
-                    self.encoded.send(wire, batch, arrived, arrival);
+                    self.encoded.send(wire, batch, arrived, arrival, |it| with_firm(it, &self.roster));
                 }
                 _ => self.feed.step(&record, |event| tell(wire, event)),
             }

@@ -188,7 +188,7 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
             instant: batch.header().instant,
             time: *time,
             late: *late,
-            void: judge.next(publisher, *time, &order),
+            void: judge.next(batch.header(), *time, &order),
             firm: order.conditions.writer.map(|_| block.writers.firm_of(publisher)),
             conditions: order.conditions,
             bytes: batch.bytes().slice_ref(order.bytes),

@@ -3,7 +3,9 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BytesMut};
-use evencast_client::{CloseReason, Event, MAX_FRAME_BYTES, Meant, Message, Request, binary, json};
+use evencast_client::{
+    CloseReason, Event, MAX_FRAME_BYTES, Meant, Message, Request, TapeMessage, binary, json,
+};
 use evencast_types::{Now, WallTime};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
@@ -57,6 +59,7 @@ pub struct Wire {
     websocket: Option<Box<WebSocket>>,
     /// The client knows the binary frame that gives an order with its batch's hash.
     pub takes_hashes: bool,
+    pub takes_columns: bool,
     /// What the client is told the time by, if it has asked for that.
     pub steady: Option<SteadyClock>,
 }
@@ -128,7 +131,13 @@ impl Wire {
         };
         // The context would want an allocation for each message. It keeps no state about what is sent.
         websocket.text.clear();
-        serde_json::to_writer(&mut websocket.text, message).expect("every message has a JSON form");
+        match message {
+            Message::Tape(TapeMessage::Block(block)) if self.takes_columns => {
+                serde_json::to_writer(&mut websocket.text, &json::Columns::from(block))
+            }
+            _ => serde_json::to_writer(&mut websocket.text, message),
+        }
+        .expect("every message has a JSON form");
         let header = FrameHeader { opcode: OpCode::Data(Data::Text), ..FrameHeader::default() };
         header.format(websocket.text.len() as u64, output).expect("a vector takes any write");
         output.extend_from_slice(&websocket.text);

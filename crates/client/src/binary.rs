@@ -151,6 +151,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_slice(venue.as_bytes());
         }),
         Request::Steady => frame(out, kind::STEADY, |_| {}),
+        Request::Columns => {}
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
@@ -221,7 +222,9 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         Message::Accepted { id, sequence } => acknowledgement(out, kind::ACCEPTED, id, sequence),
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
         Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
-        Message::Conditions { expired, conditions } => encode_conditions(*expired, conditions, out),
+        Message::Conditions { expired, firm, conditions } => {
+            encode_conditions(*expired, *firm, conditions, out)
+        }
         Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
             out.put_u128(id.0);
             put_code(out, &REFUSALS, Some(*reason));
@@ -287,17 +290,18 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
     }
 }
 
-fn encode_conditions(expired: bool, conditions: &Conditions, out: &mut Vec<u8>) {
+fn encode_conditions(expired: bool, firm: Option<NodeId>, conditions: &Conditions, out: &mut Vec<u8>) {
     frame(out, kind::CONDITIONS, |out| {
         put_code(out, &FLAGS, expired);
         conditions.encode(out);
+        firm.into_iter().for_each(|it| out.put_u16_le(it.0));
     });
 }
 
 /// A client that has sent no [`History`] may not know the frame that has a `batch`.
 pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
     if !order.conditions.is_none() {
-        encode_conditions(order.expired, &order.conditions, out);
+        encode_conditions(order.expired, order.firm, &order.conditions, out);
     }
     frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
         out.put_u16_le(order.publisher.0);
@@ -325,7 +329,9 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::CONFIRMED => Message::Confirmed { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::EXPIRED => Message::Expired { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONDITIONS => {
-            Message::Conditions { expired: get_code(body, &FLAGS)?, conditions: get_conditions(body)? }
+            let (expired, conditions) = (get_code(body, &FLAGS)?, get_conditions(body)?);
+            let firm = conditions.writer.map(|_| get_node(body)).transpose()?;
+            Message::Conditions { expired, firm, conditions }
         }
         kind::REFUSED => Message::Refused {
             id: get_id(body)?,
@@ -359,6 +365,7 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             batch: (kind == kind::HASHED_ORDER).then(|| body.try_get_u128()).transpose()?.map(BatchHash),
             repeat: false,
             expired: false,
+            firm: None,
             conditions: Conditions::NONE,
             bytes: std::mem::take(body),
         }),

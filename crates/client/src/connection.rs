@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use crate::binary::{self, DecodeError};
 use crate::target::HASTE;
 use crate::{
-    CloseReason, Conditions, Endpoint, Event, Message, Request, Target, Trust, VERSION, Welcome, tls,
+    CloseReason, Conditions, Endpoint, Event, Message, NodeId, Request, Target, Trust, VERSION, Welcome, tls,
 };
 
 const READ_BYTES: usize = 16 * 1024;
@@ -87,8 +87,8 @@ pub struct Connection {
     /// TLS may still hold bytes that it has taken.
     is_flushed: bool,
     frame: Vec<u8>,
-    /// Whether the next order has expired, and its conditions.
-    conditions: Option<(bool, Conditions)>,
+    /// Whether the next order has expired, its firm and its conditions.
+    conditions: Option<(bool, Option<NodeId>, Conditions)>,
     /// It begins with this connection's node.
     target: Target,
     opened: Instant,
@@ -216,11 +216,12 @@ impl Connection {
         while let Some(frame) = binary::split_frame(&mut self.input)? {
             match binary::decode_message(frame) {
                 Ok(Message::Closed { reason }) => return Err(Error::Closed(reason)),
-                Ok(Message::Conditions { expired, conditions }) => {
-                    self.conditions = Some((expired, conditions))
+                Ok(Message::Conditions { expired, firm, conditions }) => {
+                    self.conditions = Some((expired, firm, conditions))
                 }
                 Ok(Message::Event(Event::Order(mut order))) if self.conditions.is_some() => {
-                    (order.expired, order.conditions) = self.conditions.take().unwrap_or_default();
+                    (order.expired, order.firm, order.conditions) =
+                        self.conditions.take().unwrap_or_default();
                     return Ok(Some(Message::Event(Event::Order(order))));
                 }
                 Ok(message @ Message::Event(Event::Health(health))) => {

@@ -8,6 +8,7 @@ use base64::engine::general_purpose::STANDARD;
 use evencast_types::{Act, Arrival, Conditions, LEASES_MS, NodeId, OrderId, WallTime, WriterName, WriterTag};
 use serde::Deserialize;
 
+pub use crate::tape::columns::Columns;
 use crate::{BatchHash, Event, History, LastOrder, Meant, Order, Positions, Request, Terms};
 
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +93,7 @@ enum Type {
     Subscribe,
     History,
     Steady,
+    Columns,
     Tape,
 }
 
@@ -186,6 +188,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             Err(DecodeError::Terms)
         }
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
+        Fields { r#type: Type::Columns, .. } => Ok(Request::Columns),
         Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {
                 (Some(text), None) => text.into_bytes(),
@@ -230,6 +233,8 @@ enum Move {
         arrived_ns: WallTime,
         arrival: Arrival,
         batch: Option<BatchHash>,
+        firm: Option<NodeId>,
+        writer: Option<Tag>,
         text: Option<String>,
         #[serde(default)]
         base64: String,
@@ -268,6 +273,8 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
             arrived_ns: arrived,
             arrival,
             batch,
+            firm,
+            writer,
             text,
             base64,
         } => {
@@ -283,7 +290,8 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
                 batch,
                 repeat: false,
                 expired: false,
-                conditions: Conditions::NONE,
+                firm,
+                conditions: Conditions { expires: None, writer: writer.map(Tag::checked).transpose()? },
                 bytes,
             })
         }

@@ -53,7 +53,8 @@ pub use message::{
     VERSION, Welcome,
 };
 pub use publisher::{
-    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, tells_its_age,
+    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, is_a_writers,
+    tells_its_age,
 };
 pub use subscriber::{Start, Subscriber};
 pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted};

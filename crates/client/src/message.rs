@@ -39,6 +39,8 @@ pub enum Request {
     /// From now on, this connection's heartbeats, answers about the time and deadlines go by a clock that is never stepped
     /// or slewed. It began at the first heartbeat's time.
     Steady,
+    /// Blocks are to come by columns, as they always do on the binary stream.
+    Columns,
     /// Reads the tape from this block, or else from the next.
     Tape {
         from: Option<u64>,
@@ -109,6 +111,7 @@ pub enum Message {
     /// On the binary stream, before an order that has conditions. A [`Connection`](crate::Connection) joins the two.
     Conditions {
         expired: bool,
+        firm: Option<NodeId>,
         conditions: Conditions,
     },
     /// Answers [`Request::Writer`] with the node's own firm, and the step of the venue's auctions.
@@ -231,13 +234,16 @@ pub struct Order {
     /// Of the batch that holds the order. A node of release 0.3.0 or earlier gives none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch: Option<BatchHash>,
-    /// The order was shown before and then abandoned, and now it stands again. A program that did not undo it at
-    /// [`Event::Abandoned`] passes over it. The library sets this, and a node never sends it.
+    /// The order was shown before: it was abandoned and now stands again, or its writer has sent it again. A program passes
+    /// over it, unless it undid the first at [`Event::Abandoned`]. The library sets this, and a node never sends it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeat: bool,
     /// Its instant, or its arrival here, is after its expiry. The tape has the last word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub expired: bool,
+    /// For a writer's order, the firm whose writer that is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub firm: Option<NodeId>,
     #[serde(flatten)]
     pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]

@@ -134,6 +134,7 @@ mod tests {
             batch: None,
             repeat: false,
             expired: false,
+            firm: None,
             conditions: Default::default(),
             bytes,
         });

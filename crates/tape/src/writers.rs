@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_proto::batch::{Batch, Order};
+use evencast_proto::batch::{Batch, Header, Order};
 use evencast_types::{Act, Lapse, NodeId, OrderId, Roster, Void, WallTime, WriterName};
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +124,13 @@ impl Writers {
                     }
                     *count += 1;
                 }
-                apply(holders.entry(key).or_insert(before), block.number, time, &order, tag.act);
+                apply(
+                    holders.entry(key).or_insert(before),
+                    block.number,
+                    (batch.header().instant, time),
+                    &order,
+                    tag.act,
+                );
             }
         }
         let changes = holders.into_iter().map(|(key, after)| Change { key, before: self.get(key), after });
@@ -136,7 +142,7 @@ impl Writers {
 fn apply(
     holder: &mut Option<Holder>,
     block: u64,
-    time: WallTime,
+    (instant, time): (WallTime, WallTime),
     order: &Order<'_>,
     act: Act,
 ) -> Option<Void> {
@@ -146,7 +152,8 @@ fn apply(
             if turn != it.turn + 1 {
                 return Some(if turn <= it.turn { Void::Repeat } else { Void::OutOfTurn });
             }
-            (it.turn, it.renewed, it.opening) = (turn, time, None);
+            // A node that dies leaves its last orders to come late, and they must not keep a standby waiting.
+            (it.turn, it.renewed, it.opening) = (turn, it.renewed.max(instant.min(time)), None);
             expired
         }
         (Act::Open { .. }, _) if expired.is_some() => expired,
@@ -187,13 +194,15 @@ impl<'a> Judge<'a> {
 
     /// It must be given each writer's orders in the tape's order.
     #[inline]
-    pub fn next(&mut self, publisher: NodeId, time: WallTime, order: &Order<'_>) -> Option<Void> {
+    pub fn next(&mut self, batch: &Header, time: WallTime, order: &Order<'_>) -> Option<Void> {
         let Some(tag) = order.conditions.writer else {
             return order.conditions.has_expired(time).then_some(Void::Expired);
         };
-        let key = (self.block.writers.firm_of(publisher), tag.name);
+        let key = (self.block.writers.firm_of(batch.publisher), tag.name);
         match (self.block.writers.changes.binary_search_by_key(&key, |it| it.key), tag.act) {
-            (Ok(at), act) => apply(&mut self.holders[at], self.block.number, time, order, act),
+            (Ok(at), act) => {
+                apply(&mut self.holders[at], self.block.number, (batch.instant, time), order, act)
+            }
             (Err(_), Act::Open { .. }) => Some(Void::TooMany),
             (Err(_), Act::Write { .. }) => Some(Void::Fenced),
         }

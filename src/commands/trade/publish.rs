@@ -302,7 +302,7 @@ impl Args {
                 json!({"type": "expired", "id": id, "sequence": sequence})
             }
             Err(PublishError::Fenced) => json!({"type": "fenced", "id": id}),
-            Err(PublishError::NotSent) => json!({"type": "not_sent", "id": id}),
+            Err(PublishError::NotSent | PublishError::ChosenId) => json!({"type": "not_sent", "id": id}),
             Err(PublishError::Unknown { last_refusal, .. }) => {
                 json!({"type": "unknown", "id": id, "last_refusal": last_refusal})
             }

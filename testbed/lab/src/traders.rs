@@ -185,7 +185,7 @@ impl Traders {
             let outcome = match pending.confirmed().await {
                 Ok(confirmed) => Step::Confirmed(confirmed.sequence),
                 Err(PublishError::Refused(refusal)) => Step::Refused(refusal),
-                Err(PublishError::NotSent) => Step::NotSent,
+                Err(PublishError::NotSent | PublishError::ChosenId) => Step::NotSent,
                 Err(PublishError::Unknown { .. }) => Step::Unknown,
                 Err(void @ (PublishError::Expired { .. } | PublishError::Fenced)) => {
                     panic!("an order with no conditions ended as {void}")

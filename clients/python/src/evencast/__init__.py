@@ -1,6 +1,6 @@
 """The traders' client for Evencast. Its classes reconnect without losing or doubling an order."""
 
-from ._blocks import Block, Lapse, TapeOrder, TapeStopped
+from ._blocks import Block, Columns, Lapse, TapeOrder, TapeStopped
 from ._conditions import Opening, Turn, Void
 from ._errors import (
     EvencastError,
@@ -46,6 +46,7 @@ __all__ = [
     "Ahead",
     "Arrival",
     "Block",
+    "Columns",
     "Disconnected",
     "EvencastError",
     "Event",

@@ -1,8 +1,11 @@
 """What a node says to a reader of the tape."""
 
 import struct
-from dataclasses import dataclass, field
-from typing import TypeAlias
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from io import BytesIO
+from itertools import chain
+from typing import Any, TypeAlias
 
 from . import _conditions
 from ._conditions import Opening, Turn, Void
@@ -10,7 +13,6 @@ from ._conditions import Opening, Turn, Void
 KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE = range(0x40, 0x45)
 
 _BLOCK_HEAD = struct.Struct("<QQ32s32sI?I")
-_ORDER_HEAD = struct.Struct("<HQ16sQQ?H")
 _MARK = struct.Struct("<IBH")
 _LAPSE = struct.Struct("<HQ")
 _VOIDS = (None, *Void)
@@ -58,6 +60,48 @@ class Block:
     """These came before the first of its orders."""
 
 
+@dataclass(slots=True)
+class Columns:
+    """A `Block` with a sequence for each field of its orders. A replay takes a third of the time this way."""
+
+    number: int
+    end_ns: int
+    hash: str
+    parent: str
+    roster: int
+    lapsed: list[Lapse]
+    publisher: Sequence[int]
+    sequence: Sequence[int]
+    id_bytes: Sequence[bytes]
+    """Each id, big-endian."""
+    instant_ns: Sequence[int]
+    time_ns: Sequence[int]
+    late: Sequence[bool]
+    data: Sequence[bytes]
+    void: list[Void | None]
+    expires_ns: list[int | None]
+    writer: list[Turn | Opening | None]
+    firm: list[int | None]
+
+    def block(self) -> Block:
+        orders = map(
+            TapeOrder,
+            *(self.publisher, self.sequence, map(int.from_bytes, self.id_bytes), self.instant_ns),
+            *(self.time_ns, self.late, self.data, self.void, self.expires_ns, self.writer, self.firm),
+        )
+        return Block(self.number, self.end_ns, self.hash, self.parent, self.roster, list(orders), self.lapsed)
+
+
+_LISTS = Columns.__slots__[Columns.__slots__.index("lapsed") :]
+
+
+def joined(parts: list[Columns]) -> Columns:
+    if len(parts) == 1:
+        return parts[0]
+    lists: dict[str, Any] = {name: list(chain(*(getattr(it, name) for it in parts))) for name in _LISTS}
+    return replace(parts[0], **lists)
+
+
 @dataclass(frozen=True)
 class TapeStopped:
     """The node's last block ended this long ago. Too few clerks are running, or in reach."""
@@ -72,7 +116,7 @@ class Taping:
 
 @dataclass(frozen=True)
 class Part:
-    block: Block
+    columns: Columns
     has_more: bool
 
 
@@ -93,33 +137,35 @@ def decode(kind: int, body: bytes) -> TapeMessage:
             return Taping(number) if kind == _TAPING else TapeStopped(number)
         return Lacking(number if kind == _TOO_OLD else None)
     number, end_ns, hash, parent, roster, has_more, count = _BLOCK_HEAD.unpack_from(body)
-    orders, at = _decode_orders(body, _BLOCK_HEAD.size, count)
-    lapsed, (count,), at = [], struct.unpack_from("<I", body, at), at + 4
-    for _ in range(count):
+    (stream := BytesIO(body)).seek(_BLOCK_HEAD.size)
+
+    def column(code: str) -> Sequence[Any]:
+        return struct.unpack(layout := f"<{count}{code}", stream.read(struct.calcsize(layout)))
+
+    it = Columns(
+        *(number, end_ns, hash.hex(), parent.hex(), roster),
+        lapsed=[],
+        publisher=column("H"),
+        sequence=column("Q"),
+        id_bytes=list(map(stream.read, [16] * count)),
+        instant_ns=column("Q"),
+        time_ns=column("Q"),
+        late=column("?"),
+        data=list(map(stream.read, column("H"))),
+        void=[None] * count,
+        expires_ns=[None] * count,
+        writer=[None] * count,
+        firm=[None] * count,
+    )
+    (lapses,), at = struct.unpack("<I", stream.read(4)), stream.tell()
+    for _ in range(lapses):
         firm, writer = _LAPSE.unpack_from(body, at)
         name, at = _conditions.decode_name(body, at + _LAPSE.size)
-        lapsed.append(Lapse(firm, name, writer))
+        it.lapsed.append(Lapse(firm, name, writer))
     while at < len(body):
         place, void, firm = _MARK.unpack_from(body, at)
-        order = orders[place]
-        order.void = _VOIDS[void]
-        order.expires_ns, order.writer, at = _conditions.decode(body, at + _MARK.size)
-        order.firm = firm if order.writer else None
+        it.expires_ns[place], it.writer[place], at = _conditions.decode(body, at + _MARK.size)
+        it.void[place], it.firm[place] = _VOIDS[void], firm if it.writer[place] else None
     if at > len(body):
         raise ValueError("a block is cut short")
-    return Part(Block(number, end_ns, hash.hex(), parent.hex(), roster, orders, lapsed), has_more)
-
-
-def _decode_orders(body: bytes, at: int, count: int) -> tuple[list[TapeOrder], int]:
-    """Also gives where they end. A replay spends its time here, so it saves the call of `__init__`."""
-    orders, new, from_bytes = [], object.__new__, int.from_bytes
-    unpack, head_bytes = _ORDER_HEAD.unpack_from, _ORDER_HEAD.size
-    for _ in range(count):
-        it = new(TapeOrder)
-        it.publisher, it.sequence, id, it.instant_ns, it.time_ns, it.late, length = unpack(body, at)
-        start = at + head_bytes
-        at = start + length
-        it.id, it.data = from_bytes(id), body[start:at]
-        it.void = it.expires_ns = it.firm = it.writer = None
-        orders.append(it)
-    return orders, at
+    return Part(it, has_more)

@@ -7,6 +7,7 @@ from typing import Any
 
 from ._events import Abandoned, Event, Gap, KeyReplaced, Order, Restart
 from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
+from ._shown_turns import ShownTurns, with_turn
 
 _VERSION = 1
 _MAX_JUMPS = 16
@@ -28,6 +29,8 @@ class Cursor:
         self.last: dict[int, tuple[int, bytes | None]] = {}
         # The roster that installed each publisher's last holder that was announced.
         self._holders: dict[int, int] = {}
+        # By firm, so that no stranger can have a writer's order taken for a repeat.
+        self._writers: dict[int, ShownTurns] = {}
         # A publisher that loses two disks in a row can build on orders that its first restart passed over.
         # A subscriber that followed that restart has yet to see them, and only it knows so.
         self.must_resubscribe = False
@@ -50,6 +53,11 @@ class Cursor:
                     self._holders[int(key)] = int(memory["holder"])
                 if last := memory.get("last"):
                     self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
+            for key, writers in saved.get("writers", {}).items():
+                self._writers[int(key)] = {
+                    (it["name"], it["number"]): [(int(first), int(last)) for first, last in it["turns"]]
+                    for it in writers
+                }
         except (AttributeError, KeyError, TypeError) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
@@ -67,11 +75,19 @@ class Cursor:
                 **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
             }
 
+        writers = {
+            str(firm): [
+                {"name": name, "number": number, "turns": [list(run) for run in runs]}
+                for (name, number), runs in shown.items()
+            ]
+            for firm, shown in self._writers.items()
+        }
         return {
             "version": _VERSION,
             **({} if self.venue is None else {"venue": self.venue}),
             "cursor": {str(publisher): next for publisher, next in self.positions.items()},
             "memory": {str(publisher): memory(publisher) for publisher in self.positions},
+            **({"writers": writers} if writers else {}),
         }
 
     def admit(self, event: Event) -> bool:
@@ -99,10 +115,14 @@ class Cursor:
         if order.sequence < self.positions.get(publisher, 0):
             return False
         abandoned, its_mark = self._abandoned[publisher], mark(order)
+        if (firm := order.firm) is not None:
+            shown, is_repeat = with_turn(self._writers.get(firm, {}), order)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
         self.last[publisher] = order.sequence, order.batch
+        if firm is not None and shown:
+            self._writers[firm], order.repeat = shown, is_repeat
         if its_mark in abandoned:
             del abandoned[its_mark]
             order.repeat = True

@@ -48,8 +48,8 @@ class Refusal(StrEnum):
 class Order:
     """`instant_ns` is by the publisher's clock and `arrived_ns` by this node's, since the Unix epoch.
 
-    A `repeat` was shown before and then abandoned, and now it stands again. A program that did not undo it at
-    `Abandoned` passes over it.
+    A `repeat` was shown before: it was abandoned and now stands again, or its writer has sent it again. A
+    program passes over it, unless it undid the first at `Abandoned`.
     """
 
     publisher: int
@@ -65,8 +65,10 @@ class Order:
     # Its instant, or its arrival at the node, is after its expiry. The tape has the last word.
     expired: bool = False
     expires_ns: int | None = None
-    # Only the tape says whether a writer's order counts. After a failover it can come from two nodes.
+    # Only the tape says whether a writer's order counts.
     writer: Turn | Opening | None = None
+    # For a writer's order, the firm whose writer that is.
+    firm: int | None = None
 
 
 @dataclass(frozen=True)

@@ -18,6 +18,7 @@ from ._pending import Pending, State
 # A node surely knows an id for this long. An older order is only asked after, and never published.
 SAFE_RETRY_AGE_S = 150.0
 _DOUBTS_KEPT_S = 300.0
+NO_NODE_YET = -1
 # No attempt can have published an order that is refused so.
 _FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
 _OF_THE_ORDER = (*_FINAL, Refusal.OLD_ID, Refusal.EXPIRED)
@@ -49,8 +50,14 @@ class _Run:
 
 
 class Ledger:
-    def __init__(self, node: int) -> None:
+    def __init__(self, node: int, has_other_nodes: bool = False) -> None:
         self.open: dict[int, Pending] = {}
+        # Orders that any of several nodes may have taken.
+        self.inquiries: list[Pending] = []
+        # Each order then expires with its timeout at the latest. So none that is left at one node can count
+        # after a later one that goes to the next.
+        self._has_other_nodes = has_other_nodes
+        self._swept_at = -math.inf
         # An answer that the connection still owes would be taken for that of another order.
         self.must_reconnect = False
         # Why the node that last answered cannot be used.
@@ -71,13 +78,22 @@ class Ledger:
     def follow(self, node: int) -> bool:
         """Whether orders may go to `node`. Any but the node that took an order would publish it again."""
         self.must_reconnect = False
-        if not any(order._is_in_doubt for order in self.open.values()):
+        if self._node == NO_NODE_YET:
             self._node = node
+        elif self._node != node and self._may_leave():
+            for order in [order for order in self.open.values() if order._is_in_doubt]:
+                self._note_doubt(self._swept_at, order)
+                self.inquiries.append(self.open.pop(order.id))
+            self._node, self._waiting = node, [(order._turn, order) for order in self.open.values()]
         return self._node == node
 
     def must_disconnect(self, is_worth_leaving: bool) -> bool:
-        """It leaves a node that is cut off only with no order that the node may have."""
-        return self.must_reconnect or (is_worth_leaving and all(it._is_unsent() for it in self.open.values()))
+        return self.must_reconnect or (is_worth_leaving and self._may_leave())
+
+    def _may_leave(self) -> bool:
+        """The node has no order that could still get a place on the tape."""
+        stale_by = self._swept_at if self._has_other_nodes else -math.inf
+        return all(it._is_unsent() or it._stale_at() <= stale_by for it in self.open.values())
 
     def add(self, order: Pending) -> None:
         if len(order._data) > _wire.MAX_ORDER_BYTES:
@@ -88,6 +104,10 @@ class Ledger:
             earlier._is_in_doubt |= order._is_in_doubt
             earlier._twins += (order,)
             return None if earlier._sequence is None else order._accept(self._node, earlier._sequence)
+        if self._has_other_nodes:
+            if order._is_retry:
+                return self.inquiries.append(order)
+            order._expires_in_s = order._stale_at() - order._submitted
         if doubt := self._doubts.get(order.id):
             is_same = doubt.checksum == crc32(order._data)
             if doubt.node != self._node:
@@ -189,7 +209,7 @@ class Ledger:
         self._waiting = [(order._turn, order) for order in self.open.values()]
 
     def sweep(self, now: float) -> None:
-        self._run.is_resting = False
+        self._run.is_resting, self._swept_at = False, now
         for order in [order for order in self.open.values() if not now < order._give_up_at()]:
             self._finish(now, order, order._failure(self.turned_away))
         if len(self._waiting) > 2 * len(self.open):
@@ -197,13 +217,16 @@ class Ledger:
 
     def _finish(self, now: float, order: Pending, error: EvencastError | None) -> None:
         if isinstance(error, OutcomeUnknown):
-            doubts, first = self._doubts, order._submitted - order._age_s
-            doubts[order.id] = _Doubt(self._node, self._connection, crc32(order._data), first, now)
-            doubts.move_to_end(order.id)
-            while next(iter(doubts.values())).noted < now - _DOUBTS_KEPT_S:
-                doubts.popitem(last=False)
+            self._note_doubt(now, order)
         del self.open[order.id]
         order._finish(error)
+
+    def _note_doubt(self, now: float, order: Pending) -> None:
+        doubts, first = self._doubts, order._submitted - order._age_s
+        doubts[order.id] = _Doubt(self._node, self._connection, crc32(order._data), first, now)
+        doubts.move_to_end(order.id)
+        while next(iter(doubts.values())).noted < now - _DOUBTS_KEPT_S:
+            doubts.popitem(last=False)
 
 
 def _take_by(order: Pending) -> float:

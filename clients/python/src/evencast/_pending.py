@@ -10,6 +10,9 @@ from ._events import Refusal
 
 # The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
 ID_TAG = 0xEC1D_7411
+# The last 64 bits of the id of a writer's order, by which every node knows that no plain order may have it.
+# With nothing before them, it is the id of a turn that only renews the lease.
+RENEWAL = 0xEC1D_7412_EC1D_7412
 
 
 class State(Enum):

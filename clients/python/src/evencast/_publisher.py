@@ -13,12 +13,13 @@ import time
 import weakref
 from collections import deque
 from contextlib import suppress
+from dataclasses import replace
 from typing import Self
 
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
-from ._errors import OutcomeUnknown, Rejected
-from ._events import Health
-from ._ledger import SAFE_RETRY_AGE_S, Ledger
+from ._errors import Expired, OutcomeUnknown, Rejected
+from ._events import Health, Refusal
+from ._ledger import NO_NODE_YET, SAFE_RETRY_AGE_S, Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
 from ._tls import CaFile
 from ._turns import Turns
@@ -35,8 +36,11 @@ _MAX_EXPIRY_S = 86_400.0
 class Publisher:
     """Safe to share between threads, and to use in a signal's handler. A forked child needs one of its own.
 
-    Orders are published in the order of the calls. Only the first connection is not retried.
+    Orders are published in the order of the calls. Only the first connection is not retried. With several
+    endpoints, an order expires with its timeout at the latest.
     """
+
+    _least_retry_age_s = 0.0
 
     def __init__(
         self,
@@ -47,16 +51,17 @@ class Publisher:
         silence_limit_s: float = 3.0,
     ) -> None:
         connection = connect_to_a_node(Target(endpoint, credential, silence_limit_s, ca_file))
-        self._start(connection, Ledger(connection.welcome.node), _SWEEP_PERIOD_S)
+        ledger = Ledger(connection.welcome.node, has_other_nodes=len(connection.target.endpoints()) > 1)
+        self._start(connection.target, connection.welcome.venue, connection, ledger, _SWEEP_PERIOD_S)
 
-    def _start(self, connection: Connection, ledger: Ledger | Turns, tick_s: float) -> None:
-        self._target = connection.target.rotated()
-        connection.send(steady())
-        self._link: Connection | Attempt = connection
+    def _start(
+        self, target: Target, venue: str, link: Connection | Attempt, ledger: Ledger | Turns, tick_s: float
+    ) -> None:
+        self._target, self._venue, self._link = target.rotated(), venue, link
         self._spare: Attempt | None = None
-        self._venue = connection.welcome.venue
-        # With several nodes, a retry may go to another than its first attempt did, so it only asks.
-        self._least_retry_age_s = SAFE_RETRY_AGE_S if len(self._target.endpoints()) > 1 else 0.0
+        self._askers: list[_Asker] = []
+        # Orders that any node may have taken, and the question to each.
+        self._inquiries: dict[Pending, list[Pending]] = {}
         self._ledger, self._tick_s = ledger, tick_s
         self._inbox: deque[Pending] = deque()
         # Orders whose `submit` has yet to return.
@@ -69,7 +74,9 @@ class Publisher:
         for descriptor in self._bell, self._button:
             os.set_blocking(descriptor, False)
             weakref.finalize(self, os.close, descriptor).atexit = False
-        connection.wake_on(self._bell)
+        if isinstance(link, Connection):
+            link.send(steady())
+            link.wake_on(self._bell)
         threading.Thread(target=self._run, name="evencast-publisher", daemon=True).start()
 
     @property
@@ -119,7 +126,10 @@ class Publisher:
         venue's hold.
         """
         self._check_process()
-        id, timeout_s = _choose_id(id, retry_of), max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
+        if id is not None and retry_of is not None:
+            raise ValueError("give id or retry_of, not both")
+        id = _checked_id(self._id_for(id) if retry_of is None else retry_of)
+        timeout_s = max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
         order = Pending(
             id,
             memoryview(data).tobytes(),
@@ -154,6 +164,9 @@ class Publisher:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _id_for(self, chosen: int | None) -> int:
+        return new_id() if chosen is None else chosen
+
     def _check_process(self) -> None:
         if self._process != os.getpid():
             raise RuntimeError(
@@ -173,7 +186,7 @@ class Publisher:
     def _run(self) -> None:
         next_sweep = 0.0
         try:
-            while not self._is_closing or self._inbox or self._ledger.open:
+            while not self._is_closing or self._inbox or self._ledger.open or self._inquiries:
                 try:
                     self._take_turn()
                 except (OSError, Rejected):
@@ -181,12 +194,15 @@ class Publisher:
                 if (now := time.monotonic()) >= next_sweep:
                     next_sweep = now + _SWEEP_PERIOD_S
                     self._ledger.sweep(now)
+                self._inquire(now)
                 self._release_callers()
         finally:
             self._is_closing = self._has_ended = True
             self._health = None
-            for order in self._ledger.open.values():
+            for order in [*self._ledger.open.values(), *self._inquiries]:
                 order._finish(OutcomeUnknown(order.id, order._refusal))
+            for asker in self._askers:
+                asker._is_closing = True
             self._turn_away()
             self._look_ahead(False)
             self._link.close()
@@ -219,6 +235,24 @@ class Publisher:
             link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
             if isinstance(ledger, Turns):
                 self._look_ahead(ledger.wants_another_node(now))
+
+    def _inquire(self, now: float) -> None:
+        """Only the node that took an order can say what became of it, so all are asked."""
+        while isinstance(self._ledger, Ledger) and self._ledger.inquiries:
+            asked = self._inquiries.setdefault(order := self._ledger.inquiries.pop(), [])
+            nodes = (replace(self._target, endpoint=[it]) for it in self._target.endpoints())
+            self._askers = self._askers or [_Asker(node, self._venue) for node in nodes]
+            left_s = order._deadline - now
+            asked += [it.submit(order._data, retry_of=order.id, timeout_s=left_s) for it in self._askers]
+        for order, asked in list(self._inquiries.items()):
+            awaited = [it for it, asker in zip(asked, self._askers, strict=True) if not asker.is_archive()]
+            done = [it for it in awaited if it.done()]
+            if told := next((it for it in done if not it._error or isinstance(it._error, Expired)), None):
+                assert told.publisher is not None and told._sequence is not None
+                order._accept(told.publisher, told._sequence)
+            if told or done == awaited:
+                order._finish(told._error if told else order._failure())
+                del self._inquiries[order]
 
     def _look_ahead(self, is_wanted: bool) -> None:
         """A writer keeps its connection until the next is there, since that node may be what hangs."""
@@ -264,17 +298,24 @@ class Publisher:
                 order._handed.release()
 
 
+class _Asker(Publisher):
+    """It has one node, which may be down, and each of its retries counts as too old to publish."""
+
+    _least_retry_age_s = SAFE_RETRY_AGE_S
+
+    def __init__(self, node: Target, venue: str) -> None:
+        self._start(node, venue, Attempt(node, 0), Ledger(NO_NODE_YET), _SWEEP_PERIOD_S)
+
+    def is_archive(self) -> bool:
+        return (health := self._health) is not None and health.refusal is Refusal.READ_ONLY
+
+
 def new_id() -> int:
     # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
     return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | ID_TAG
 
 
-def _choose_id(id: int | None, retry_of: int | None) -> int:
-    if id is not None and retry_of is not None:
-        raise ValueError("give id or retry_of, not both")
-    given = retry_of if id is None else id
-    if given is None:
-        return new_id()
+def _checked_id(given: int) -> int:
     if not 0 <= (chosen := operator.index(given)) < 1 << 128:
         raise ValueError("an order id is a number of 128 bits")
     return chosen

@@ -2,12 +2,11 @@
 
 import time
 from collections import deque
-from collections.abc import Iterator
-from dataclasses import replace
-from typing import Self
+from collections.abc import Callable, Iterator
+from typing import Self, TypeVar
 
 from . import _wire
-from ._blocks import Block, Lacking, Part, TapeStopped, Taping
+from ._blocks import Block, Columns, Lacking, Part, TapeStopped, Taping, joined
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
 from ._errors import Rejected, TooOld
 from ._events import Disconnected, Heartbeat
@@ -16,6 +15,8 @@ from ._tls import CaFile
 _LONGEST_WAIT_S = 0.5
 # Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
 _MOST_IDLE_BEATS = 3
+
+_Form = TypeVar("_Form")
 
 
 class Tape:
@@ -66,6 +67,12 @@ class Tape:
             if event.__class__ is Block:
                 yield event
 
+    def columns(self) -> Iterator[Columns]:
+        """The same blocks with no object for each order, for a fast replay."""
+        while event := self._receive(None, lambda columns: columns):
+            if event.__class__ is Columns:
+                yield event
+
     @property
     def cursor(self) -> int:
         """The number of the next block. It serves as a `start` on any node."""
@@ -73,17 +80,23 @@ class Tape:
 
     def receive(self, timeout_s: float | None = None) -> Block | TapeStopped | Disconnected | None:
         """The next block or the reason why none comes, or `None` once the timeout is over or it is closed."""
+        return self._receive(timeout_s, Columns.block)
+
+    def _receive(
+        self, timeout_s: float | None, form: Callable[[Columns], _Form]
+    ) -> _Form | TapeStopped | Disconnected | None:
         deadline = float("inf") if timeout_s is None else time.monotonic() + timeout_s
         has_waited = False
         while not self._is_closed:
             link = self._link
             if isinstance(link, Connection):
                 event, left = self._peek(link)
-                if isinstance(event, Block):
+                if isinstance(event, Columns):
+                    block = form(event)
                     # No call comes between these and the return, so no signal's handler can.
                     self._next, self._parent, self._lacks = event.number + 1, event.hash, 0
                     link.messages = left
-                    return event
+                    return block
                 if isinstance(event, Lacking):
                     return self._leave(link, event)
                 link.messages = left
@@ -101,7 +114,7 @@ class Tape:
         self._is_closed = True
         self._link.close()
 
-    def _peek(self, link: Connection) -> tuple[Block | TapeStopped | Lacking | None, deque[_wire.Message]]:
+    def _peek(self, link: Connection) -> tuple[Columns | TapeStopped | Lacking | None, deque[_wire.Message]]:
         """The first event that has come whole, and the messages that are then left."""
         left = link.messages.copy()
         parts: list[Part] = []
@@ -119,9 +132,7 @@ class Tape:
                     parts.append(part)
                     self._idle_beats = 0
                     if not has_more:
-                        orders = [order for it in parts for order in it.block.orders]
-                        lapsed = [lapse for it in parts for lapse in it.block.lapsed]
-                        return replace(block, orders=orders, lapsed=lapsed), left
+                        return joined([it.columns for it in parts]), left
         left.extend(parts)
         return None, left
 

@@ -6,7 +6,7 @@ begins with every turn that the tape has yet to show. The Rust library's `turns.
 """
 
 import math
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -14,9 +14,9 @@ from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
 from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines
-from ._errors import EvencastError, Expired, Fenced, OutcomeUnknown, Refused
+from ._errors import EvencastError, Expired, Fenced, Refused
 from ._events import Health, Heartbeat, Refusal
-from ._pending import ID_TAG, Pending, State
+from ._pending import RENEWAL, Pending, State
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
 _FENCED = "the writer has been fenced, since its name was opened again"
@@ -24,11 +24,12 @@ _LAPSED = "the writer's lease has lapsed"
 
 _BEATS_PER_LEASE = 5
 _SILENT_BEATS = 3
+# A standby opens so much more often while the name seems about to become free.
+_HURRY = 8
 _LONGEST_BEAT_S = 1.0
 _FIRST_PATIENCE_S = 2.0
 _MOST_DOUBLINGS = 3
 _REST_S = 0.1
-_IDS_KEPT_S = 300.0
 _OPENING_EXPIRY_S = 10.0
 _WINDOW_AFTER_A_REFUSAL = 1024
 
@@ -75,15 +76,15 @@ class Turns:
         self.ended: str | None = None
         self.beat_s = min(opening.lease_ms / 1000 / _BEATS_PER_LEASE, _LONGEST_BEAT_S)
         self._firm, self._opening, self._opening_id = firm, opening, new_id()
-        self._has_other_nodes, self._new_id = has_other_nodes, new_id
+        self._has_other_nodes = has_other_nodes
         self._next_block: int | None = None
         self._unsent: deque[Pending] = deque()
         # By number, the turns after the last that the tape has shown.
         self._turns: dict[int, _OpenTurn] = {}
         self._settled = self._node = self._fruitless_moves = 0
-        self._beat_at = -math.inf
-        # When each id that the caller chose was sent.
-        self._chosen_ids: OrderedDict[int, float] = OrderedDict()
+        self._beat_at, self._opening_beat_s = -math.inf, self.beat_s
+        # The instants of the last two orders of the name's present holder.
+        self._holder_heard: deque[float] = deque(maxlen=2)
         self._link = _Link()
 
     def follow(self, node: int) -> bool:
@@ -99,10 +100,6 @@ class Turns:
             order._finish(Refused(Refusal.TOO_LARGE))
         elif order._is_retry:
             order._finish(order._failure())
-        elif order.id in self.open:
-            order._finish(Refused(Refusal.ID_REUSED))
-        elif order.id in self._chosen_ids:
-            order._finish(OutcomeUnknown(order.id, None))
         elif self.ended:
             order._finish(Fenced(self.ended))
         else:
@@ -133,14 +130,14 @@ class Turns:
             if self.number is None:
                 if link.follows and now < self._beat_at:
                     break
-                self._opening.since, self._beat_at = self._next_block, now + self.beat_s
+                self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
                 send(self._opening_id, b"", at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening)
             elif turn := self._turns.get(next_turn):
                 data = turn.order._data if turn.order and now < turn.order._stale_at() else b""
                 send(turn.id, data, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
-                turn = self._turns[next_turn] = _OpenTurn(order.id if order else self._new_id(), None, order)
+                turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
                 if order and order._expires_in_s < math.inf:
                     turn.expires_ns = at_node_ns(order._submitted + order._expires_in_s) + link.skew_ns
                 self._beat_at = now + self.beat_s
@@ -155,10 +152,6 @@ class Turns:
             order._count_sleep(now, wall)
             if order._state is State.WAITING and now < order._stale_at():
                 order._state = State.IN_FLIGHT
-                if order.id % 2**32 != ID_TAG:
-                    self._chosen_ids[order.id] = now
-                    while next(iter(self._chosen_ids.values())) < now - _IDS_KEPT_S:
-                        self._chosen_ids.popitem(last=False)
                 return order
         return None
 
@@ -199,7 +192,7 @@ class Turns:
                 link.skew_ns = skew_ns
 
     def _handle_part(self, now: float, part: Part) -> None:
-        block = part.block
+        block = part.columns.block()
         if any(lapse.number == self.number for lapse in block.lapsed):
             self._end(_LAPSED)
         for order in block.orders:
@@ -211,6 +204,8 @@ class Turns:
                     self.number = block.number
                 elif is_own and order.void is Void.TOO_MANY:
                     self._end("the firm has as many writers open as it may")
+                elif isinstance(tag, Turn) and order.void in (None, Void.EXPIRED):
+                    self._holder_heard.append(order.instant_ns / 1e9)
             elif isinstance(tag, Turn):
                 is_own = tag.number == self.number
                 if is_own and tag.turn == self._settled + 1 and order.void in (None, Void.EXPIRED):
@@ -220,6 +215,12 @@ class Turns:
             if is_own and order.publisher == self._node and self._link.follows:
                 self._link.leave_at, self._fruitless_moves = now + _SILENT_BEATS * self.beat_s, 0
         self._next_block = block.number + (not part.has_more)
+        if self.number is None and len(self._holder_heard) == 2:
+            before, last = self._holder_heard
+            overdue_s = block.end_ns / 1e9 - last - max(self.beat_s, last - before) - self.beat_s / 2
+            is_hurried = 0 <= overdue_s < self._opening.lease_ms / 1000
+            self._opening_beat_s = self.beat_s / (_HURRY if is_hurried else 1)
+            self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
     def _settle(self, number: int, taped: TapeOrder) -> None:
         if number not in self._turns or self._turns[number].id != taped.id:

@@ -225,7 +225,8 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
     if not isinstance(order, Order):
         raise ValueError("conditions have no order")
     order.expired = bool(conditions[0])
-    order.expires_ns, order.writer, _ = _conditions.decode(conditions, 1)
+    order.expires_ns, order.writer, end = _conditions.decode(conditions, 1)
+    order.firm = struct.unpack_from("<H", conditions, end)[0] if order.writer else None
     return order
 
 

@@ -1,6 +1,7 @@
 """A publisher with a name, which may use any of its firm's nodes, and which a standby can take over."""
 
 import math
+import os
 import re
 import time
 from contextlib import closing, suppress
@@ -9,7 +10,8 @@ from . import _wire
 from ._conditions import Opening
 from ._connection import HASTE_S, Connection, Endpoints, Target, connect
 from ._errors import Rejected
-from ._publisher import READY_POLL_S, Publisher, new_id
+from ._pending import RENEWAL
+from ._publisher import READY_POLL_S, Publisher
 from ._tls import CaFile
 from ._turns import OTHER_FIRM, Turns
 
@@ -50,10 +52,16 @@ class Writer(Publisher):
         target, told = _firm_of(Target(endpoint, credential, silence_limit_s, ca_file), name)
         self.firm = told.firm
         opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
-        self._turns = Turns(self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=new_id)
+        self._turns = Turns(self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=_new_id)
         connection = connect(target)
         self._turns.follow(connection.welcome.node)
-        self._start(connection, self._turns, self._turns.beat_s / _TICKS_PER_BEAT)
+        self._start(
+            connection.target,
+            connection.welcome.venue,
+            connection,
+            self._turns,
+            self._turns.beat_s / _TICKS_PER_BEAT,
+        )
         try:
             while self._turns.number is None:
                 if self.ended:
@@ -71,6 +79,16 @@ class Writer(Publisher):
     def ended(self) -> str | None:
         """Why it takes no more orders. To go on, make another."""
         return self._turns.ended or ("the writer is closed" if self._is_closing else None)
+
+    def _id_for(self, chosen: int | None) -> int:
+        if chosen is not None:
+            # Nothing could tell whether an earlier writer had used it.
+            raise ValueError("a writer chooses its orders' ids itself")
+        return _new_id()
+
+
+def _new_id() -> int:
+    return int.from_bytes(os.urandom(8)) << 64 | RENEWAL
 
 
 def _firm_of(target: Target, name: str) -> tuple[Target, _wire.Firm]:

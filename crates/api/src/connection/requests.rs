@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
+use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
 use evencast_config::Scope;
 use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTime};
 
@@ -248,6 +248,7 @@ impl Connection {
             (Incoming::Request(Request::Steady), _) => {
                 self.wire.steady = self.wire.steady.or(Some(self.steady))
             }
+            (Incoming::Request(Request::Columns), _) => self.wire.takes_columns = true,
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
             (Incoming::Invalid(detail, meant), _) => {
                 self.reject(&detail, context);
@@ -298,6 +299,9 @@ impl Connection {
             Err(Refusal::OutOfTurn)
         } else if order.len() > MAX_ORDER_BYTES {
             Err(Refusal::TooLarge)
+        } else if is_a_writers(id) && self.terms.conditions.writer.is_none() {
+            // Only the tape knows what became of the writer's order, which may have gone through any node.
+            Err(Refusal::OldId)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
             Err(Refusal::Overloaded)
         } else {

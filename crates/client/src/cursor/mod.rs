@@ -3,6 +3,7 @@
 mod mark;
 mod recent;
 mod saved;
+mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -13,6 +14,7 @@ use crate::{Event, History, LastOrder, Order, Positions};
 use mark::{Mark, mark};
 use recent::{MAX_UNCONFIRMED, Recent};
 pub use saved::CursorError;
+use turns::ShownTurns;
 
 const MAX_JUMPS: usize = 16;
 
@@ -22,6 +24,7 @@ pub struct Cursor {
     /// Unknown in bare positions, and in what 0.2.0 saved.
     pub(crate) venue: Option<String>,
     streams: FxHashMap<NodeId, Stream>,
+    writers: ShownTurns,
     has_stepped_back: bool,
 }
 
@@ -61,7 +64,11 @@ impl Cursor {
     /// Moves past `event`, and marks it if it is an order that stands again. False if the cursor is already past it.
     pub fn admit(&mut self, event: &mut Event) -> bool {
         match *event {
-            Event::Order(ref mut order) => return self.stream(order.publisher).admit(order),
+            Event::Order(ref mut order) => {
+                let is_news = self.stream(order.publisher).admit(order);
+                order.repeat |= is_news && self.writers.note(order);
+                return is_news;
+            }
             Event::Gap { publisher, to, .. } => self.move_to(publisher, to),
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
@@ -140,7 +147,7 @@ impl Stream {
 mod tests {
     use std::time::Duration;
 
-    use evencast_types::{Arrival, OrderId, WallTime};
+    use evencast_types::{Act, Arrival, OrderId, WallTime, WriterTag};
 
     use super::*;
 
@@ -158,6 +165,7 @@ mod tests {
             batch: Some(crate::BatchHash(id)),
             repeat: false,
             expired: false,
+            firm: None,
             conditions: Default::default(),
             bytes: "x".into(),
         })
@@ -221,6 +229,33 @@ mod tests {
         restart(&mut cursor, 10..11, 5_000);
         let Event::Order(old) = order(5_000, 1, 600) else { unreachable!() };
         assert!(cursor.is_new(&Event::Order(Order { bytes: "other".into(), ..old })));
+    }
+
+    /// The Python package's tests tell the same story.
+    #[test]
+    fn a_writers_turn_is_a_repeat_only_if_its_own_firm_has_shown_its_bytes() {
+        let (mut cursor, renewal) = (Cursor::default(), crate::publisher::RENEWAL.0);
+        // The publisher, its firm, the turn, the id and the bytes, and whether that is new.
+        let story = [
+            (3, 3, 1, 1, "forged", true),
+            (2, 1, 4, 4, "d", true),
+            (2, 1, 5, 5, "", true),
+            (1, 1, 1, 1, "a", true),
+            (1, 1, 2, renewal, "", true),
+            (1, 1, 3, 3, "c", true),
+            (1, 1, 4, 4, "d", false),
+            (1, 1, 5, 5, "e", true),
+            (1, 1, 5, 5, "e", false),
+        ];
+        for ((publisher, firm, turn, id, text, is_new), sequence) in story.into_iter().zip(0..) {
+            let Event::Order(mut order) = order(sequence, id, 0) else { unreachable!() };
+            (order.publisher, order.firm, order.bytes) = (NodeId(publisher), Some(NodeId(firm)), text.into());
+            let act = Act::Write { number: 9, turn };
+            order.conditions.writer = Some(WriterTag { name: "m".parse().unwrap(), act });
+            assert_eq!(cursor.is_new(&Event::Order(order)), is_new, "{sequence}");
+            cursor = Cursor::load(&cursor.save_brief()).unwrap();
+        }
+        assert!(cursor.save().contains(r#""writers":{"1":[{"name":"m","number":9,"turns":[[1,5]]}],"3":"#));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mark::{Mark, marks};
 use super::recent::Recent;
+use super::turns::ShownTurns;
 use super::{Cursor, Positions, Stream};
 use crate::LastOrder;
 
@@ -30,6 +31,8 @@ struct Saved<'a> {
     /// A program that saves bare positions has none.
     #[serde(default)]
     memory: BTreeMap<NodeId, Memory<'a>>,
+    #[serde(default, skip_serializing_if = "ShownTurns::is_empty")]
+    writers: Cow<'a, ShownTurns>,
 }
 
 #[derive(Deserialize)]
@@ -74,6 +77,7 @@ impl Cursor {
             venue: self.venue.clone(),
             cursor: self.positions(),
             memory: memory.collect(),
+            writers: Cow::Borrowed(&self.writers),
         };
         serde_json::to_string(&saved).expect("every key is a number")
     }
@@ -84,7 +88,8 @@ impl Cursor {
             return Err(CursorError::Version);
         }
         let saved: Saved = serde_json::from_str(text)?;
-        let mut cursor = Self { venue: saved.venue, ..Self::from(saved.cursor) };
+        let mut cursor =
+            Self { venue: saved.venue, writers: saved.writers.into_owned(), ..Self::from(saved.cursor) };
         for (publisher, Memory { jumps, abandoned, recent, holder, last }) in saved.memory {
             let stream = cursor.stream(publisher);
             (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());

@@ -6,6 +6,17 @@ use evencast_types::{OrderId, WallTime};
 
 /// The last 32 bits of such an id. The 32 before them are Unix seconds, and the first 64 are random.
 const TAG: u32 = 0xec1d_7411;
+/// The last 64 bits of the id of a writer's order, by which every node knows that no plain order may have it. With
+/// nothing before them, it is the id of a turn that only renews the lease.
+pub const RENEWAL: OrderId = OrderId(0xec1d_7412_ec1d_7412);
+
+pub fn new_writers_id() -> OrderId {
+    OrderId(u128::from(rand::random::<u64>()) << 64 | RENEWAL.0)
+}
+
+pub fn is_a_writers(id: OrderId) -> bool {
+    id.0 as u64 == RENEWAL.0 as u64
+}
 
 pub fn new_id(now: WallTime) -> OrderId {
     OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(seconds(now)) << 32 | u128::from(TAG))

@@ -42,6 +42,11 @@ pub struct Ledger {
     waiting: BTreeSet<u64>,
     next_turn: u64,
     is_patient: bool,
+    /// Each order then expires with its timeout at the latest. So none that is left at one node can count after a later
+    /// one that goes to the next.
+    has_other_nodes: bool,
+    inquiries: Vec<Entry>,
+    swept_at: Option<Instant>,
     node: Option<NodeId>,
     connection: u64,
     time: NodeTime,
@@ -58,8 +63,15 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(is_patient: bool) -> Self {
-        Self { is_patient, ..Self::default() }
+    pub fn new(is_patient: bool, has_other_nodes: bool) -> Self {
+        Self { is_patient, has_other_nodes, ..Self::default() }
+    }
+
+    /// The node has no order that could still get a place on the tape.
+    fn may_leave(&self) -> bool {
+        self.entries
+            .values()
+            .all(|it| it.is_unsent() || self.has_other_nodes && it.expires() <= self.swept_at)
     }
 
     fn handle_refusal(&mut self, now: Instant, id: OrderId, told: Refusal) {
@@ -102,9 +114,13 @@ impl Ledger {
     }
 
     fn give_up(&mut self, now: Instant, turn: u64) {
-        let entry = &self.entries[&turn];
-        let (id, error) = (entry.submission.id, entry.error());
-        if matches!(error, PublishError::Unknown { .. }) {
+        self.take_unsettled(now, turn).fail();
+    }
+
+    fn take_unsettled(&mut self, now: Instant, turn: u64) -> Entry {
+        let id = self.entries[&turn].submission.id;
+        let entry = self.take(id).expect("an entry has its turn");
+        if !entry.is_unsent() {
             let submitted = entry.submitted.checked_sub(entry.age).unwrap_or(entry.submitted);
             let checksum = crc32fast::hash(&entry.submission.bytes);
             self.doubts.insert(
@@ -113,7 +129,7 @@ impl Ledger {
                 Doubt { node: self.node, connection: self.connection, checksum, submitted },
             );
         }
-        self.finish(id, Err(error));
+        entry
     }
 
     fn entry(&mut self, id: OrderId) -> Option<&mut Entry> {
@@ -121,21 +137,33 @@ impl Ledger {
     }
 
     fn finish(&mut self, id: OrderId, outcome: Outcome) {
-        if let Some(turn) = self.turns.remove(&id) {
-            self.waiting.remove(&turn);
-            self.entries.remove(&turn).expect("a turn has its entry").finish(outcome);
-        }
+        self.take(id).into_iter().for_each(|entry| entry.finish(outcome));
+    }
+
+    fn take(&mut self, id: OrderId) -> Option<Entry> {
+        let turn = self.turns.remove(&id)?;
+        self.waiting.remove(&turn);
+        self.entries.remove(&turn)
     }
 }
 
 impl Account for Ledger {
     fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.inquiries.is_empty()
+    }
+
+    fn take_inquiry(&mut self) -> Option<Entry> {
+        self.inquiries.pop()
     }
 
     /// Whether orders may go to `node`. Only the node that took an order knows its id, and any other would publish it again.
     fn follow(&mut self, node: NodeId) -> bool {
-        if self.node.is_none() || self.entries.values().all(|entry| !entry.is_in_doubt) {
+        if self.node.is_none() || self.node != Some(node) && self.may_leave() {
+            let left = self.entries.iter().filter(|(_, entry)| entry.is_in_doubt);
+            for (turn, now) in Vec::from_iter(left.filter_map(|(&turn, _)| Some((turn, self.swept_at?)))) {
+                let entry = self.take_unsettled(now, turn);
+                self.inquiries.push(entry);
+            }
             self.node = Some(node);
         }
         self.node == Some(node)
@@ -156,6 +184,12 @@ impl Account for Ledger {
                 open.accept(publisher, sequence);
             }
             return;
+        }
+        if self.has_other_nodes {
+            if entry.submission.is_retry {
+                return self.inquiries.push(entry);
+            }
+            entry.submission.expiry = Some(entry.before_expiry(entry.deadline()) - entry.submitted);
         }
         if let Some(doubt) = self.doubts.get(id) {
             let is_same = doubt.checksum == crc32fast::hash(&entry.submission.bytes);
@@ -262,7 +296,7 @@ impl Account for Ledger {
     }
 
     fn sweep(&mut self, now: Instant) {
-        self.run.is_resting = false;
+        (self.run.is_resting, self.swept_at) = (false, Some(now));
         let overdue = self.entries.iter().filter(|(_, entry)| entry.give_up_at() <= now);
         for turn in Vec::from_iter(overdue.map(|(&turn, _)| turn)) {
             self.give_up(now, turn);
@@ -273,8 +307,7 @@ impl Account for Ledger {
         self.held_by
     }
 
-    /// It leaves a node that is cut off only with no order that the node may have.
     fn must_reconnect(&self, is_worth_leaving: bool) -> bool {
-        self.must_reconnect || is_worth_leaving && self.entries.values().all(Entry::is_unsent)
+        self.must_reconnect || is_worth_leaving && self.may_leave()
     }
 }

@@ -4,6 +4,7 @@ mod deadlines;
 mod doubts;
 mod entry;
 mod ids;
+mod inquiries;
 mod ledger;
 mod submission;
 #[cfg(test)]
@@ -23,7 +24,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
 use entry::{Entry, Waiter};
-pub use ids::tells_its_age;
+pub(crate) use ids::RENEWAL;
+pub use ids::{is_a_writers, tells_its_age};
+use inquiries::Inquiries;
 use ledger::Ledger;
 use submission::Outcome;
 pub use submission::{PublishError, Published, Submission};
@@ -72,7 +75,7 @@ pub struct Publisher {
     entries: mpsc::UnboundedSender<Entry>,
     /// Bounds the channel and the ledger together.
     room: Arc<Semaphore>,
-    /// With several nodes, a retry may go to another than its first attempt did, so it counts as too old to publish.
+    is_a_writer: bool,
     least_retry_age: Duration,
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
@@ -83,16 +86,18 @@ pub struct Publisher {
 impl Publisher {
     /// Only this first connection is not retried.
     pub async fn connect(target: Target) -> Result<Self, Error> {
-        Self::start(target, Ledger::new(false)).await
+        let ledger = Ledger::new(false, target.has_others());
+        Self::start(target, ledger).await
     }
 
     /// For a caller that cannot decide anew about each refused order. Until its timeout, an order waits for a node
     /// that is catching up, surveying, cut off or overloaded, and later orders wait behind it.
     pub async fn connect_patient(target: Target) -> Result<Self, Error> {
-        Self::start(target, Ledger::new(true)).await
+        let ledger = Ledger::new(true, target.has_others());
+        Self::start(target, ledger).await
     }
 
-    async fn start(target: Target, mut ledger: impl Account) -> Result<Self, Error> {
+    async fn start<A: Account>(target: Target, mut ledger: A) -> Result<Self, Error> {
         let (mut next, mut others) = (target.clone(), target.others.iter());
         let (connection, welcome, first_health) = loop {
             let (mut connection, welcome) = Connection::open(&next).await?;
@@ -123,11 +128,13 @@ impl Publisher {
             has_backlog: has_backlog_out,
             turned_away: turned_away_out,
             ledger,
+            inquiries: Inquiries::new(&target),
         };
         tokio::spawn(submitter.run(connection));
         Ok(Self {
             entries,
-            least_retry_age: if target.has_others() { entry::SAFE_RETRY_AGE } else { Duration::ZERO },
+            least_retry_age: Duration::ZERO,
+            is_a_writer: A::IS_A_WRITERS,
             room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)),
             health,
             held_by,
@@ -142,7 +149,10 @@ impl Publisher {
     }
 
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
-    pub async fn submit(&self, submission: Submission) -> Pending {
+    pub async fn submit(&self, mut submission: Submission) -> Pending {
+        if self.is_a_writer && !submission.is_id_chosen {
+            submission.id = ids::new_writers_id();
+        }
         let (id, now, wall) = (submission.id, Instant::now(), wall_clock());
         let age =
             if submission.is_retry { ids::age(id, wall).max(self.least_retry_age) } else { Duration::ZERO };
@@ -185,7 +195,14 @@ impl Publisher {
 
 /// The orders whose outcome is open. It has no socket and no clock.
 trait Account: Send + 'static {
+    const IS_A_WRITERS: bool = false;
+
     fn is_empty(&self) -> bool;
+
+    /// An order that any of several nodes may have taken.
+    fn take_inquiry(&mut self) -> Option<Entry> {
+        None
+    }
 
     /// Whether orders may go to `node`, which a new connection has reached.
     fn follow(&mut self, node: NodeId) -> bool;
@@ -229,6 +246,7 @@ struct Submitter<A> {
     has_backlog: watch::Sender<bool>,
     turned_away: watch::Sender<Option<String>>,
     ledger: A,
+    inquiries: Inquiries,
 }
 
 impl<A: Account> Submitter<A> {
@@ -239,6 +257,7 @@ impl<A: Account> Submitter<A> {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut is_wanted, mut is_looking, mut entries) = (true, false, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
+            std::iter::from_fn(|| self.ledger.take_inquiry()).for_each(|entry| self.inquiries.settle(entry));
             let held_by = self.ledger.held_by();
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
             let (wall, now) = (wall_clock(), Instant::now());

@@ -17,6 +17,7 @@ pub struct Submission {
     pub(super) expiry: Option<Duration>,
     pub(super) spacing: Duration,
     pub(super) is_retry: bool,
+    pub(super) is_id_chosen: bool,
 }
 
 impl Submission {
@@ -34,19 +35,20 @@ impl Submission {
             expiry: None,
             spacing: Duration::ZERO,
             is_retry: false,
+            is_id_chosen: false,
         }
     }
 
-    /// With an id that has never been submitted to this node.
+    /// With an id that has never been submitted to this node. A writer takes none.
     pub fn with_id(self, id: OrderId) -> Self {
-        Self { id, is_retry: false, ..self }
+        Self { id, is_retry: false, is_id_chosen: true, ..self }
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
     /// one only learns its sequence number, provided that it is submitted within 90 s. A publisher with several nodes
-    /// never publishes a retry.
+    /// asks them all, and never publishes a retry.
     pub fn retry_of(self, id: OrderId) -> Self {
-        Self { id, is_retry: true, ..self }
+        Self { id, is_retry: true, is_id_chosen: true, ..self }
     }
 
     /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
@@ -66,6 +68,7 @@ impl Submission {
         Self { spacing, ..self }
     }
 
+    /// A writer gives the order another, which [`Pending::id`](super::Pending::id) tells.
     pub fn id(&self) -> OrderId {
         self.id
     }
@@ -93,6 +96,9 @@ pub enum PublishError {
     /// The order's writer had ended, so it does not count, and never will.
     #[error("fenced: its writer has been opened again, or its lease has lapsed")]
     Fenced,
+    /// Nothing could tell whether an earlier writer had used that id.
+    #[error("not sent: a writer chooses its orders' ids itself")]
+    ChosenId,
     /// The order may have been published. [`Submission::retry_of`] finds out.
     #[error("unknown: order {:032x} may have been published{}", id.0, last_word(*last_refusal))]
     Unknown { id: OrderId, last_refusal: Option<Refusal> },

@@ -28,7 +28,7 @@ struct Desk {
 impl Desk {
     fn new(is_patient: bool) -> Self {
         let mut desk = Self {
-            ledger: Ledger::new(is_patient),
+            ledger: Ledger::new(is_patient, false),
             now: Instant::now(),
             wall: WallTime::ZERO,
             terms: Terms::default(),
@@ -278,4 +278,21 @@ fn the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() {
     assert_eq!(desk.sent(), []);
     [1, 0].into_iter().for_each(|id| desk.refuse(id, Refusal::OutOfTurn));
     assert_eq!(desk.sent(), [(1, false), (0, true), (2, true)]);
+}
+
+#[test]
+fn with_several_nodes_it_leaves_one_only_once_its_orders_there_have_expired() {
+    let mut desk = Desk { ledger: Ledger::new(false, true), ..Desk::new(false) };
+    assert!(desk.connect(1));
+    let _plain = desk.order(1);
+    desk.sent();
+    assert!(desk.terms.deadline.is_some() && desk.terms.conditions.expires == desk.terms.deadline);
+    desk.hear(Message::Confirmed { id: OrderId(1), sequence: 0 });
+
+    let _quote = desk.add(Submission::new("quote").expires_in(SECOND / 4), Duration::ZERO);
+    assert_eq!(desk.sent().len(), 1);
+    assert!(!desk.connect(2));
+    desk.now += SECOND / 4;
+    desk.ledger.sweep(desk.now);
+    assert!(desk.connect(2) && desk.sent().is_empty() && desk.ledger.take_inquiry().is_some());
 }

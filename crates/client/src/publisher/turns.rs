@@ -15,18 +15,18 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::deadlines::NodeTime;
-use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, State};
-use super::ids::{new_id, tells_its_age};
+use super::ids::{RENEWAL, new_writers_id};
 use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
-use crate::node_clock::wall_clock;
 use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
 
 /// A beat is this part of the lease. An idle writer renews at each, and one that the tape has not shown for three
 /// moves on. That leaves a beat in which to reach the next node.
 const BEATS_PER_LEASE: u32 = 5;
 const SILENT_BEATS: u32 = 3;
+/// A standby opens so much more often while the name seems about to become free.
+const HURRY: u32 = 8;
 const LONGEST_BEAT: Duration = Duration::from_secs(1);
 /// How long a node has to get a first order onto the tape. It doubles with each move, since the tape may have stopped.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
@@ -82,9 +82,10 @@ pub struct Turns {
     /// The turns after the last that the tape has shown.
     open: VecDeque<Turn>,
     settled: u64,
-    /// The ids that the caller chose, and that have been sent.
-    chosen_ids: Doubts,
     beat_at: Option<Instant>,
+    /// The instants of the last two orders of the name's present holder.
+    holder_heard: [Option<WallTime>; 2],
+    is_hurried: bool,
     node: NodeId,
     link: Link,
     fruitless_moves: u32,
@@ -100,7 +101,7 @@ impl Turns {
         let (standing, watched) = watch::channel(Standing::Opening);
         let (next_block, unsent, open, settled, beat_at, node, link, fruitless_moves, held_by) =
             Default::default();
-        let opening = new_id(wall_clock());
+        let opening = new_writers_id();
         let turns = Self {
             firm,
             name,
@@ -112,8 +113,9 @@ impl Turns {
             unsent,
             open,
             settled,
-            chosen_ids: Doubts::default(),
             beat_at,
+            holder_heard: [None; 2],
+            is_hurried: false,
             node,
             link,
             fruitless_moves,
@@ -128,6 +130,10 @@ impl Turns {
 
     fn beat(&self) -> Duration {
         LONGEST_BEAT.min(self.options.lease / BEATS_PER_LEASE)
+    }
+
+    fn opening_beat(&self) -> Duration {
+        self.beat() / if self.is_hurried { HURRY } else { 1 }
     }
 
     fn leave_at(&self) -> Option<Instant> {
@@ -156,16 +162,7 @@ impl Turns {
         loop {
             let mut entry = self.unsent.pop_front()?;
             entry.count_sleep(wall, now);
-            let id = entry.submission.id;
-            entry.is_in_doubt = self.chosen_ids.get(id).is_some();
-            if now < entry.give_up_at() && !entry.is_in_doubt {
-                if !tells_its_age(id) {
-                    self.chosen_ids.insert(
-                        now,
-                        id,
-                        Doubt { node: None, connection: 0, checksum: 0, submitted: now },
-                    );
-                }
+            if now < entry.give_up_at() {
                 entry.state = State::InFlight;
                 return Some(entry);
             }
@@ -185,6 +182,9 @@ impl Turns {
                     self.standing.send_replace(Standing::Open(block.number));
                 }
                 (Standing::Opening, _, Some(Void::TooMany)) if is_own => self.end(WriterEnd::TooMany),
+                (Standing::Opening, Act::Write { .. }, None | Some(Void::Expired)) => {
+                    self.holder_heard = [self.holder_heard[1], Some(order.instant)];
+                }
                 (Standing::Open(own), Act::Open { .. }, None) if block.number > own => {
                     self.end(WriterEnd::Fenced)
                 }
@@ -201,6 +201,11 @@ impl Turns {
             }
         }
         self.next_block = Some(block.number + u64::from(!block.more));
+        if let (Standing::Opening, [Some(before), Some(last)]) = (self.standing(), self.holder_heard) {
+            let overdue = last + self.beat().max(last - before) + self.beat() / 2;
+            self.is_hurried = (overdue..overdue + self.options.lease).contains(&block.end);
+            self.beat_at = self.beat_at.min(Some(now + self.opening_beat()));
+        }
     }
 
     fn settle(&mut self, &TapeOrder { id, publisher, sequence, void, ref bytes, .. }: &TapeOrder) {
@@ -244,6 +249,8 @@ impl Turns {
 }
 
 impl Account for Turns {
+    const IS_A_WRITERS: bool = true;
+
     fn is_empty(&self) -> bool {
         self.unsent.is_empty() && self.open.iter().rev().all(|it| it.entry.is_none())
     }
@@ -262,6 +269,7 @@ impl Account for Turns {
     fn add(&mut self, entry: Entry) {
         match self.standing() {
             _ if entry.submission.is_retry => entry.fail(),
+            _ if entry.submission.is_id_chosen => entry.finish(Err(PublishError::ChosenId)),
             _ if entry.submission.bytes.len() > MAX_ORDER_BYTES => {
                 entry.finish(Err(PublishError::Refused(Refusal::TooLarge)))
             }
@@ -305,7 +313,7 @@ impl Account for Turns {
                         Act::Open { since, lease_ms, standby },
                         &mut send,
                     );
-                    self.beat_at = Some(now + self.beat());
+                    self.beat_at = Some(now + self.opening_beat());
                 }
                 (Standing::Opening, _) => break,
                 (Standing::Open(number), Some(Turn { id, expires, entry })) => {
@@ -322,7 +330,7 @@ impl Account for Turns {
                             expires: entry.expires().map(|at| clock.at_venue(at)),
                             entry: Some(entry),
                         },
-                        None if is_beat => Turn { id: new_id(wall), expires: None, entry: None },
+                        None if is_beat => Turn { id: RENEWAL, expires: None, entry: None },
                         None => break,
                     };
                     self.open.push_back(turn);

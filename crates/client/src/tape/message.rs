@@ -174,16 +174,15 @@ fn put_block(out: &mut Vec<u8>, block: &Block) {
     out.put_u32_le(block.roster);
     out.put_u8(block.more.into());
     out.put_u32_le(block.orders.len() as u32);
-    for order in &block.orders {
-        out.put_u16_le(order.publisher.0);
-        out.put_u64_le(order.sequence);
-        out.put_u128(order.id.0);
-        out.put_u64_le(order.instant.as_nanos());
-        out.put_u64_le(order.time.as_nanos());
-        out.put_u8(order.late.into());
-        out.put_u16_le(order.bytes.len() as u16);
-        out.put_slice(&order.bytes);
-    }
+    let orders = || block.orders.iter();
+    orders().for_each(|it| out.put_u16_le(it.publisher.0));
+    orders().for_each(|it| out.put_u64_le(it.sequence));
+    orders().for_each(|it| out.put_u128(it.id.0));
+    orders().for_each(|it| out.put_u64_le(it.instant.as_nanos()));
+    orders().for_each(|it| out.put_u64_le(it.time.as_nanos()));
+    orders().for_each(|it| out.put_u8(it.late.into()));
+    orders().for_each(|it| out.put_u16_le(it.bytes.len() as u16));
+    orders().for_each(|it| out.put_slice(&it.bytes));
     out.put_u32_le(block.lapsed.len() as u32);
     for lapse in &block.lapsed {
         out.put_u16_le(lapse.firm.0);
@@ -225,7 +224,7 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         parent: hash(body)?,
         roster: body.try_get_u32_le()?,
         more: body.try_get_u8()? != 0,
-        orders: (0..body.try_get_u32_le()?).map(|_| get_order(body)).collect::<Result<_, _>>()?,
+        orders: get_orders(body)?,
         lapsed: (0..body.try_get_u32_le()?).map(|_| get_lapse(body)).collect::<Result<_, _>>()?,
     };
     while body.has_remaining() {
@@ -240,20 +239,25 @@ fn get_lapse(body: &mut Bytes) -> Result<Lapse, DecodeError> {
     Ok(Lapse { firm: get_node(body)?, number: body.try_get_u64_le()?, name: get_name(body)? })
 }
 
-fn get_order(body: &mut Bytes) -> Result<TapeOrder, DecodeError> {
-    Ok(TapeOrder {
-        publisher: NodeId(body.try_get_u16_le()?),
-        sequence: body.try_get_u64_le()?,
-        id: OrderId(body.try_get_u128()?),
-        instant: WallTime::from_nanos(body.try_get_u64_le()?),
-        time: WallTime::from_nanos(body.try_get_u64_le()?),
-        late: body.try_get_u8()? != 0,
-        void: None,
-        firm: None,
-        conditions: Conditions::NONE,
-        bytes: match usize::from(body.try_get_u16_le()?) {
-            length if length <= body.len() => body.split_to(length),
-            _ => return Err(DecodeError::Short),
-        },
-    })
+fn get_orders(body: &mut Bytes) -> Result<Vec<TapeOrder>, DecodeError> {
+    let count = body.try_get_u32_le()? as usize;
+    let mut take = |length| (length <= body.len()).then(|| body.split_to(length)).ok_or(DecodeError::Short);
+    let (mut publishers, mut sequences, mut ids) = (take(2 * count)?, take(8 * count)?, take(16 * count)?);
+    let (mut instants, mut times) = (take(8 * count)?, take(8 * count)?);
+    let (mut late, mut lengths) = (take(count)?, take(2 * count)?);
+    let next_order = |_| {
+        Ok(TapeOrder {
+            publisher: NodeId(publishers.get_u16_le()),
+            sequence: sequences.get_u64_le(),
+            id: OrderId(ids.get_u128()),
+            instant: WallTime::from_nanos(instants.get_u64_le()),
+            time: WallTime::from_nanos(times.get_u64_le()),
+            late: late.get_u8() != 0,
+            void: None,
+            firm: None,
+            conditions: Conditions::NONE,
+            bytes: take(lengths.get_u16_le().into())?,
+        })
+    };
+    (0..count).map(next_order).collect()
 }

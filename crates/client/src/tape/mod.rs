@@ -1,5 +1,6 @@
 //! Reads the tape: the same numbered blocks at every node, each once, across lost connections.
 
+pub(crate) mod columns;
 pub(crate) mod message;
 mod proof;
 

@@ -13,6 +13,7 @@ struct Venue {
     tape: Tape,
     ids: u128,
     lapsed: Vec<u64>,
+    lateness: Duration,
 }
 
 fn tagged(name: &str, act: Act) -> Conditions {
@@ -33,7 +34,7 @@ impl Venue {
         let (mut tape, mut firms) = (Tape::new(4), Firms::default());
         firms.name(0, &[NodeId(0), NodeId(1)]);
         tape.roster = tape.roster.with_firms(firms);
-        let mut venue = Self { tape, ids: 0, lapsed: Vec::new() };
+        let mut venue = Self { tape, ids: 0, lapsed: Vec::new(), lateness: Duration::ZERO };
         assert_eq!(venue.block(&[(0, open(0, false))]), [STANDS]);
         venue
     }
@@ -51,7 +52,7 @@ impl Venue {
                 Draft::default().batch_bytes() + evencast_proto::batch::order_bytes(b"buy", conditions)
             );
             self.ids += 1;
-            let instant = slot::start(self.tape.slot) + Duration::from_micros(micros);
+            let instant = slot::start(self.tape.slot) + Duration::from_micros(micros) - self.lateness;
             let header = Header {
                 publisher: NodeId(*publisher),
                 previous: *previous,
@@ -64,7 +65,8 @@ impl Venue {
             batches.push(Batch::decode(batch.bytes().clone()).unwrap());
         }
         self.tape.ledger = before.clone();
-        let certified = self.tape.decide(&Vec::from_iter(&batches), &[], &Held::of(&batches));
+        let (timely, late): (Vec<_>, Vec<_>) = batches.iter().partition(|_| self.lateness.is_zero());
+        let certified = self.tape.decide(&timely, &late, &Held::of(&batches));
         let block = &certified.blocks[0];
         let known = |publisher, end| {
             block
@@ -79,8 +81,7 @@ impl Venue {
         );
         let mut judge = Judge::of(block);
         self.lapsed.extend(judge.lapses().map(|it| it.number));
-        let judged =
-            |it: Placed| judge.next(it.batch.header().publisher, it.time, &it.batch.orders().next().unwrap());
+        let judged = |it: Placed| judge.next(it.batch.header(), it.time, &it.batch.orders().next().unwrap());
         block.arrange(batches).unwrap().into_iter().map(judged).collect()
     }
 }
@@ -116,6 +117,16 @@ fn another_firm_can_neither_fence_a_writer_nor_take_its_turn() {
     let mut venue = Venue::new();
     let orders = [(STRANGER, write(0, 1)), (STRANGER, open(1, false)), (0, write(0, 1))];
     assert_eq!(venue.block(&orders), [Some(Fenced), STANDS, STANDS]);
+}
+
+#[test]
+fn a_late_turn_renews_the_lease_only_from_its_instant() {
+    let mut venue = Venue::new();
+    (0..3).for_each(|_| drop(venue.block(&[])));
+    venue.lateness = 3 * slot::LENGTH;
+    assert_eq!(venue.block(&[(0, write(0, 1))]), [STANDS]);
+    (0..2).for_each(|_| drop(venue.block(&[])));
+    assert_eq!(venue.lapsed, [0]);
 }
 
 #[test]

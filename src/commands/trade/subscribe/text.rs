@@ -41,6 +41,9 @@ fn needs_escape(character: char) -> bool {
 
 pub fn describe(event: &Event) -> String {
     match event {
+        Event::Order(Order { publisher, id, firm: Some(_), .. }) => {
+            format!("repeat: a writer has sent order {:032x} again, through node {publisher}", id.0)
+        }
         Event::Order(Order { publisher, sequence, id, .. }) => {
             format!("repeat: node {publisher}'s abandoned order {:032x} stands again, as {sequence}", id.0)
         }

@@ -57,6 +57,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             batch: field(object, "batch")?,
             repeat: object["repeat"] == true,
             expired: false,
+            firm: None,
             conditions: Default::default(),
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),

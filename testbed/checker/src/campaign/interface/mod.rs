@@ -111,7 +111,7 @@ impl Writer {
         match pending.confirmed().await {
             Ok(confirmed) => Step::Confirmed(confirmed.sequence),
             Err(PublishError::Refused(reason)) => Step::Refused(reason),
-            Err(PublishError::NotSent) => Step::NotSent,
+            Err(PublishError::NotSent | PublishError::ChosenId) => Step::NotSent,
             Err(PublishError::Unknown { .. }) => Step::Unknown,
             Err(void @ (PublishError::Expired { .. } | PublishError::Fenced)) => {
                 panic!("an order with no conditions ended as {void}")

@@ -1,4 +1,4 @@
-"""What is right, where the product is known to be wrong. Each number names a file in journal/bugs."""
+"""An order that one node has taken, and a client that goes on at another."""
 
 import signal
 from contextlib import suppress
@@ -7,28 +7,38 @@ from itertools import takewhile
 import pytest
 from venue import Venue
 
-from evencast import NotSent, Order, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+from evencast import Expired, NotSent, Order, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 
-def open_bug(number):
-    return pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason=f"open bug {number}")
+def leave_in_doubt(venue, publisher, **terms):
+    """Kills the publisher's node, with an order on its way there."""
+    (first := publisher.submit(b"first")).confirmed()
+    venue.processes[node := venue.ids.index(first.publisher)].send_signal(signal.SIGSTOP)
+    order = publisher.submit(b"in doubt", **terms)
+    venue.kill(node)
+    return node, first, order
 
 
-@open_bug("60.3")
+@pytest.mark.xfail(raises=NotSent, strict=True, reason="open bug 60.3")
 def test_an_order_in_doubt_does_not_keep_a_publisher_at_a_dead_node(venue):
     with Publisher([venue.unix(0), venue.unix(1)]) as publisher:
-        (first := publisher.submit(b"first")).confirmed()
-        node = venue.ids.index(first.publisher)
-        venue.processes[node].send_signal(signal.SIGSTOP)
-        publisher.submit(b"in doubt", timeout_s=6)
-        venue.kill(node)
-        try:
-            publisher.publish(b"next", timeout_s=3)
-        except NotSent:
-            pytest.fail("it has not moved")
+        leave_in_doubt(venue, publisher, timeout_s=6)
+        publisher.publish(b"next", timeout_s=3)
 
 
-@open_bug("60.10")
+def test_it_keeps_it_only_until_its_expiry_and_a_retry_asks_every_node(venue):
+    with Publisher([venue.unix(0), venue.unix(1)]) as publisher:
+        node, first, order = leave_in_doubt(venue, publisher, timeout_s=60, expires_in_s=1)
+        publisher.publish(b"next")
+        retry = publisher.submit(b"first", retry_of=first.id, timeout_s=60)
+        venue.start(node)
+        assert (retry.confirmed(), retry.publisher) == (first.confirmed(), first.publisher)
+        with pytest.raises((OutcomeUnknown, NotSent, Expired)):
+            order.confirmed()
+    told = venue.run(f"publish first --retry {first.id:x} --api {venue.unix(1 - node)},{venue.unix(node)}")
+    assert told.endswith(f"confirmed as sequence {first.confirmed()}")
+
+
 def test_a_publisher_that_moves_keeps_its_orders_in_turn():
     venue = Venue(4)
     # The node dies while it holds the first order back.
@@ -44,11 +54,9 @@ def test_a_publisher_that_moves_keeps_its_orders_in_turn():
         venue.run(f"publish end --timeout 60 --api {venue.unix(node)}")
         orders = (it.data for block in tape for it in block.orders if not it.void)
         counted = list(takewhile(lambda data: data != b"end", orders))
-    if counted == [b"cancel", b"buy"]:
-        pytest.fail("the buy counts after its cancel")
+    assert counted[-1] == b"cancel"
 
 
-@open_bug("60.11")
 def test_orders_gives_a_writers_order_once_though_it_went_through_two_nodes():
     venue = Venue(4)
     venue.name_firm(0, 1)
@@ -70,15 +78,18 @@ def test_orders_gives_a_writers_order_once_though_it_went_through_two_nodes():
             shown, orders = [], subscriber.orders()
             while shown.count(b"end") < 2:
                 shown.append(next(orders).data)
-    if shown.count(b"quote") > 1:
-        pytest.fail("it is shown twice")
+        lines = venue.run(
+            f"subscribe --api {venue.unix(0)} --from beginning --until-live --json"
+        ).splitlines()
+    assert shown.count(b"quote") == 1
+    assert sum('"quote"' in line and '"repeat"' not in line for line in lines) == 1
 
 
-@open_bug("60.1")
-def test_an_order_that_two_writers_send_under_one_id_counts_once(venue):
-    numbers = set()
-    for _ in range(2):
-        with Writer("maker", venue.unix(0), lease_s=60) as writer, suppress(OutcomeUnknown):
-            numbers.add(writer.publish(b"buy", id=7))
-    if len(numbers) > 1:
-        pytest.fail("it counts twice")
+def test_no_node_publishes_a_writers_order_as_a_plain_one(venue):
+    with Writer("maker", venue.unix(0), lease_s=60) as writer:
+        (order := writer.submit(b"buy")).confirmed()
+    of_the_command = venue.run(f"publish buy --writer other --lease 60 --api {venue.unix(0)}").split()[0]
+    with Publisher(venue.unix(1)) as publisher:
+        for id in order.id, int(of_the_command, 16):
+            with pytest.raises(OutcomeUnknown):
+                publisher.publish(b"buy", retry_of=id)
