@@ -57,7 +57,8 @@ impl Repairs {
     pub fn handle_too_old(&mut self, from: NodeId) {
         match &mut self.job {
             Some(Job::Mend(it)) => {
-                if it.sources.give_up(from) && !std::mem::replace(&mut self.wants_newest, true) {
+                let was_asked = it.sources.give_up(from);
+                if was_asked && !std::mem::replace(&mut self.wants_newest, true) {
                     self.begun_at = Instant::ZERO;
                 }
             }
