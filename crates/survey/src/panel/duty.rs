@@ -292,10 +292,8 @@ impl Panels {
                     it.reason == reason
                         && (Block::of(from).first()..address).contains(it.inquiry.plan().target.ip())
                 };
-                let is_short =
-                    self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| !it.0.is_whole());
                 self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap)
-                    && is_short
+                    && self.is_short(id)
                     && !self.duties.running.iter().any(is_ahead)
             }
             Reason::Retry => {
@@ -361,15 +359,31 @@ impl Panels {
         }
     }
 
+    /// More votes could add to the member's finding.
+    fn is_short(&self, id: NodeId) -> bool {
+        self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| !it.0.is_whole())
+    }
+
     fn advance(&mut self, now: Instant, index: usize) {
+        let Running { reason, ref inquiry, .. } = self.duties.running[index];
+        let target = *inquiry.plan().target.ip();
+        // A large venue's surveys queue for minutes in a flood, so what other voters find meanwhile can end them.
+        let is_large = !self.draw.is_small();
+        let is_settled =
+            || self.by_address[self.members_in(target, target)].iter().all(|it| !self.is_short(it.1));
+        if is_large && reason == Reason::Hunt && is_settled() {
+            let earlier = self.duties.running.remove(index).inquiry;
+            return self.start(now, reason, target, Some(earlier));
+        }
         let running = &mut self.duties.running[index];
+        running.inquiry.yields_to_hunt =
+            is_large && self.tallies.get(&Block::of(target)).is_some_and(|it| it.is_flooded);
         let survey = running.id;
         let send = |query, patience| self.events.push_back(Event::Probe { survey, query, patience });
         match running.inquiry.advance(now, &mut self.duties.limits, send) {
             None => running.wake = running.inquiry.poll_timeout(),
             Some(outcome) => {
-                let Running { reason, inquiry, .. } = self.duties.running.remove(index);
-                let target = *inquiry.plan().target.ip();
+                let inquiry = self.duties.running.remove(index).inquiry;
                 // A hunt may have overtaken this survey, and a vote replaces the voter's earlier one.
                 let is_settled = |it: Claim| matches!(it.proof, Proof::Blind(_)) && !it.hints.has_gap;
                 let is_overtaken = reason != Reason::Review

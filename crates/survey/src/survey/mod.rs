@@ -33,6 +33,8 @@ use crate::{Claim, Proof};
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// For one that hunts for replies in a flood.
 pub(crate) const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
+/// For one that another voter has told of a flood. The hunt that follows does its work again.
+const TIME_BEFORE_A_HUNT: Duration = Duration::from_secs(15);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
@@ -92,10 +94,13 @@ pub(crate) enum OnGap {
 pub(crate) struct Inquiry {
     plan: Plan,
     evidence: Evidence,
+    started: Instant,
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
     pub on_gap: OnGap,
+    /// Another voter has met a flood on the way to the target.
+    pub yields_to_hunt: bool,
 }
 
 impl Inquiry {
@@ -103,9 +108,11 @@ impl Inquiry {
         Self {
             evidence: Evidence::new(plan.target),
             plan,
+            started: now,
             deadline: now + TIME_LIMIT,
             is_hurried: false,
             on_gap: OnGap::Stop,
+            yields_to_hunt: false,
         }
     }
 
@@ -130,7 +137,9 @@ impl Inquiry {
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
         let outcome = self.reason(now, limits, Self::survey, send);
-        outcome.or((now >= self.deadline).then(|| {
+        let yields =
+            self.yields_to_hunt && self.on_gap == OnGap::Test && now >= self.started + TIME_BEFORE_A_HUNT;
+        outcome.or((now >= self.deadline || yields).then(|| {
             // Floods leave all of a node's surveys waiting at the few routers that answer, so this vote is not final.
             let mut outcome = Outcome::bare(Proof::Nothing, self.plan.target);
             outcome.claim.hints.has_gap = self.on_gap == OnGap::Test;
