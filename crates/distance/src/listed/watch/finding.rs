@@ -6,6 +6,7 @@ use std::time::Duration;
 use evencast_types::NodeId;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::look::SLIGHT;
 use super::tally::{Seats, Shortfall};
@@ -236,6 +237,9 @@ impl Listed {
             .as_ref()
             .map_or_else(|| lot.places.clone(), |ids| ids.iter().filter_map(|&id| place_of(id)).collect());
         places.dedup();
+        // Loads in a row wait for memory together.
+        let members = places.iter().flat_map(|key| &self.places[key].members);
+        std::hint::black_box(members.filter(|id| self.peers[id.index()].astray.is_some()).count());
         places.into_iter().for_each(|key| self.count_words(key));
         if let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) {
             page.words
@@ -254,7 +258,7 @@ impl Listed {
     pub(super) fn count_words(&mut self, key: Key) {
         let place = &self.places[&key];
         let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
-        let members = place.members.clone();
+        let members = SmallVec::<[NodeId; 32]>::from_slice(&place.members);
         let is_seen = tally.is_seen(&members, place.finding.wardens).unwrap_or(place.finding.is_seen);
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.

@@ -40,6 +40,8 @@ pub(super) struct Tally {
     has_called_roll: bool,
     /// In order of member, and then as they came.
     words: Vec<Said>,
+    /// The [`mark`] of every member that has had a word. Most have had none, and need no search.
+    marks: u128,
 }
 
 /// A word about a member, and who says it.
@@ -49,9 +51,13 @@ struct Said {
     seats: Seats,
 }
 
+fn mark(id: NodeId) -> u128 {
+    1 << (id.0 % 128)
+}
+
 impl Tally {
     pub fn new(watchers: Vec<NodeId>) -> Self {
-        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new() }
+        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new(), marks: 0 }
     }
 
     /// Keeps what those who stay have said of the members that `stay`.
@@ -68,9 +74,8 @@ impl Tally {
     }
 
     fn about(&self, id: NodeId) -> impl Iterator<Item = &Said> {
-        self.words[self.words.partition_point(|it| it.about < id)..]
-            .iter()
-            .take_while(move |it| it.about == id)
+        let words = if self.marks & mark(id) == 0 { &[] } else { &self.words[..] };
+        words[words.partition_point(|it| it.about < id)..].iter().take_while(move |it| it.about == id)
     }
 
     pub fn seat_of(&self, id: NodeId) -> Option<u8> {
@@ -135,6 +140,7 @@ impl Tally {
 
     /// A watcher has one word of each kind about a member.
     fn add(&mut self, new: Said) {
+        self.marks |= mark(new.about);
         let first = self.words.partition_point(|it| it.about < new.about);
         let span = first..first + self.words[first..].iter().take_while(|it| it.about == new.about).count();
         let known = &mut self.words[span.clone()];
