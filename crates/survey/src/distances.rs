@@ -1,6 +1,6 @@
 //! The production estimator, which hands each peer to the one that suits what the roster says of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub fn is_surveyed(roster: &Roster, id: NodeId) -> bool {
 
 /// What a survey that starts later must be told.
 enum Host {
-    Node { me: NodeId, peers_up: BTreeSet<NodeId> },
+    Node { me: NodeId, up_by_id: Vec<bool> },
     Post { source: SocketAddrV4, probes_per_s: f64, leads: BTreeMap<NodeId, Vec<u8>> },
 }
 
@@ -42,7 +42,7 @@ impl Distances {
     /// cannot be read, the node surveys afresh.
     pub fn new(me: NodeId, roster: Arc<Roster>, seed: [u8; 32], saved: Option<&[u8]>, now: Instant) -> Self {
         let listed = Listed::new(me, roster.clone(), seed, now);
-        Self::join(Host::Node { me, peers_up: BTreeSet::new() }, listed, roster, seed, saved, now)
+        Self::join(Host::Node { me, up_by_id: Vec::new() }, listed, roster, seed, saved, now)
     }
 
     /// For a post at `source`, which surveys nothing and times only the peers that it follows.
@@ -105,10 +105,11 @@ impl Distances {
         let next = blake3::derive_key("evencast next survey", &self.seed);
         let (seed, roster) = (std::mem::replace(&mut self.seed, next), self.roster.clone());
         Box::new(match &self.host {
-            Host::Node { me, peers_up } => {
+            Host::Node { me, up_by_id } => {
                 let mut surveyed = Surveyed::new(*me, roster, seed, saved, now);
                 self.own_subnet.into_iter().for_each(|subnet| surveyed.set_own_subnet(now, subnet));
-                peers_up.iter().for_each(|&peer| surveyed.handle_peer_up(now, peer));
+                let peers_up = (0..=u16::MAX).zip(up_by_id).filter(|it| *it.1);
+                peers_up.for_each(|(id, _)| surveyed.handle_peer_up(now, NodeId(id)));
                 surveyed
             }
             Host::Post { source, probes_per_s, leads } => {
@@ -185,8 +186,9 @@ impl Estimator for Distances {
     }
 
     fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
-        if let Host::Node { peers_up, .. } = &mut self.host {
-            peers_up.insert(peer);
+        if let Host::Node { up_by_id, .. } = &mut self.host {
+            up_by_id.resize(up_by_id.len().max(peer.index() + 1), false);
+            up_by_id[peer.index()] = true;
         }
         self.tell_both(|it| it.handle_peer_up(now, peer));
     }
