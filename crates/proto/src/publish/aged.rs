@@ -12,14 +12,14 @@ use crate::wire::Frame;
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
 struct Asked {
-    peer: NodeId,
     due: Instant,
     aged: Sequence,
 }
 
 #[derive(Default)]
 pub(crate) struct AgedAtPeers {
-    /// In order of id.
+    peers: Vec<NodeId>,
+    /// Of each of those.
     asked: Vec<Asked>,
     /// No peer that is up is due sooner.
     due: Instant,
@@ -32,11 +32,11 @@ impl AgedAtPeers {
             return;
         }
         if self.asked.is_empty() {
-            let asked = |peer| Asked { peer, due: now, aged: Sequence::ZERO };
-            self.asked = assessors_of(&context.roster, context.me).into_iter().map(asked).collect();
+            self.peers = assessors_of(&context.roster, context.me);
+            self.asked = self.peers.iter().map(|_| Asked { due: now, aged: Sequence::ZERO }).collect();
         }
         self.due = Instant::NEVER;
-        for Asked { peer, due, .. } in &mut self.asked {
+        for (peer, Asked { due, .. }) in self.peers.iter().zip(&mut self.asked) {
             if context.is_up(*peer) {
                 if *due <= now {
                     context.send(*peer, &Frame::AskAged {});
@@ -48,13 +48,13 @@ impl AgedAtPeers {
     }
 
     pub fn handle_session(&mut self, peer: NodeId) {
-        if self.asked.binary_search_by_key(&peer, |asked| asked.peer).is_ok() {
+        if self.peers.contains(&peer) {
             self.due = Instant::ZERO;
         }
     }
 
     pub fn handle_answer(&mut self, from: NodeId, aged: Sequence) {
-        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer == from) {
+        if let Some((_, asked)) = self.peers.iter().zip(&mut self.asked).find(|it| *it.0 == from) {
             (asked.due, asked.aged) = (Instant::NEVER, aged);
         }
     }

@@ -74,7 +74,7 @@ impl<S: Suite> Sessions<S> {
             if self.hellos.len() > sent {
                 self.next_turn = now + TURN;
             }
-            if self.due.is_empty() {
+            if self.due.len() < self.due.capacity() / 4 {
                 self.due.shrink_to_fit();
             }
         }
@@ -268,11 +268,14 @@ impl<S: Suite> Sessions<S> {
     /// It is agreed once for each of the peer's keys, whoever asks.
     fn hello_key(&mut self, context: &Context, id: NodeId, hint: KeyHint) -> Option<HelloKey> {
         let theirs = key_of(context, id, hint)?;
-        let known = &mut self.pairs[id.index()].hello_keys;
-        if known.iter().all(|key| key.theirs != hint) {
-            known.extend(HelloKey::agree::<S>(&self.secret, &theirs, context.roster.name()));
+        let first = &mut self.pairs[id.index()].hello_key;
+        let known = first.filter(|key| key.theirs == hint);
+        if let Some(key) = known.or_else(|| self.more_hello_keys.get(&(id, hint)).copied()) {
+            return Some(key);
         }
-        known.iter().copied().find(|key| key.theirs == hint)
+        let key = HelloKey::agree::<S>(&self.secret, &theirs, context.roster.name())?;
+        self.more_hello_keys.extend(first.replace(key).map(|other| ((id, other.theirs), other)));
+        Some(key)
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 use rand::seq::SliceRandom;
-use smallvec::SmallVec;
+use rustc_hash::FxHashMap;
 
 use crate::admission::pace::Pace;
 use crate::context::{Context, Peer};
@@ -43,7 +43,7 @@ struct Session<S: Suite> {
 struct Pair<S: Suite> {
     session: Option<Session<S>>,
     handshake: Option<Box<Handshake<S>>>,
-    hello_keys: SmallVec<[HelloKey; 1]>,
+    hello_key: Option<HelloKey>,
     /// The latest time in any of the peer's hellos.
     newest: WallTime,
     /// How many sessions there have been.
@@ -54,8 +54,8 @@ struct Pair<S: Suite> {
 
 impl<S: Suite> Pair<S> {
     fn blank() -> Self {
-        let (session, handshake, hello_keys, newest, generation, attempts, is_queued) = Default::default();
-        Self { session, handshake, hello_keys, newest, generation, attempts, is_queued }
+        let (session, handshake, hello_key, newest, generation, attempts, is_queued) = Default::default();
+        Self { session, handshake, hello_key, newest, generation, attempts, is_queued }
     }
 }
 
@@ -73,6 +73,8 @@ pub(crate) struct Sessions<S: Suite> {
     started: Now,
     last_time: WallTime,
     pairs: Vec<Pair<S>>,
+    /// For the few peers that are changing their keys.
+    more_hello_keys: FxHashMap<(NodeId, KeyHint), HelloKey>,
     /// Peers to greet, and peers whose offers wait.
     due: BinaryHeap<Reverse<(Instant, NodeId)>>,
     offers: VecDeque<NodeId>,
@@ -94,6 +96,7 @@ impl<S: Suite> Sessions<S> {
             started: now,
             last_time: WallTime::ZERO,
             pairs: Vec::new(),
+            more_hello_keys: FxHashMap::default(),
             due: BinaryHeap::new(),
             offers: VecDeque::new(),
             next_turn: Instant::ZERO,
@@ -124,7 +127,10 @@ impl<S: Suite> Sessions<S> {
                 context.peers_revision += 1;
                 self.links = None;
             }
-            pair.hello_keys.retain(|key| is_listed(key.theirs));
+            pair.hello_key.take_if(|key| !is_listed(key.theirs));
+            for hint in before.keys.iter().map(KeyHint::of).filter(|&hint| !is_listed(hint)) {
+                self.more_hello_keys.remove(&(before.id, hint));
+            }
         }
         let is_stranger = |id: &NodeId| *id != context.me && self.pairs[id.index()].session.is_none();
         let mut strangers: Vec<_> = context.roster.ids().iter().copied().filter(is_stranger).collect();

@@ -32,8 +32,8 @@ impl<L: Store> Streams<L> {
         for (id, fork) in changed {
             let is_barred = self.closure(id) == Some(Closure::Barred) || self.word(id).bars;
             let (holds, accuses) = (fork.is_signed::<S>(roster), fork.kind() == ForkKind::Equivocated);
-            if let Some(stream) = self.streams.get_mut(id.index()) {
-                stream.barred = is_barred || holds && accuses;
+            if let Some(barred) = self.barred.get_mut(id.index()) {
+                *barred = is_barred || holds && accuses;
             }
             if holds || is_barred {
                 self.forks.insert(id, fork);
@@ -54,7 +54,7 @@ impl<L: Store> Streams<L> {
 
     /// The tape has barred the member.
     pub(super) fn bar(&mut self, publisher: NodeId) {
-        self.streams[publisher.index()].barred = true;
+        self.barred[publisher.index()] = true;
         self.forks.extend(self.lapsed.remove_entry(&publisher));
     }
 
@@ -96,7 +96,7 @@ impl<L: Store> Streams<L> {
         }
         if self.outranks_known(fork) {
             self.forks.insert(publisher, fork.clone());
-            self.streams[publisher.index()].barred |= fork.kind() == ForkKind::Equivocated;
+            self.barred[publisher.index()] |= fork.kind() == ForkKind::Equivocated;
         }
     }
 }

@@ -44,10 +44,6 @@ struct Stream {
     named: Sequence,
     named_at: Instant,
     allowance: Allowance,
-    /// Most peers have taken this much within their own allowances, so fetching it is not charged.
-    held_by_most: Sequence,
-    /// The tape has barred the member, or this node holds the proof that will. Its signature no longer counts.
-    barred: bool,
 }
 
 /// What the rest of the core must hear of.
@@ -77,6 +73,10 @@ pub(crate) struct Streams<L> {
     /// Since when this node has been running and in touch with the venue. None while it is not.
     pub present_since: Option<Instant>,
     streams: Vec<Stream>,
+    /// By id. The tape has barred the member, or this node holds the proof that will. Its signature no longer counts.
+    barred: Vec<bool>,
+    /// Most peers have taken this much within their own allowances, so fetching it is not charged.
+    held_by_most: FxHashMap<NodeId, Sequence>,
     settled: FxHashMap<NodeId, Settled>,
     /// The latest batches of each tail, so that the log is not read as each becomes final.
     tails: FxHashMap<NodeId, VecDeque<Place>>,
@@ -117,6 +117,8 @@ impl<L: Store> Streams<L> {
             defences: Defences::default(),
             present_since: None,
             streams: Vec::new(),
+            barred: Vec::new(),
+            held_by_most: FxHashMap::default(),
             settled: FxHashMap::default(),
             tails: FxHashMap::default(),
             final_heads: Vec::new(),
@@ -139,6 +141,7 @@ impl<L: Store> Streams<L> {
             Stream { head, named: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));
+        self.barred.resize(self.streams.len(), false);
         // A thief may have signed what has not been handed over. What is true comes again, by the tape.
         for before in old.into_iter().flat_map(Roster::members) {
             if context
@@ -195,11 +198,11 @@ impl<L: Store> Streams<L> {
     }
 
     pub fn is_barred(&self, publisher: NodeId) -> bool {
-        self.streams[publisher.index()].barred
+        self.barred[publisher.index()]
     }
 
     pub fn set_held_by_most(&mut self, publisher: NodeId, end: Sequence) {
-        self.streams[publisher.index()].held_by_most = end;
+        self.held_by_most.insert(publisher, end);
     }
 
     pub fn is_within_rate(&self, now: Instant, publisher: NodeId) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use evencast_types::{Arrival, LATE_AFTER, NodeId, Now};
 
-use super::{Change, Checked, Stream, Streams};
+use super::{Change, Checked, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
@@ -35,8 +35,10 @@ impl<L: Store> Streams<L> {
             rules.max_bytes_per_s = rules.max_bytes_per_s.max(before.max_bytes_per_s);
         }
         let (publisher, end) = (checked.batch.header().publisher, checked.batch.header().end());
-        let is_past =
-            |it: &Self| end <= it.streams[publisher.index()].held_by_most.max(it.final_head(publisher).end);
+        let is_past = |it: &Self| {
+            end <= it.final_head(publisher).end
+                || it.held_by_most.get(&publisher).is_some_and(|&held| end <= held)
+        };
         if checked.timed || !is_past(self) {
             let stream = &mut self.streams[publisher.index()];
             stream.allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
@@ -81,7 +83,7 @@ impl<L: Store> Streams<L> {
 
     pub(super) fn place<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
         let header @ Header { publisher, previous, .. } = *checked.batch.header();
-        let Stream { head, barred, .. } = self.streams[publisher.index()];
+        let (head, barred) = (self.head(publisher), self.is_barred(publisher));
         if (barred && !checked.is_final) || header.end() <= head.end {
             return;
         }

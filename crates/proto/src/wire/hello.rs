@@ -12,7 +12,7 @@ pub(super) const HELLO_KIND: u8 = 0;
 pub const HELLO_BYTES: usize = 101;
 
 /// The first bytes of a public key. They tell apart the two that a member may have in the roster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct KeyHint(pub [u8; 4]);
 
 impl KeyHint {
