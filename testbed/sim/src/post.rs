@@ -19,7 +19,6 @@ pub const TICK_NS: u64 = 250_000;
 
 const UNPADDED_BYTES: usize = 128;
 const PADDING: [u8; MAX_DATAGRAM_BYTES - UNPADDED_BYTES - TAG_BYTES] = [0; _];
-const MOST_SPARE_PILES: usize = 4;
 /// Room for this many letters is never given back.
 const LEAST_ROOM: usize = 32;
 
@@ -94,13 +93,11 @@ pub(crate) struct Inbox<S: Suite> {
     /// By the time at which their step begins.
     piles: FxHashMap<u64, Vec<Letter<S>>>,
     starts_ns: BinaryHeap<Reverse<u64>>,
-    /// Emptied piles, kept for their memory.
-    spare: Vec<Vec<Letter<S>>>,
 }
 
 impl<S: Suite> Inbox<S> {
     pub fn new(step_ns: u64) -> Self {
-        Self { step_ns, piles: FxHashMap::default(), starts_ns: BinaryHeap::new(), spare: Vec::new() }
+        Self { step_ns, piles: FxHashMap::default(), starts_ns: BinaryHeap::new() }
     }
 
     pub fn set_step(&mut self, step_ns: u64) {
@@ -130,10 +127,7 @@ impl<S: Suite> Inbox<S> {
             if start_ns + self.step_ns > until_ns {
                 return out.extend(pile.get_mut().extract_if(.., |letter| letter.at_ns < until_ns));
             }
-            trim(pile.get_mut());
-            out.append(pile.get_mut());
-            self.spare.push(pile.remove());
-            self.spare.truncate(MOST_SPARE_PILES);
+            out.append(&mut pile.remove());
             self.starts_ns.pop();
         }
     }
@@ -142,7 +136,7 @@ impl<S: Suite> Inbox<S> {
         let start_ns = letter.at_ns - letter.at_ns % self.step_ns;
         let open = || {
             self.starts_ns.push(Reverse(start_ns));
-            self.spare.pop().unwrap_or_default()
+            Vec::new()
         };
         self.piles.entry(start_ns).or_insert_with(open).push(letter);
     }
