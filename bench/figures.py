@@ -18,10 +18,12 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from fnmatch import fnmatchcase
 from pathlib import Path
+from typing import NamedTuple
 
 from measured.jobs import TABLES
 from measured.table import Table
@@ -29,6 +31,17 @@ from measured.table import Table
 ROOT = Path(__file__).resolve().parent.parent
 JOBS = {job: table for table in TABLES for job in table.jobs}
 SEEDS = [7411, 7412, 7413]
+
+
+class Outcome(NamedTuple):
+    status: int
+    seconds: int
+    stolen_core_s: int
+
+
+def stolen_core_s() -> float:
+    """What a virtual machine's host has taken from its cores, which a real run's tails follow."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 @dataclass(frozen=True)
@@ -47,13 +60,14 @@ class Run:
     def out(self) -> Path:
         return self.results / f"{self.commit}-{self.job}-{self.seed}"
 
-    def execute(self) -> int:
+    def execute(self) -> Outcome:
         shutil.rmtree(self.out, ignore_errors=True)
         self.out.mkdir(parents=True)
         path = f"{self.checkout}/target/release:{os.environ['PATH']}:/usr/sbin"
         given = {"PATH": path, "out": str(self.out), "seed": str(self.seed)}
+        began, stolen = time.monotonic(), stolen_core_s()
         with (self.out / "log").open("w") as log:
-            return subprocess.call(
+            status = subprocess.call(
                 ["bash", "-c", self.table.jobs[self.job].replace("$out", '"$out"')],
                 cwd=self.checkout,
                 env=os.environ | given,
@@ -61,13 +75,16 @@ class Run:
                 stdout=log,
                 stderr=log,
             )
+        return Outcome(
+            status, round(time.monotonic() - began), round(stolen_core_s() - stolen)
+        )
 
-    def record(self, status: int) -> None:
+    def record(self, outcome: Outcome) -> None:
         for name, figures in self.table.rows(self.job, self.out).items():
-            row = [self.commit, name, str(self.seed), str(status), *figures]
+            row = [self.commit, name, str(self.seed), *map(str, outcome), *figures]
             self.table.append(self.results, row)
             print(*row, sep=",", flush=True)
-        if status:
+        if outcome.status:
             print(f"it failed: see {self.out}/log", file=sys.stderr)
 
 
@@ -122,7 +139,7 @@ def measure(options: argparse.Namespace) -> bool:
             futures[future].record(future.result())
     finally:
         pool.shutdown(cancel_futures=True)
-    return not any(future.result() for future in futures)
+    return not any(future.result().status for future in futures)
 
 
 def main() -> None:

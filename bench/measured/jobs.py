@@ -91,10 +91,12 @@ NODE = Table(
         "added_delay_p99_us": "added_delay_us.p99",
         "burst_p50_us": "crowd_span_us.p50",
         "cores": "cores",
+        "clerk_cores": "cores_by_thread.clerk",
         "mib": "peak_memory_mib",
         "mbit_s_in": "mbit_s_in",
         "mbit_s_out": "mbit_s_out",
         "refused": "orders.refused",
+        "untaped": "orders.untaped",
     },
     lambda text: {"": json.loads(text)["nodes"][0]},
 )

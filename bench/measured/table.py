@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-KEYS = ("commit", "job", "seed", "exit")
+KEYS = ("commit", "job", "seed", "exit", "seconds", "stolen_core_s")
 
 
 def whole_report(text: str) -> dict[str, Json]:
@@ -51,7 +51,7 @@ class Table:
         with (folder / f"{self.name}.csv").open(newline="") as file:
             for row in csv.DictReader(file):
                 runs[row["job"], row["commit"]].append(row)
-        columns = ["seed", "exit", *self.columns]
+        columns = [*KEYS[2:], *self.columns]
         yield f"| {self.name} | commit | {' | '.join(columns)} |"
         yield "|---" * (len(columns) + 2) + "|"
         for names, rows in sorted(runs.items()):

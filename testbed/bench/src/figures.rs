@@ -26,6 +26,7 @@ pub(crate) struct Record {
     pub hostile: Option<(Hostility, u64)>,
     pub received: Received,
     pub submitted: Vec<Submitted>,
+    pub untaped: usize,
     pub status: Status,
 }
 
@@ -80,6 +81,8 @@ pub struct Orders {
     /// Not refused, and never handed to the subscriber.
     pub missing: usize,
     pub wrong: u64,
+    /// Handed to the subscriber, and not on the tape. The node then did less than its share of the work.
+    pub untaped: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -167,7 +170,7 @@ impl Bursts {
 }
 
 impl Orders {
-    fn new(cast: &Cast, Record { received, submitted, .. }: &Record) -> Self {
+    fn new(cast: &Cast, Record { received, submitted, untaped, .. }: &Record) -> Self {
         let is_refused = |it: &&Submitted| matches!(it.outcome, Err(PublishError::Refused(_)));
         let refused = submitted.iter().filter(is_refused).count();
         let absent = received.at.iter().filter(|&&at| at == Instant::NEVER).count();
@@ -183,6 +186,7 @@ impl Orders {
             unconfirmed: submitted.iter().filter(|it| it.outcome.is_err()).count() - refused,
             missing: absent + refused_yet_shown - refused,
             wrong: received.wrong + refused_yet_shown as u64,
+            untaped: *untaped,
         }
     }
 }
@@ -241,9 +245,9 @@ impl Figures {
 
     /// Whether every order and copy went where it should, however slowly.
     pub fn is_correct(&self) -> bool {
-        let Orders { unconfirmed, missing, wrong, .. } = self.orders;
+        let Orders { unconfirmed, missing, wrong, untaped, .. } = self.orders;
         let lost = self.bursts.copies_missing.saturating_sub(self.bursts.capture_dropped);
-        (unconfirmed, missing, wrong, self.bursts.copies_early, lost) == (0, 0, 0, 0, 0)
+        (unconfirmed, missing, wrong, untaped, self.bursts.copies_early, lost) == (0, 0, 0, 0, 0, 0)
     }
 }
 
@@ -298,10 +302,10 @@ impl fmt::Display for Figures {
         if let Some(hostility) = self.hostile {
             writeln!(f, "  colluders: {hostility:?}, {} datagrams/s", self.hostile_datagrams_per_s)?;
         }
-        let Orders { from_peers, own, refused, unconfirmed, missing, wrong } = orders;
+        let Orders { from_peers, own, refused, unconfirmed, missing, wrong, untaped } = orders;
         writeln!(
             f,
-            "  orders: {from_peers} from peers, {own} own, {refused} refused, {unconfirmed} unconfirmed, {missing} missing, {wrong} wrong"
+            "  orders: {from_peers} from peers, {own} own, {refused} refused, {unconfirmed} unconfirmed, {missing} missing, {wrong} wrong, {untaped} not on the tape"
         )?;
         let Bursts { copies_early, copies_missing, capture_dropped, .. } = bursts;
         writeln!(

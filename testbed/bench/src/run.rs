@@ -229,12 +229,14 @@ impl Stage<'_> {
                 clock::sleep_until(at);
                 Usage::read(subject.id(), peers, traffic)
             });
+            let (received, submitted) = (join(received)?, join(submitted)?);
             Ok(Record {
                 usage: [before?, after?],
                 played: join(played)?,
                 hostile: attack.map(join).transpose()?,
-                received: join(received)?,
-                submitted: join(submitted)?,
+                untaped: trader::untaped(received.at.iter().filter(|&&at| at != Instant::NEVER).count())?,
+                received,
+                submitted,
                 status: trader::status()?,
             })
         })

@@ -36,10 +36,12 @@ const FETCH_LAG: Duration = Duration::from_millis(2);
 /// node that has been up for a while, which has a table for each key.
 const EMPTY_BATCHES: usize = 3;
 const EMPTY_BATCH_EVERY: Duration = Duration::from_micros(120);
+/// A chain's first batch goes to the clerks alone, and the next waits until that is final.
+const UNTIL_FINAL: Duration = Duration::from_millis(500);
 
 /// How long the script runs before the first order.
 pub fn prelude(cast: &Cast) -> Duration {
-    EMPTY_BATCH_EVERY * (EMPTY_BATCHES * cast.nearest.len()) as u32
+    EMPTY_BATCH_EVERY * (EMPTY_BATCHES * cast.nearest.len()) as u32 + UNTIL_FINAL
 }
 
 /// One datagram for the subject.
@@ -113,8 +115,10 @@ impl<'a> Script<'a> {
         let mut script =
             Self { cast, start, publishers, rng, pending, cues: 0, moved, next_digest: Instant::ZERO };
         let earlier_lives = cast.nearest.iter().cycle().take(EMPTY_BATCHES * cast.nearest.len()).zip(0..);
-        let prelude = earlier_lives
-            .map(|(&id, place)| (start.mono - prelude(cast) + EMPTY_BATCH_EVERY * place, id, Vec::new()));
+        let prelude = earlier_lives.map(|(&id, place)| {
+            let wait = UNTIL_FINAL * u32::from(place as usize >= cast.nearest.len());
+            (start.mono - prelude(cast) + EMPTY_BATCH_EVERY * place + wait, id, Vec::new())
+        });
         let load = batches
             .into_iter()
             .map(|(ns, orders)| (start.mono + Duration::from_nanos(ns), orders[0].publisher, orders));
@@ -167,6 +171,11 @@ impl<'a> Script<'a> {
         let batch = draft.sign::<Production>(header, &publisher.key, self.cast.roster.name());
         publisher.tip = batch.receipt().place();
         let after = std::mem::replace(&mut publisher.before, previous.end);
+        if previous == Place::default() {
+            let piece = Piece::cut(&batch).next().expect("a batch is never empty");
+            self.add(at, Some(id), Lane::Control, &Frame::Offer { piece });
+            return;
+        }
         self.moved.insert(id, publisher.tip.end);
 
         let batch_bytes = batch.bytes().len();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_client::{Event, PublishError, Publisher, Start, Submission, Subscriber, Target, http};
+use evencast_client::{Event, PublishError, Publisher, Start, Submission, Subscriber, Tape, Target, http};
 use evencast_node::status::Status;
 use evencast_sys::host::clock;
 use evencast_types::Instant;
@@ -13,6 +13,7 @@ use crate::cast::Cast;
 
 /// The subscriber stops once the load has ended and no order has come for this long.
 const COOL_DOWN: Duration = Duration::from_millis(1500);
+const TAPE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn status() -> anyhow::Result<Status> {
     Ok(serde_json::from_str(&http::get(&Target::default(), "/status")?.body)?)
@@ -57,6 +58,20 @@ pub fn subscribe(cast: &Cast, mut until: Instant) -> anyhow::Result<Received> {
         }
     })?;
     Ok(received)
+}
+
+/// How many of `expected` orders the tape lacks.
+pub fn untaped(expected: usize) -> anyhow::Result<usize> {
+    block_on(async {
+        let (mut tape, mut lacking) = (Tape::connect(Target::default(), Some(0)).await?, expected);
+        let deadline = tokio::time::Instant::now() + TAPE_PATIENCE;
+        while lacking > 0
+            && let Ok(block) = tokio::time::timeout_at(deadline, tape.next()).await
+        {
+            lacking = lacking.saturating_sub(block?.orders.len());
+        }
+        Ok(lacking)
+    })
 }
 
 pub struct Submitted {
