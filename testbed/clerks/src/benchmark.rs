@@ -29,6 +29,8 @@ pub enum Scenario {
     Silent,
     /// 15% of the clerks censor, vouch for backdaters, and in turn equivocate, withhold proposals or dawdle
     Hostile,
+    /// 15% of the members keep their batches from two fifths of the clerks for a second
+    Withheld,
     /// The leader is killed a third of the way in, and started again at two thirds
     LeaderDies,
     /// A third of the clerks lose power for 5 s, which leaves no quorum
@@ -139,6 +141,9 @@ pub fn run(options: &Options) -> Figures {
     let faulty = &shuffled[..((clerks as f64 * FALSE_SHARE).ceil() as usize).min((clerks - 1) / 3)];
     if options.scenario == Scenario::Silent {
         venue.begin_without_some();
+    }
+    if options.scenario == Scenario::Withheld {
+        venue.withholders = members.choose_multiple(&mut rng, (members.len() as f64 * FALSE_SHARE) as usize).copied().collect();
     }
     if options.scenario == Scenario::Hostile {
         venue.backdaters.clone_from(&backdaters);

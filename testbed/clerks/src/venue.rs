@@ -62,6 +62,8 @@ pub struct Venue {
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
+    /// Two fifths of the clerks get their batches only a second late.
+    pub withholders: Vec<NodeId>,
     pub record: Record,
     stretches: FxHashMap<(usize, Hash), Arc<Certified>>,
 }
@@ -88,6 +90,7 @@ impl Venue {
             tape_sync_ms: 0,
             owed: 0.0,
             backdaters: Vec::new(),
+            withholders: Vec::new(),
             record: Record::default(),
             stretches: FxHashMap::default(),
             plan,
@@ -283,6 +286,9 @@ impl Venue {
             };
             if self.rng.random_bool(self.plan.loss) {
                 body += self.rng.random_range(10..100);
+            }
+            if (at + id.index()) % 5 < 2 && self.withholders.contains(&id) {
+                body += 1000;
             }
             let is_censored = early.is_none() && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
             if !is_censored && !self.rng.random_bool(self.plan.loss) {
