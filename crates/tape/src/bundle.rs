@@ -136,6 +136,14 @@ impl Bundle {
         counted.map(|(&row, (on_time, _))| Counted { row, on_time: on_time >= third }).collect()
     }
 
+    /// The seats whose reports name the row, on time. The bundle need not be sound.
+    pub(crate) fn namers(&self, row: &Row) -> Vec<usize> {
+        let Ok(at) = self.rows.binary_search(row) else { return Vec::new() };
+        let has_bit = |bits: &[u8]| bits.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1);
+        let names = |it: &&Packed| matches!(&it.rows, Rows::Named { on_time, .. } if has_bit(on_time));
+        self.reports.iter().take(evencast_types::MAX_CLERKS).filter(names).map(|it| it.seat.into()).collect()
+    }
+
     /// The values that a third of the reports give, in rising order.
     fn agreed<T: Ord, I: IntoIterator<Item = T>>(
         &self,

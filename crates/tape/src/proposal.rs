@@ -90,6 +90,16 @@ impl Proposal {
         self.rounds.iter().map(|it| &it.block)
     }
 
+    /// Those of its entries that are wanted, each with the seats that it says have had the batch on time.
+    pub fn namers(&self, is_wanted: impl Fn(&Row) -> bool) -> Vec<(Row, Vec<usize>)> {
+        let mut found = Vec::new();
+        for round in &self.rounds {
+            let bundle = std::cell::LazyCell::new(|| round.bundle());
+            found.extend(round.block.rows().filter(&is_wanted).map(|row| (row, bundle.namers(&row))));
+        }
+        found
+    }
+
     /// Its leader could not have put more in it.
     pub fn is_full(&self) -> bool {
         let rows = self

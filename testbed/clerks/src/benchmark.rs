@@ -143,7 +143,10 @@ pub fn run(options: &Options) -> Figures {
         venue.begin_without_some();
     }
     if options.scenario == Scenario::Withheld {
-        venue.withholders = members.choose_multiple(&mut rng, (members.len() as f64 * FALSE_SHARE) as usize).copied().collect();
+        venue.withholders = members
+            .choose_multiple(&mut rng, (members.len() as f64 * FALSE_SHARE) as usize)
+            .copied()
+            .collect();
     }
     if options.scenario == Scenario::Hostile {
         venue.backdaters.clone_from(&backdaters);

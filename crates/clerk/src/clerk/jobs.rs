@@ -59,7 +59,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
                 continue;
             }
-            let is_waiting = task.missing.iter().any(|row| self.desk.lacks(row));
+            let is_waiting = !self.shelf.supply(&task.missing, &mut self.desk, now.wall);
             match &task.job.question {
                 Question::Propose(_) => {
                     if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
@@ -89,6 +89,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             task.bundles = self.gather(bench, task, now);
         }
         let bundles = task.bundles.as_ref()?;
+        self.supply(bench, bundles, now);
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, roster: &self.roster, ballot: &task.job.ancestors[0].ballot, cut: &cut };
         let built = Proposal::build(parent, bundles, &self.recall.nonces(now.mono), &self.desk);
@@ -127,6 +128,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 return Some(false);
             }
         }
+        self.supply(bench, task.bundles.as_ref()?, now);
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, roster: &self.roster, ballot: &parent.ballot, cut: &cut };
         let follows = proposal.follows(parent, task.bundles.as_ref()?, &self.desk);

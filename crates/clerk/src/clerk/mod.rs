@@ -1,6 +1,7 @@
 //! One clerk, with no socket, clock or thread of its own.
 
 mod early;
+mod fetching;
 mod gate;
 mod jobs;
 mod leaps;
@@ -218,6 +219,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     return;
                 };
                 if report.is_sound::<S>(bench, seat) {
+                    self.fetch_for_report(from, &report.sighting, now.mono);
                     self.reports.tray.add(from, report);
                 } else {
                     self.gate.penalize(from, now.mono);
@@ -235,9 +237,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     self.links.send(from, Message::Batches(batches).encode(), now.mono);
                 }
             }
-            Message::Batches(batches) => {
-                self.shelf.take_answer::<S>(batches, &mut self.desk, &self.roster, now.wall)
-            }
+            Message::Batches(batches) => self.shelf.take_answer::<S>(batches, &self.roster),
             Message::Engine(office, channel, bytes) => {
                 self.take_engine_message(from, office, channel, bytes, now.mono)
             }
@@ -348,22 +348,5 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if let Err(error) = saved {
             self.pause(format!("its disk failed: {error}"), now);
         }
-    }
-
-    /// Asks for missing batches: first the two nearest peers, and then the others in turn.
-    fn fetch(&mut self, now: Instant) {
-        if now < self.next_fetch {
-            return;
-        }
-        let lacking = self.tasks.iter().flat_map(|it| &it.missing).copied().filter(|it| self.desk.lacks(it));
-        let rows: Vec<_> = self.shelf.missing().chain(lacking).collect();
-        if rows.is_empty() {
-            return self.fetches = 0;
-        }
-        let message = Message::WantBatches(self.shelf.want(rows.into_iter(), &self.desk)).encode();
-        let nearest = self.links.nearest(now);
-        let in_turn = nearest.iter().cycle().skip(self.fetches * 2).take(nearest.len().min(2));
-        in_turn.for_each(|&id| self.links.send(id, message.clone(), now));
-        (self.fetches, self.next_fetch) = (self.fetches + 1, now + FETCH_EVERY);
     }
 }

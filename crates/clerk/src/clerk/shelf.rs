@@ -19,6 +19,7 @@ const FOLDER: &str = "batches";
 const KEPT: Duration = Duration::from_secs(2);
 const MOST_WANTED: usize = 512;
 const MOST_ANSWER_BYTES: usize = 512 << 10;
+const MOST_FETCHED_BYTES: usize = 16 << 20;
 
 pub struct Shelf {
     store: Store,
@@ -30,6 +31,12 @@ pub struct Shelf {
     undelivered: VecDeque<Arc<Certified>>,
     /// What was asked for lately. Nothing else is taken.
     asked: BTreeSet<Row>,
+    /// The answers, which may bear any old key. The desk reports what it holds, so it gets one only when a third of the
+    /// clerks have named it.
+    fetched: FxHashMap<Row, Batch>,
+    /// Their rows and sizes, the oldest first.
+    arrivals: VecDeque<(Row, usize)>,
+    fetched_bytes: usize,
 }
 
 fn row_of(batch: &Batch) -> Row {
@@ -59,8 +66,8 @@ impl Shelf {
                 desk.hold(batch, hash, now);
             }
         }
-        let (finals, blocks, undelivered, asked) = Default::default();
-        Self { store, finals, blocks, undelivered, asked }
+        let (finals, blocks, undelivered, asked, fetched, arrivals, fetched_bytes) = Default::default();
+        Self { store, finals, blocks, undelivered, asked, fetched, arrivals, fetched_bytes }
     }
 
     /// Stores a proposal's batches, so that they are on the disk before the vote for it leaves.
@@ -122,12 +129,34 @@ impl Shelf {
 
     /// What to ask a peer for.
     pub fn want(&mut self, rows: impl Iterator<Item = Row>, desk: &Desk) -> Vec<(Row, Sequence)> {
+        self.ask(rows).iter().map(|row| (*row, desk.held_before(row))).collect()
+    }
+
+    /// The same for rows that may soon be needed. Each is asked for once, and without its ancestors.
+    pub fn want_ahead(&mut self, rows: impl Iterator<Item = Row>) -> Vec<(Row, Sequence)> {
+        let new: Vec<_> =
+            rows.filter(|it| !self.asked.contains(it) && !self.fetched.contains_key(it)).collect();
+        self.ask(new.into_iter()).iter().map(|row| (*row, row.end)).collect()
+    }
+
+    /// Gives the desk those of the `needed` that have come, with their ancestors. True if it then lacks none.
+    pub fn supply(&mut self, needed: &[Row], desk: &mut Desk, now: WallTime) -> bool {
+        for &(mut row) in needed {
+            while let Some(batch) = self.fetched.remove(&row) {
+                let hash = std::mem::replace(&mut row, parent_of(&batch)).hash;
+                desk.hold(batch, hash, now);
+            }
+        }
+        !needed.iter().any(|row| desk.lacks(row))
+    }
+
+    fn ask(&mut self, rows: impl Iterator<Item = Row>) -> BTreeSet<Row> {
         if self.asked.len() > MOST_WANTED * 8 {
             self.asked.clear();
         }
         let rows: BTreeSet<_> = rows.take(MOST_WANTED).collect();
         self.asked.extend(&rows);
-        rows.iter().map(|row| (*row, desk.held_before(row))).collect()
+        rows
     }
 
     pub fn answer(&self, wanted: &[(Row, Sequence)], desk: &Desk) -> Vec<Bytes> {
@@ -147,13 +176,7 @@ impl Shelf {
         batches
     }
 
-    pub fn take_answer<S: Suite>(
-        &mut self,
-        batches: Vec<Bytes>,
-        desk: &mut Desk,
-        roster: &Roster,
-        now: WallTime,
-    ) {
+    pub fn take_answer<S: Suite>(&mut self, batches: Vec<Bytes>, roster: &Roster) {
         let mut parent = None;
         for batch in batches.into_iter().filter_map(Batch::decode) {
             let row = row_of(&batch);
@@ -165,8 +188,15 @@ impl Shelf {
                 self.asked.remove(&row);
                 parent = Some(parent_of(&batch));
                 self.offer(&row, &batch);
-                desk.hold(batch, row.hash, now);
+                self.arrivals.push_back((row, batch.bytes().len()));
+                self.fetched_bytes += batch.bytes().len();
+                self.fetched.insert(row, batch);
             }
+        }
+        while let Some((row, bytes)) = self.arrivals.pop_front_if(|_| self.fetched_bytes > MOST_FETCHED_BYTES)
+        {
+            self.fetched_bytes -= bytes;
+            self.fetched.remove(&row);
         }
     }
 }

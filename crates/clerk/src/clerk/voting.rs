@@ -4,19 +4,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_proto::Suite;
-use evencast_tape::{Block, Certified};
+use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Clerk;
-use crate::engine::{Channel, Delivery, Engine, Outgoing, SignedVote, read_proposal};
+use crate::engine::{Channel, Delivery, Engine, Outgoing, SignedVote};
 use crate::message::{Message, Office};
 use crate::store::Disk;
 
 /// While blocks come at least this often, each clerk makes most certificates from the votes itself. So it passes one on
 /// only to the seats 1, 2, 4, 8 and so on after its own, which halves its notes and still reaches a clerk that lacks it.
 const BRISK: Duration = Duration::from_millis(600);
-/// A clerk that has had to fetch a batch expects to lack more for so long.
-const LACKING: Duration = Duration::from_secs(2);
 
 impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn take_engine_message(
@@ -33,18 +31,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         {
             self.recall.saw_vote(from, vote);
         }
-        // The engine asks about one proposal at a time. A clerk that keeps lacking batches would need a round trip for
-        // each, and so it asks as soon as a proposal comes.
-        if channel == Channel::Proposals
-            && now < self.next_fetch + LACKING
-            && let Some(proposal) = read_proposal(&bytes)
-        {
-            let lacking = proposal.blocks().flat_map(Block::rows).filter(|it| self.desk.lacks(it));
-            let wanted = self.shelf.want(lacking, &self.desk);
-            if !wanted.is_empty() {
-                self.links.send(from, Message::WantBatches(wanted).encode(), now);
-                self.next_fetch = self.next_fetch.max(now);
-            }
+        if channel == Channel::Proposals {
+            self.fetch_for_proposal(from, &bytes, now);
         }
         match &self.engine {
             Some(engine)

@@ -55,3 +55,17 @@ fn the_tape_goes_on_when_the_only_clerk_that_named_a_batch_has_lost_it() {
     }
     assert!(lost > 0);
 }
+
+#[test]
+fn members_that_keep_their_batches_from_some_clerks_hardly_delay_the_tape() {
+    let mean_wait_ms = |withholders: Range<u16>| {
+        let mut venue = running(53, 10, 10);
+        (venue.withholders, venue.orders_per_s) = (withholders.map(NodeId).collect(), 500.0);
+        venue.run(12_000);
+        let waits =
+            venue.record.batches.values().map(|it| venue.record.finals[it.block as usize][0].1 - it.lands);
+        waits.sum::<u64>() / venue.record.batches.len() as u64
+    };
+    let (calm, withheld) = (mean_wait_ms(0..0), mean_wait_ms(PUBLISHERS));
+    assert!(withheld < calm * 5 / 4, "{withheld} ms against {calm}");
+}
