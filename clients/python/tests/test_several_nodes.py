@@ -54,7 +54,7 @@ def test_a_publisher_that_moves_keeps_its_orders_in_turn():
         venue.run(f"publish end --timeout 60 --api {venue.unix(node)}")
         orders = (it.data for block in tape for it in block.orders if not it.void)
         counted = list(takewhile(lambda data: data != b"end", orders))
-    assert counted[-1] == b"cancel"
+    assert counted in ([b"cancel"], [b"buy", b"cancel"])
 
 
 def test_orders_gives_a_writers_order_once_though_it_went_through_two_nodes():

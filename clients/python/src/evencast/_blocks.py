@@ -62,7 +62,7 @@ class Block:
 
 @dataclass(slots=True)
 class Columns:
-    """A `Block` with a sequence for each field of its orders. A replay takes a third of the time this way."""
+    """A `Block` with a sequence for each field of its orders. A replay takes half the time this way."""
 
     number: int
     end_ns: int
@@ -84,12 +84,26 @@ class Columns:
     firm: list[int | None]
 
     def block(self) -> Block:
-        orders = map(
-            TapeOrder,
-            *(self.publisher, self.sequence, map(int.from_bytes, self.id_bytes), self.instant_ns),
-            *(self.time_ns, self.late, self.data, self.void, self.expires_ns, self.writer, self.firm),
-        )
-        return Block(self.number, self.end_ns, self.hash, self.parent, self.roster, list(orders), self.lapsed)
+        """A reader spends most of its time here, so it saves the calls of `__init__`."""
+        orders: list[TapeOrder] = list(map(object.__new__, [TapeOrder] * len(self.data)))
+        fields: list[Any] = [self.publisher, self.sequence, map(int.from_bytes, self.id_bytes)]
+        fields += self.instant_ns, self.time_ns, self.late, self.data
+        fields += self.void, self.expires_ns, self.writer, self.firm
+        for it, row in zip(orders, zip(*fields, strict=True), strict=True):
+            (
+                it.publisher,
+                it.sequence,
+                it.id,
+                it.instant_ns,
+                it.time_ns,
+                it.late,
+                it.data,
+                it.void,
+                it.expires_ns,
+                it.writer,
+                it.firm,
+            ) = row
+        return Block(self.number, self.end_ns, self.hash, self.parent, self.roster, orders, self.lapsed)
 
 
 _LISTS = Columns.__slots__[Columns.__slots__.index("lapsed") :]
