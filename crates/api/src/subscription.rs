@@ -138,6 +138,22 @@ impl Subscription {
         Ok(())
     }
 
+    /// Retention has overtaken the replay. That can happen to the fastest reader, if it began at the oldest orders.
+    fn resume(&mut self, wire: &mut Wire) {
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            self.tail = self.log.replay(|publisher| Sequence(self.feed.position(publisher))).asking_peers();
+            for (publisher, refused) in
+                self.feed.positions().into_keys().filter_map(|it| Some((it, self.log.refused(it)?)))
+            {
+                has_moved |=
+                    self.feed.check_refused(publisher, refused, |event| wire.send(&Message::Event(event)))
+                        && refused.1 > refused.0.after;
+            }
+        }
+        self.checks.look_again();
+    }
+
     /// Gets the next records, and tries what a replay must read besides to tell of them.
     fn read(&mut self) -> Result<(), Halt> {
         if self.records.is_empty() {
@@ -168,6 +184,10 @@ impl Subscription {
             Ok(()) => {}
             Err(Halt::Unreadable) => {
                 self.is_held = true;
+                return Ok(());
+            }
+            Err(Halt::Lapsed) if self.level_at.is_none() => {
+                self.resume(wire);
                 return Ok(());
             }
             Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),

@@ -77,6 +77,12 @@ impl Log {
         Self::open_on(options, Patience::USUAL, RealDisk, on_change)
     }
 
+    /// For tests: its size alone decides what it retains.
+    pub fn open_hasty(options: Options) -> Result<Self, OpenError> {
+        let patience = Patience { least_age: Duration::ZERO, heeds_history: false, ..Patience::USUAL };
+        Self::open_on(options, patience, RealDisk, |_| ())
+    }
+
     pub(crate) fn open_on(
         options: Options,
         patience: Patience,

@@ -54,6 +54,16 @@ impl Rig {
         Self::start(|directory| Endpoint::Unix(directory.join("api.sock")), None)
     }
 
+    /// Its log keeps so many bytes, however young they are.
+    pub fn retaining(retention_bytes: u64) -> Self {
+        let rig = Self::unix();
+        let dir = rig.directory.path().join("small-log");
+        rig.core().log =
+            Log::open_hasty(Options { dir, venue: "test".into(), node: ME, retention_bytes }).unwrap();
+        rig.restart();
+        rig
+    }
+
     pub fn tcp(credential: Option<&str>) -> Self {
         Self::start(|_| "127.0.0.1:0".parse().unwrap(), credential)
     }

@@ -495,6 +495,31 @@ async fn a_reader_that_stops_is_cut_off_with_a_reason_and_holds_nobody_up() {
     assert!(matches!(error, Error::Closed(CloseReason::SlowReader)), "{error}");
 }
 
+#[tokio::test]
+async fn a_replay_that_retention_overtakes_is_told_of_the_gap_and_goes_on() {
+    let (rig, mut chain) = (Rig::retaining(8 << 20), Chain::new(1));
+    (0..1_000).for_each(|id| rig.append(handed_over(chain.next([id], &[0; 4_000]))));
+    let (mut reader, _) = Connection::open(&rig.target).await.unwrap();
+    reader.send(&Request::Subscribe { from: Some(Positions::new()) });
+    let (mut next, mut gaps) = (0, 0);
+    while next < 6_000 {
+        match reader.receive().await.unwrap() {
+            evencast_client::Message::Event(Event::Order(order)) => assert_eq!(order.sequence, next),
+            evencast_client::Message::Event(Event::Gap { from, to, .. }) if from == next => {
+                (next, gaps) = (to - 1, gaps + 1)
+            }
+            _ => continue,
+        }
+        if next == 0 {
+            (1_000..6_000).for_each(|id| rig.append(handed_over(chain.next([id], &[0; 4_000]))));
+            let oldest = || rig.core().log.reader().batch_after(NodeId(1), Default::default());
+            until(|| oldest().ok().flatten().is_some_and(|it| it.header().first.0 > 1_000)).await;
+        }
+        next += 1;
+    }
+    assert!(gaps > 0);
+}
+
 /// The raw connection is used, since the library would judge the order again.
 #[tokio::test]
 async fn an_order_that_reached_the_host_on_time_and_then_waited_is_late() {
