@@ -91,8 +91,9 @@ impl Follower {
         let Some(transfer) = self.transfer(from) else { return };
         transfer.claimed = next;
         let frontier = transfer.frontier(wanted);
-        if next > frontier && transfer.has_progress && (is_feed || frontier == wanted) {
+        if transfer.handle_end() && next > frontier && (is_feed || frontier == wanted) {
             transfer.ask(now, wanted, form, is_feed, out);
+            transfer.expect_bytes(transfer.bytes_to_come(wanted));
         } else if is_feed && next <= frontier && !will_feed {
             self.tried.extend(self.feed.take());
         }
@@ -153,7 +154,9 @@ impl Follower {
     }
 
     pub fn handle_timeout(&mut self, now: Instant, is_fed_here: bool, out: &mut Outbox) {
+        self.tried.iter_mut().for_each(|it| it.ask_further(now, false, out));
         if let Some(feed) = &mut self.feed {
+            feed.ask_further(now, true, out);
             let is_overdue =
                 now >= feed.asked_at + feed.round_trip + ANSWER_TIME && feed.has_hole(self.wanted);
             if is_overdue || now >= feed.asked_at + LEASE / 3 {

@@ -96,6 +96,8 @@ pub struct Replica<S> {
     is_level_with_feed: bool,
     /// Since when the next entry has waited for the stream.
     lacking_since: Option<Instant>,
+    /// Its brief while the whole entry is being fetched, with who gave it, and when to try it again.
+    kept_brief: Option<(Bytes, NodeId, Instant)>,
     rest_until: Instant,
     full_since: Option<Instant>,
     hold_us: Option<u32>,
@@ -137,6 +139,7 @@ impl<S: Suite> Replica<S> {
             has_jumped: false,
             is_level_with_feed: false,
             lacking_since: None,
+            kept_brief: None,
             rest_until: now,
             full_since: None,
             hold_us,
@@ -177,7 +180,10 @@ impl<S: Suite> Replica<S> {
 
     /// Whether [`Self::advance`] has work that no note will announce.
     pub fn is_waiting(&self) -> bool {
-        self.lacking_since.is_some() || !self.is_caught_up || self.repairs.is_busy()
+        self.lacking_since.is_some()
+            || self.kept_brief.is_some()
+            || !self.is_caught_up
+            || self.repairs.is_busy()
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -350,9 +356,16 @@ impl<S: Suite> Replica<S> {
 
     /// True if the tape has grown.
     fn take_next(&mut self, now: Instant, stream: &impl Stream) -> bool {
-        let mut lacks = false;
+        if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
+            if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
+                self.follower.want_briefs();
+                return self.append(now, entry, Some(peer));
+            }
+            self.kept_brief = Some((bytes, peer, now + STREAM_PATIENCE));
+        }
+        let mut unread = None;
         for (peer, form, bytes) in self.follower.ready() {
-            match self.read_entry(form, bytes, stream) {
+            match self.read_entry(form, bytes.clone(), stream) {
                 Ok(Some(entry)) => {
                     let mut places =
                         entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
@@ -365,15 +378,15 @@ impl<S: Suite> Replica<S> {
                     }
                     return self.append(now, entry, Some(peer));
                 }
-                Ok(None) => lacks = true,
+                Ok(None) => unread = unread.or(Some((bytes, peer, now + STREAM_PATIENCE))),
                 Err(Malformed) => self.follower.shun(now, peer),
             }
         }
         let since = *self.lacking_since.get_or_insert(now);
-        if !lacks {
+        if unread.is_none() {
             self.lacking_since = None;
         } else if now >= since + STREAM_PATIENCE && stream.has_room() {
-            self.foresight.is_needed = true;
+            (self.foresight.is_needed, self.kept_brief) = (true, unread);
             self.follower.want_batches(now, &mut self.out);
         } else {
             self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
@@ -439,7 +452,7 @@ impl<S: Suite> Replica<S> {
 
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
-        (self.ledger, self.grown_at) = (ledger, now);
+        (self.ledger, self.grown_at, self.kept_brief) = (ledger, now, None);
         (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 

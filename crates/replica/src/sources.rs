@@ -6,29 +6,24 @@ use evencast_types::{Instant, NodeId};
 
 use crate::Outbox;
 use crate::follower::Peer;
-use crate::note::{Form, MOST_WINDOWS};
+use crate::note::Form;
 use crate::transfer::{Piece, Transfer};
 
 /// A peer that brings nothing for so long is given up.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Beyond a round trip, how long an answer may take.
 const ANSWER_TIME: Duration = Duration::from_millis(50);
-/// Windows that came together would crowd the timed copies in the socket.
-const WINDOW_EVERY: Duration = Duration::from_millis(5);
 
 pub(crate) struct Sources {
     /// The next is last.
     untried: Vec<Peer>,
     /// With when it last brought something.
     present: Option<(Transfer, Instant)>,
-    /// Of this round trip's windows.
-    unasked: u32,
-    unanswered: u32,
 }
 
 impl Sources {
     pub fn new(untried: Vec<Peer>) -> Self {
-        Self { untried, present: None, unasked: 0, unanswered: 0 }
+        Self { untried, present: None }
     }
 
     pub fn present(&self) -> Option<&Transfer> {
@@ -47,10 +42,10 @@ impl Sources {
 
     /// The peer's answer is complete.
     pub fn handle_end(&mut self, from: NodeId) {
-        let Some((transfer, _)) = self.present.as_mut().filter(|it| it.0.peer == from) else { return };
-        self.unanswered = self.unanswered.saturating_sub(1);
-        if transfer.has_progress && self.unanswered == 0 {
-            (transfer.asked_at, self.unasked) = (Instant::ZERO, 0);
+        if let Some(transfer) = self.transfer(from)
+            && transfer.handle_end()
+        {
+            transfer.asked_at = Instant::ZERO;
         }
     }
 
@@ -64,7 +59,6 @@ impl Sources {
         self.present.iter_mut().filter(|it| it.0.has_progress).for_each(|it| it.1 = now);
         if self.present.as_ref().is_none_or(|it| now >= it.1 + PATIENCE) {
             self.present = self.untried.pop().map(|peer| (Transfer::new(peer.id, peer.round_trip), now));
-            self.unasked = 0;
         }
         let Some((transfer, _)) = &mut self.present else { return false };
         if now >= transfer.asked_at + transfer.round_trip + ANSWER_TIME {
@@ -72,14 +66,10 @@ impl Sources {
                 transfer.forget_before(wanted);
             }
             let has_more = form == Form::Whole && transfer.has_progress;
-            let windows = transfer.round_trip.div_duration_f32(WINDOW_EVERY) as u32;
-            self.unasked = if has_more { windows.min(MOST_WINDOWS - 1) } else { 0 };
-            self.unanswered = 1 + self.unasked;
             transfer.ask(now, wanted, form, false, out);
-        } else if self.unasked > 0 && now >= transfer.asked_at + WINDOW_EVERY {
-            self.unasked -= 1;
-            transfer.ask_further(now, out);
+            transfer.expect_bytes(if has_more { u32::MAX } else { 0 });
         }
+        transfer.ask_further(now, false, out);
         true
     }
 }

@@ -8,12 +8,14 @@ use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 
 use crate::Outbox;
-use crate::note::{Form, Note, PIECE_BYTES, WINDOW_BYTES, WINDOW_PIECES};
+use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, WINDOW_BYTES, WINDOW_PIECES};
 
 /// All that one peer can make this node hold, but for the one entry that it needs next.
 const MOST_BYTES_AHEAD: usize = 8 << 20;
 const MOST_ENTRIES_AHEAD: usize = 256;
 const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
+/// Windows that came together would crowd the timed copies in the socket.
+const WINDOW_EVERY: Duration = Duration::from_millis(5);
 
 struct Part {
     next: u64,
@@ -44,6 +46,9 @@ pub(crate) struct Transfer {
     pub has_progress: bool,
     /// The block and the offset that it was last asked for.
     asked_for: (u64, u32),
+    /// Of this round trip's windows.
+    unasked: u32,
+    unanswered: u32,
     /// By first block.
     parts: BTreeMap<u64, Part>,
     held_bytes: usize,
@@ -51,8 +56,20 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     pub fn new(peer: NodeId, round_trip: Duration) -> Self {
-        let (asked_at, claimed, has_progress, asked_for, parts, held_bytes) = Default::default();
-        Self { peer, round_trip, asked_at, claimed, has_progress, asked_for, parts, held_bytes }
+        let (asked_at, claimed, has_progress, asked_for, unasked, unanswered, parts, held_bytes) =
+            Default::default();
+        Self {
+            peer,
+            round_trip,
+            asked_at,
+            claimed,
+            has_progress,
+            asked_for,
+            unasked,
+            unanswered,
+            parts,
+            held_bytes,
+        }
     }
 
     /// `wanted` is the next block that this node needs.
@@ -146,11 +163,33 @@ impl Transfer {
         self.held_bytes = self.parts.values().map(size).sum();
     }
 
-    /// Asks for the window of whole entries that follows the last one asked for.
-    pub fn ask_further(&mut self, now: Instant, out: &mut Outbox) {
-        let (number, offset) = (self.asked_for.0, self.asked_for.1 + WINDOW_BYTES);
-        (self.asked_at, self.asked_for) = (now, (number, offset));
-        out.push((self.peer, Note::Ask { number, offset, form: Form::Whole, follow: false }.encode().into()));
+    /// Call it after asking for whole entries. A far peer is then asked for up to so many bytes more in that round trip.
+    pub fn expect_bytes(&mut self, bytes: u32) {
+        let windows = self.round_trip.div_duration_f32(WINDOW_EVERY) as u32;
+        self.unasked = windows.min(MOST_WINDOWS - 1).min(bytes.saturating_sub(1) / WINDOW_BYTES);
+        self.unanswered = 1 + self.unasked;
+    }
+
+    /// What has yet to come of the whole entry that has block `wanted`.
+    pub fn bytes_to_come(&self, wanted: u64) -> u32 {
+        let begun = self.part_with(wanted).filter(|(_, it)| it.form == Form::Whole && it.whole.is_none());
+        begun.map_or(0, |(_, it)| it.total.saturating_sub(it.bytes.len() as u32))
+    }
+
+    /// Asks for the next of the expected windows, if that is due.
+    pub fn ask_further(&mut self, now: Instant, follow: bool, out: &mut Outbox) {
+        if self.unasked > 0 && now >= self.asked_at + WINDOW_EVERY {
+            let (number, offset) = (self.asked_for.0, self.asked_for.1 + WINDOW_BYTES);
+            (self.asked_at, self.asked_for, self.unasked) = (now, (number, offset), self.unasked - 1);
+            out.push((self.peer, Note::Ask { number, offset, form: Form::Whole, follow }.encode().into()));
+        }
+    }
+
+    /// One answer has ended. True if it was the last that is expected, and they have brought something.
+    pub fn handle_end(&mut self) -> bool {
+        self.unanswered = self.unanswered.saturating_sub(1);
+        self.unasked = self.unasked.min(self.unanswered);
+        self.unanswered == 0 && self.has_progress
     }
 
     pub fn ask(&mut self, now: Instant, wanted: u64, form: Form, follow: bool, out: &mut Outbox) {
@@ -167,6 +206,7 @@ impl Transfer {
         let is_full = number > wanted
             && (self.parts.len() >= MOST_ENTRIES_AHEAD || self.held_bytes >= MOST_BYTES_AHEAD);
         (self.asked_at, self.asked_for, self.has_progress) = (now, (number, offset), false);
+        (self.unasked, self.unanswered) = (0, 1);
         if !is_full {
             out.push((self.peer, Note::Ask { number, offset, form, follow }.encode().into()));
         }

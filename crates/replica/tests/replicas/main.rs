@@ -394,3 +394,31 @@ fn a_member_goes_back_to_briefs_once_its_stream_has_caught_up() {
     venue.run(SECOND);
     assert!(venue.behind(1) <= 1, "{}", venue.behind(1));
 }
+
+/// A member that is 100 ms away lacks the batches of one entry of 4 MB, and has begun to fetch it.
+fn behind_a_long_entry() -> Venue {
+    let mut venue = Venue::new(2, 1);
+    (venue.one_way, venue.orders_per_block) = (Duration::from_millis(100), 500);
+    (venue.nodes[0].stretch, venue.nodes[1].has_stream) = (20, false);
+    venue.start(1);
+    venue.run(SECOND);
+    venue.is_ticking = false;
+    venue.run(SECOND);
+    assert_eq!(venue.behind(1), 20);
+    venue
+}
+
+#[test]
+fn a_member_that_is_fetching_a_long_entry_goes_on_once_its_stream_has_the_batches() {
+    let mut venue = behind_a_long_entry();
+    venue.nodes[1].has_stream = true;
+    venue.run(SECOND / 5);
+    assert_eq!(venue.behind(1), 0);
+}
+
+#[test]
+fn otherwise_it_fetches_the_entry_many_windows_at_a_time() {
+    let mut venue = behind_a_long_entry();
+    venue.run(2 * SECOND);
+    assert_eq!(venue.behind(1), 0);
+}
