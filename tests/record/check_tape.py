@@ -7,6 +7,7 @@ It also judges a record that is still running, as far as that goes. README.md li
 import bisect
 import collections
 import gc
+import itertools
 import sys
 from pathlib import Path
 
@@ -26,6 +27,7 @@ def load(folder):
     founders = int(next(it for it in read(folder / "faults.jsonl") if it[1] == "options")[2]["nodes"])
     names = [
         "faults",
+        "archive",
         "tape*",
         "trader*",
         "reader-roaming*",
@@ -45,10 +47,12 @@ class Verdict:
         self.broken = collections.defaultdict(list)
         options = self.rows("options")[0][2]
         self.wraps = int(options["mib"]) < 1024
+        self.auction_ns = int(options.get("auction", 0)) * 10**6
         self.members = [n for it in self.rows("members") for n in it[2]]  # none while the record runs
         self.has_true_clocks = not any(it[3] for it in self.rows("clock"))
         self.read_traders(), self.judge_readers(), self.judge_blocks(), self.judge_waits()
-        self.judge_partitions(), self.judge_answers(), self.judge_streams()
+        self.judge_partitions(), self.judge_answers(), self.judge_streams(), self.judge_wires()
+        self.judge_calls(), self.judge_archive()
 
     def rows(self, kind):
         return [it for it in self.record["faults"] if it[1] == kind]
@@ -117,7 +121,7 @@ class Verdict:
                     is_down = is_first and may_be_down(n, t)
                     holds = is_too_old or is_down or (is_unreadable and may_be_unreadable(n, t))
                     self.check("Readers", holds, name, t, n, kind, row)
-            if n in self.members:
+            if n in self.members or (n == "archive" and self.members):
                 self.check("ToTheEnd", due >= self.rows("end")[0][2], name, due)
         self.is_whole = bool(self.members) and len(self.tape) == max(self.tape, default=0) + 1
         if self.members:
@@ -140,6 +144,8 @@ class Verdict:
                 where, key = (number, publisher, sequence), (publisher, id_)
                 self.check("TimesNeverFall", latest_ns <= time_ns <= block.end_ns, *where)
                 self.check("Late", late == (time_ns != instant_ns), *where)
+                if self.auction_ns:
+                    self.check("Grid", instant_ns % self.auction_ns == 0, *where)
                 self.check("InSequence", sequence > last.get(publisher, -1), *where)
                 self.check("NeverRefused", key not in self.refused, *where)
                 made, sent_mark = self.sent.get(key, (0, None))
@@ -166,6 +172,26 @@ class Verdict:
         for t, _, n, number, code, said in self.rows("proof"):
             is_shown = number not in self.tape or self.tape[number].hash in said
             self.check("Proof", code in (0, 3) and is_shown, t, n, number, code, said)
+
+    def judge_wires(self):
+        for t, _, n, wanted, wire in self.rows("on-wire"):
+            self.check("Switches", wire == wanted, t, n, wanted, wire)
+        for t, _, n, code, is_told in self.rows("outdated"):
+            self.check("Outdated", code == 1 and is_told, t, n, code, is_told)
+
+    def judge_calls(self):
+        """An order that the program itself sent again has no one place among its calls."""
+        for name, lines in self.files("trader-library") + self.files("trader-command"):
+            calls = collections.Counter(tuple(it[2:4]) for it in lines if it[1] == "send")
+            taped = [key for key, count in calls.items() if count == 1 and key in self.taped]
+            for a, b in itertools.pairwise(taped):
+                self.check("CallOrder", self.taped[a][0].sequence < self.taped[b][0].sequence, name, a, b)
+
+    def judge_archive(self):
+        for t, kind, *row in self.record.get("archive", ()):
+            self.check("Archive", kind == "killed", t, kind, row)
+        if "archive" in self.record and self.members:
+            self.check("Archive", any(it[1] == "block" for it in self.record["tape-archive"]), "no block")
 
     def judge_partitions(self):
         """While no two nodes hear each other, only a lone clerk can go on, and the rest must say so."""

@@ -31,6 +31,8 @@ from run import KEEPER, OPTIONS, OUT, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
 named_clerks, LEAST_CLERKS = members[:], int(OPTIONS["least_clerks"])
+# By how many wires the venue, and the release that nodes start, are ahead of the binary's own.
+wires_ahead = {"venue": 0, "release": 0}
 
 
 def fault(*row):
@@ -54,13 +56,10 @@ def down(*some, how=signal.SIGKILL):
 
 
 def up(*some):
-    (
-        [
-            start(n, **host(n), **({"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}))
-            for n in some
-        ],
-        fault("up", some),
-    )
+    for n in some:
+        lag = {"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}
+        start(n, **host(n), **lag, EVENCAST_TEST_WIRES_AHEAD=str(wires_ahead["release"]))
+    fault("up", some)
 
 
 def net(pairs=(), loss=0):

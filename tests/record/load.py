@@ -31,6 +31,7 @@ from rig import (
 )
 
 # isort: split
+from archive import keep_archive
 from clients import any_member, command_reader, kids, library_reader, note_message, serve, spawn
 from faults import (
     admit,
@@ -49,6 +50,7 @@ from faults import (
 )
 from run import KINDS, OPTIONS, OUT, now, recorder, rng
 from tape_readers import command_tape, library_tape, prove, replay_tape, tip, web_tape
+from wires import change_wire
 from writers import rival
 
 
@@ -83,6 +85,11 @@ if clerks := members[: int(OPTIONS["clerks"])]:
     named_clerks[:] = clerks
     ec("venue", "clerks", *[f"n{it}" for it in clerks])
 ec("venue", "found")
+if step_ms := int(OPTIONS["auction"]):
+    ec("venue", "export", "--editable", rules := Path("rules.toml"))
+    text = rules.read_text()
+    text = text if "[tape]" in text else text.replace("[rules]", "[tape]\n[rules]")
+    rules.write_text(text.replace("[tape]", f"[tape]\nauction_ms = {step_ms}")), change("from", str(rules))
 if has_writers := OPTIONS["writers"] == "1":
     change("firm", "n1", "n2")
 hand_out(*members)
@@ -100,6 +107,9 @@ if OPTIONS["clients"] == "all":
     spawn("reader", "reader-roaming-command", command_reader, "cursor", None)
 spawn("reader", "tape-roaming", library_tape, any_member)
 spawn("reader", "tape-web", web_tape, 1), spawn("reader", "tape-command", command_tape, members[:2][-1])
+if OPTIONS["archive"] == "1":
+    spawn("reader", "archive", keep_archive)
+    spawn("reader", "tape-archive", library_tape, lambda _: "archive")
 for name in ("first", "standby", "standby2") if has_writers else ():
     spawn("trader", f"writer-{name}", rival, name, name != "first")
 stop_at, script = now() + float(OPTIONS["seconds"]), OPTIONS["script"].split(",")
@@ -107,7 +117,7 @@ stalls = 0
 while script if OPTIONS["script"] else now() < stop_at:
     nap(0, 1.5), look(), come_back(now())
     if kind := script.pop(0) if OPTIONS["script"] else rng.choice(KINDS):
-        play(kind)
+        change_wire() if kind == "wire" else play(kind)
     if (limit := float(OPTIONS["tape_wait"])) and rng.random() >= float(OPTIONS["overlap"]):
         stalls = 0 if tape_goes_on(kind, limit) else stalls + 1
     if stalls == 3:

@@ -9,7 +9,7 @@ sys.dont_write_bytecode = True
 from check import judge, load
 
 clean = load(sys.argv[1])
-before = judge(clean)[1]
+checked, before, _ = judge(clean)
 R, W, T, F = "reader-replay-2", "reader-wire-1", "trader-wire-1", "faults"
 
 
@@ -58,6 +58,11 @@ def accept(r):
 
 def repeat(r):
     r[R].append([*final(r)[:3], final(r)[3] + 1, *final(r)[4:]])
+
+
+def gap_too_soon(r):
+    alter(r[F], last(r[F], "options"), 2, lambda it: it | {"mib": "1"})
+    r[R].append([final(r)[0], "gap", 1, 0, final(r)[3] + 1])
 
 
 def swap(lines, a, b):
@@ -141,6 +146,10 @@ PLANTS = [
             r[W], lambda it, t=r[W][last(r[W], "heartbeat")][0]: it[1] == "heartbeat" and t - 4 < it[0] < t
         ),
     ),
+    ("C1", "a client crashes", lambda r: r[T].append([1e9, "crashed", ""])),
+    ("C6", "exit 0 for an unknown order", lambda r: r[T].append([1e9, "exit", 1, 0, ["unknown"], 1, 1])),
+    ("R16", "a false key_replaced", lambda r: r[R].append([1e9, "key_replaced", 1, 1, 1])),
+    ("S7", "a gap for a young order", gap_too_soon),
 ]
 missed = 0
 for promise, what, plant in PLANTS:
@@ -149,4 +158,6 @@ for promise, what, plant in PLANTS:
     is_caught = len(judge(record)[1].get(promise, ())) > len(before.get(promise, ()))
     missed += not is_caught
     print("caught" if is_caught else "MISSED", promise, what, flush=True)
-sys.exit(int(bool(missed)))
+unplanted = {it.split()[0] for it in checked} - {it[0] for it in PLANTS}
+unplanted and print("NOT PLANTED", unplanted)
+sys.exit(int(bool(missed or unplanted)))

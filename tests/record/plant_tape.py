@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """plant_tape.py OUT: plants one breach at a time in a record, and exits with 1 if one goes unseen.
 
-The record should be short, and have an `all-apart`: see README.md.
+The record should be short, and have the options that README.md gives.
 """
 
 import sys
@@ -105,6 +105,12 @@ PLANTS = [
     ("Abandoned", add(STREAM, "abandoned", 1, SEQUENCE, SEQUENCE + 1)),
     ("StreamAgrees", edit(STREAM, "order", drop, has_the_id)),
     ("StreamAgrees", add(STREAM, "order", 1, 2**52, "0" * 32, 0, 0)),
+    ("Switches", edit(FAULTS, "on-wire", field(4, lambda it: it - 1))),
+    ("Outdated", add(FAULTS, "outdated", 1, None, False)),
+    ("Grid", on_tape(field(4, lambda it: it + 1))),
+    ("CallOrder", lambda it: {"trader-library-1": it["trader-library-1"][::-1]}),
+    ("Archive", add("archive", "ended", 1)),
+    ("ToTheEnd", edit("tape-archive", "block", drop, lambda it: it[2] >= NUMBER)),
 ]
 missed = 0
 for promise, plant in PLANTS:

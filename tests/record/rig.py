@@ -61,7 +61,7 @@ os.chdir("/run/w")
 def ec(*words, unless=None):
     """What the command printed, or `None` if it failed with the error `unless`."""
     done = subprocess.run([BINARY, *map(str, words)], capture_output=True, text=True)
-    if unless and unless in done.stderr:
+    if done.returncode and unless and unless in done.stderr:
         return None
     need(done.returncode == 0, f"{words}: {done.stderr}")
     return done.stdout.strip()

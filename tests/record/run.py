@@ -32,6 +32,8 @@ OPTIONS = {
     "clerks": "0",
     "least_clerks": "1",
     "writers": "0",
+    "archive": "0",
+    "auction": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),
