@@ -202,6 +202,21 @@ def wire_reader(note, r, n, connect):
             time.sleep(0.1)
 
 
+def last_replay(note, n):
+    """A cut is a breach. The replay then begins again, so that the node's log is still judged."""
+    for _ in range(3):
+        link = Link(n, {})
+        note("at", n)
+        try:
+            while (got := link.read(20)) and not any(
+                [note_message(note, it) or it[0] == "live" for it in got]
+            ):
+                pass
+            return
+        except ConnectionError:
+            note("crashed", "the node cut the replay off")
+
+
 def any_member(r):
     return r.choice([int(it[6:]) for it in os.listdir() if it.startswith("member")])
 

@@ -16,7 +16,6 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 from rig import (
     HERE,
-    Link,
     delay_links,
     ec,
     is_ready,
@@ -32,7 +31,7 @@ from rig import (
 
 # isort: split
 from archive import keep_archive
-from clients import any_member, command_reader, kids, library_reader, note_message, serve, spawn
+from clients import any_member, command_reader, kids, last_replay, library_reader, serve, spawn
 from faults import (
     admit,
     change,
@@ -149,10 +148,7 @@ Path("over").touch(), log("members", members)
 for pid in kids["trader"] + kids["reader"]:
     os.waitpid(pid, 0)
 for n in members:
-    note, link = recorder(f"reader-replay-{n}"), Link(n, {})
-    note("at", n)
-    while (got := link.read(20)) and not any([note_message(note, it) or it[0] == "live" for it in got]):
-        pass
+    last_replay(note := recorder(f"reader-replay-{n}"), n)
     note.file.close(), (OUT / f"status-{n}.json").write_text(json.dumps(status(n)))
 say("recorded"), kill(*nodes)
 names = ["check_writers.py"] if has_writers else ["check_tape.py", "check.py"]
