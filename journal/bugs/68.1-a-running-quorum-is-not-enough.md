@@ -1,0 +1,18 @@
+# 68.1: The tape stops though a quorum of the clerks is running
+
+[The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b. Its grade is Stuck. The promise is corrected, and the limit stays.
+
+**The promise.** docs/guarantees.md said that to confirm an order or start a node takes a quorum of the clerks "running: 3 of 4, 5 of 7".
+
+**How it shows.** Ten scripts that pass on 0.3.0 waited in vain for 30 to 60 s, each with such a quorum.
+
+| Clerks | What happened | Scripts |
+|---|---|---|
+| 4 or 5 | One starts on an empty disk while another is down or cut off | 7 |
+| 10 | The same, while three are cut off | 1 |
+| 5 | One's key is revoked while another is down, which is 7.2 | 1 |
+| 7 | Two of the founders have never started | 1 |
+
+**Why it stays.** A clerk with an empty disk has forgotten its votes, so it counts as one of the faulty. And a quorum of empty disks cannot tell a new venue from one whose tape the others hold, which was [50.1](50.1-empty-disks-begin-a-second-tape.md). The changelog and the operator's page said so, and the page of promises did not.
+
+No order is lost. The record's fault `strand` plays the first row, and the tape goes on once the other clerk is back.
