@@ -1,6 +1,6 @@
 # 68.2: A prompt replay is cut off as `slow_reader`
 
-[The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b, on seed 68001. Its grade is Misleading, and it is open.
+[The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b, on seed 68001. Its grade is Promise, and it is open.
 
 **The promise.** A node disconnects a subscriber that stays behind for 5 s.
 
