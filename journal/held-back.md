@@ -42,7 +42,7 @@ The order that is left is this: find why an open venue's pair gains 7 ms, make t
 
 ## What became of them
 
-Watchers and the switch are on main. [One tracker](one-tracker.md) is still held back, now at 02f53765, which is in main's history in the same way.
+Watchers and the switch are on main. [One tracker](one-tracker.md) then lost to the panels among 1,000 nodes. It is at 542b467e, which is in main's history in the same way.
 
 | The failure | Its cause |
 |---|---|

@@ -1,10 +1,10 @@
 # One tracker: watchers find a site, and the listed tracker times it
 
-**This is not on main.** The code is at 8a8a647b. A model wrote it and this. Figures are simulated, from single runs of several builds, on the seeds that the code was tuned on unless they say otherwise.
+**This is not on main, because it [lost among 1,000 nodes](#the-decision).** The code is at 542b467e. A model wrote it and this. Figures are simulated, from single runs of several builds, on the seeds that the code was tuned on unless they say otherwise.
 
 The first build, at 9692f7d6, was held back. Floods kept honest members late for minutes, a start passed the routers' budget, and it had loosened nine tests. [The second attempt](#the-second-attempt) put those limits back.
 
-## Why it is still held back
+## Why it was held back twice
 No one build has been through all the tests, and floods are only partly mended. Nothing was measured at 1,000 nodes.
 
 | Check | State |
@@ -125,3 +125,71 @@ Gains of 52 to 59 us, against a limit of 50, looked like noise. They were not. W
 | `tenant-plays-chain` is off the list of open holes | It no longer pays |
 | Two tests no longer take away the cap on alarms, or the timing of a peer's own branch | Those switches were in the old tracker. The limits on the product stay |
 | Credits are judged by the quickest branch, and a chosen port must win under 250 us | Ports are now raced. The old test required that it win more |
+
+## The decision
+Both attempts were judged by tests of at most 500 nodes, and nobody had compared the designs at the size of the targets. So I merged one tracker with 891fc32b, as 542b467e, and ran both
+on new seeds. The venue is open, with 1,000 `clean` nodes and 1,000 orders a second for 3 s. The attack is `host-only:without=queue-at-sender`. A seed gives one report, so each was run once.
+
+| Simulated | | Head start at p99 | Its early side | Fair | Orders refused | Peak at a router |
+|---|---|---|---|---|---|---|
+| No attack, seed 9403 | Panels | 2.55 ms | 290 us | All at 140 s | None | 226 |
+| | One tracker | 2.55 ms | 292 us | All at 147 s | None | **109** |
+| Attack, seed 9401, at 400 s | Panels | **3.08 ms** | 413 us | **All at 343 s** | **None** | 5,884 |
+| | One tracker | 55 ms | **317 us** | 0.6% | 60% | **1,012** |
+| Attack, seed 9402, at 180 s | Panels | | | None | All | 6,391 |
+| | One tracker | 110 ms | 22 ms | None | 71% | **593** |
+
+**The panels stay.** One tracker sends the busiest router six to eleven times fewer probes, and has 4,300 fewer lines. But under the brief's adversary the venue still does not work after 400 s,
+and the head start ranks above the load. It misses the budget of 350 all the same. Its tests were not run to the end. This comparison took eleven minutes, and should have come before the second attempt.
+
+## Mending the panels instead
+I traced every survey of 1,000 nodes under that attack (seed 12). All 534 blocks were hunted, since nearly every city's first router is flooded. Hunts sent 10.7 million probes, and the busiest router got 940,000.
+At 350 a second that is 45 minutes, so no pace can meet both targets. Only less work could.
+
+These have 600 nodes and seed 13. Each row adds to the one above. The switches and traces are at 3c1581c8.
+
+| Change | All fair | Peak at a router | Most probes at one of the three busiest | Head start at p99 | The worst honest member's mean lateness |
+|---|---|---|---|---|---|
+| None | 313 s | 4,778 | 570,000 | 3.05 ms | 5.9 ms |
+| **A hunt ends once its member is placed** | 303 s | 4,564 | 503,000 | 3.06 ms | 5.4 ms |
+| **A first survey yields to the hunt after 15 s, if a voter has met a flood** | 280 s | 4,978 | 467,000 | 2.99 ms | 2.8 ms |
+| Ranks from 15 on wait 100 s before they hunt | 301 s | 5,055 | 473,000 | 3.10 ms | 12.8 ms |
+| A node hunts at 83 probes a second, and not 200 | 353 s | 3,504 | 470,000 | 17.3 ms | 11.9 ms |
+
+The two in bold were kept, for venues of over 256, as 52324d2c. They start the venue sooner, and so **raise** the peak. On `internet`, with 280 nodes, most of the flow was fair after 333 s where it had been 364, and the head start stayed the same.
+
+- **I expected the later ranks to be spare.** They are not. A few colluders vote against each finding, which then waits for three quarters of the panel. That is also why the start takes so long. Changing that rule needs a new argument for its safety, which I did not find.
+- **The peak with no attack is the look for a tenant of the border router.** When the first findings come, about fifty such looks leave one city within two seconds, with five probes each. I took them for one sender's repeats,
+  and let a sender look only once in 2 s for each parent. The peak went from 252 to 273, so they are probably many senders'. That was not committed. Spreading the first look would delay a defence, so I left it.
+
+### Real routers
+The rehearsal judges 80 open venues in seconds (seeds 1 to 40, with 8 and 20 members), so I took away one cause at a time.
+
+| Rehearsed | Fair, of 80 | A liar gains in |
+|---|---|---|
+| As it is | 33 | 3 |
+| Two surveys at once, where a node runs five | 32 | 9 |
+| Ten at once | 35 | 5 |
+| Judged at least 200 s later | 33 | 2 |
+| The same, and every rise is credited ([5.14](bugs/5.14-steep-members.md)) | 33 | 3 |
+| Judged later, and every hop is believed ([5.15](bugs/5.15-wide-links.md)) | 30 | 27 |
+
+None was kept. I had blamed the slow start and the rule against slow routers, and neither alone costs a venue. Given time, the worst pair is `unbacked` in 19 of the 47 unfair venues, and no other cause has over seven.
+Believing those hops lets liars gain in a third of all venues.
+
+## The targets for open venues
+Nothing was tuned to these seeds. The simulated figures are from one seed each, where the targets ask for three.
+
+| | Target | Before | Now | What was tried |
+|---|---|---|---|---|
+| Head start at p99, 1,000 nodes under attack, seed 9401 | No worse than 3.1 ms | 3.08 ms | 3.00 ms, **met** | |
+| Its early side | 400 us | 413 us | 414 us, missed | One tracker had 317 us, on the orders that it took |
+| All fair | 180 s | 343 s | 297 s, missed. With no attack it was 140 s | One tracker, and the four changes to hunts |
+| Peak at a router | 350 | 5,884 | 7,264, missed | The same |
+| The same with no attack, seed 9403 | 150 | 226 | Not mended | One tracker had 109. Fewer looks for a tenant did nothing |
+| Fair venues of 8 on real routers, seeds 9601 to 9624 | 70% | 6 of 12, on seeds 9501 to 9512 | 14 of 24, missed | One tracker, and the table above |
+| A liar gains in | None | 1 of 12, by 1.8 ms | 2 of 24, missed: 9.0 ms with a routed block, and 1.3 ms with only a host | The same |
+| Fair venues, rehearsed, seeds 9701 to 9732 | 70% | | 19 of 64, missed. A liar gains in five | The same |
+
+The real routers ran with `--busy` on a loaded machine. I did not trace the gains. The largest rehearsed one is 27 ms, with seed 9720 and 8 members. Honest members are 25 ms late there,
+and the judge moves the instant if all are late, so it may be their lateness.

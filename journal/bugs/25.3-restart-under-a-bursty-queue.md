@@ -44,3 +44,14 @@ With 3,000 seeds, 19 of 54,000 such looks found the peer 10 ms late, and none fo
 While the bursts last, copies meet different queues, and a credit can be off by half of one. A venue of over 256 does not time a flow again. A floor is given back only as far as the quickest reply since the node's start, so a route that has grown since waits its minute.
 `a_credit_is_right_soon_after_bursts_that_have_passed_for_branches` has one of those seeds. It passes since [a branch must recur](../odd-replies.md).
 The same 54,000 looks then found 7 wrong credits where there had been 19, but all 7 were 10 ms **early**, where none had been. I did not trace them. `no_peer_is_early_soon_after_bursts` has one, and is expected to fail.
+
+## Why those peers stayed early
+A flow that has passed for a slow branch is meant to be timed again in every second spare turn. In two cases it was not. These are 108,000 looks on the bench, ten seconds after the bursts.
+
+| Each row adds to the one above | Peers 10 ms early |
+|---|---|
+| Before | 15 |
+| The flow is also timed while its anchor is being sounded, which leaves no spare turn | 9 |
+| It is timed in two turns of four, since an anchor that alternates with a trace may never have an odd one | 0 |
+
+None was late. `no_peer_is_early_soon_after_bursts` now passes, with a seed for each case. A credit can still be wrong while the bursts last, so `no_peer_is_early_while_bursts_last` is expected to fail. A venue of over 256 still does not time a flow again.

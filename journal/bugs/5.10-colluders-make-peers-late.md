@@ -32,3 +32,8 @@ I did not run the start of 500 `routed` nodes under `rush-panel` again. The work
 
 ## Tests
 `no_small_lie_pays` in tests/attacks failed on `hurry-past-silence` without the first mend. The first two harms that are left are expected failures in tests/attacks/open_bugs.rs.
+
+## A flooded last router in a flooded town
+Among 300 open nodes under `host-only:without=queue-at-sender`, with seed 11, three honest members were 63 to 92 ms late for a quarter of the senders, while all said `fair` (simulated).
+Most voters took their last routers for silent, and reported no gap, so they did not hunt for a blind address. Each sender must then show that its route follows the beacon's, and floods probably hid those hops.
+Testing a silent last router for a flood should mend it, at the price of more hunts. It was not tried.

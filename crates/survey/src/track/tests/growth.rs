@@ -107,3 +107,13 @@ fn no_peer_is_early_soon_after_bursts() {
         assert_eq!(credits_after_bursts(Some(blind), seed, true), [Some(60); 3], "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug 25.3")]
+fn no_peer_is_early_while_bursts_last() {
+    let mut bench = Bench::new(Some(GATEWAY), false, 1311);
+    bench.run(20);
+    bench.restart();
+    bench.bursts_until = bench.now + Duration::from_secs(6);
+    bench.watch(6, |bench| assert!(bench.credit_ms() <= Some(60), "open bug 25.3"));
+}
