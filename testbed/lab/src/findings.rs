@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Account, Accounts};
 use crate::cores::Load;
+use crate::finality::Finality;
 use crate::lab::Lab;
 use crate::machines::{ClockError, Outage};
 use crate::nodes::{self, Costs};
@@ -49,6 +50,7 @@ struct Part {
     figures: Option<(Account, Sheet)>,
     subscribers: Vec<Vec<u8>>,
     kept_disks: bool,
+    finality: Option<Finality>,
 }
 
 /// One machine, once the last order has been delivered.
@@ -63,6 +65,7 @@ pub(crate) struct Ending {
     pub load: Load,
     pub clock: ClockError,
     pub started: Started,
+    pub finality: Option<Finality>,
 }
 
 impl Ending {
@@ -72,7 +75,8 @@ impl Ending {
         let (parts, outages) = (lab.machines.gather(part)?, outages(&lab));
         // Only now may the others leave, or they would count as lost.
         lab.machines.agree((), |_| ())?;
-        let Some(parts) = parts else { return Ok(None) };
+        let Some(mut parts) = parts else { return Ok(None) };
+        let finality = Vec::from_iter(parts.iter_mut().filter_map(|part| part.finality.take()));
 
         let venue = lab.venue();
         let (mut accounts, mut sheets, mut subscribers, mut kept_disks) = (vec![], vec![], vec![], vec![]);
@@ -99,15 +103,19 @@ impl Ending {
             actions: &actions,
             outages: &outages,
         };
-        let outcome =
+        let mut outcome =
             Accounts { machines: &accounts, seen: &seen, peer: lab.peer.as_deref(), started }.report();
+        if !finality.is_empty() {
+            outcome.report.extra.insert("tape".into(), Finality::report(&finality, venue, &fates));
+        }
         let clients =
             ClientRecord { venue: venue.clone(), start_ns, slips, subscribers, actions, outages, kept_disks };
         Ok(Some(Findings { outcome, clients }))
     }
 
     fn sum_up(self) -> anyhow::Result<(Lab, Part)> {
-        let Self { mut lab, book, taps, readings, start_ns, actions, costs, load, clock, .. } = self;
+        let Self { mut lab, book, taps, readings, start_ns, actions, costs, load, clock, finality, .. } =
+            self;
         let asked = if lab.peer.is_none() { nodes::ask(&lab) } else { Default::default() };
         // A node that outlived its peers would think again about their distances.
         lab.machines.agree((), |_| ())?;
@@ -155,6 +163,7 @@ impl Ending {
             figures,
             subscribers: records.filter(|record| !record.is_empty()).collect(),
             kept_disks: lab.kept_disks,
+            finality,
         };
         Ok((lab, part))
     }

@@ -14,6 +14,7 @@ mod control;
 mod cores;
 mod directory;
 mod files;
+mod finality;
 mod findings;
 mod host;
 mod hosted;

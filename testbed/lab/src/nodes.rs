@@ -84,6 +84,12 @@ pub fn stranded_tape(lab: &Lab) -> Option<TapeEnd> {
     tape.needs_restart.then_some(TapeEnd { next: tape.next, parent })
 }
 
+/// The number of the next block, at the honest node of this machine that is furthest on.
+pub(crate) fn next_block(lab: &Lab) -> u64 {
+    let statuses = honest(lab, usize::MAX).filter_map(|node| get::<Status>(lab, node, "/status"));
+    statuses.map(|status| status.tape.next).max().unwrap_or(0)
+}
+
 /// What the posts of this machine's owners credit, over all peers, in microseconds.
 pub(crate) fn posts_credit_us(lab: &Lab) -> u64 {
     let owners = lab.venue().owners().into_iter().filter(|&owner| lab.is_running(owner));
@@ -92,7 +98,7 @@ pub(crate) fn posts_credit_us(lab: &Lab) -> u64 {
 }
 
 /// Those that run here, among at most `most` of the venue's honest nodes.
-fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
+pub(crate) fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
     let venue = lab.venue();
     let all = venue.ids().filter(|&node| !venue.colludes[node.index()]);
     all.step_by(venue.colludes.len().div_ceil(most)).filter(|&node| lab.is_running(node))

@@ -13,10 +13,11 @@ use evencast_types::NodeId;
 use evencast_world::{Action, Order};
 
 use crate::cores::Ticks;
+use crate::finality::Finality;
 use crate::findings::{ClientRecord, Ending, Findings};
 use crate::lab::{Entered, Lab, Setup};
 use crate::machines::Underway;
-use crate::nodes::Costs;
+use crate::nodes::{self, Costs};
 use crate::script::Script;
 use crate::state::State;
 use crate::taps::{Readings, Taps};
@@ -110,6 +111,7 @@ pub struct Run {
     start_ns: Arc<AtomicU64>,
     state: Option<State>,
     is_warm: bool,
+    reads_tape: bool,
 }
 
 impl Run {
@@ -148,7 +150,8 @@ impl Run {
             let scribe = recording.filter(|_| recorded.contains(&node)).map(|recording| recording.scribe);
             traders.attend(node, lab.target(node), publishers.contains(&node), scribe);
         }
-        Ok(Self { lab, traders, taps, readings, start_ns, state, is_warm })
+        let reads_tape = recording.is_some() && lab.peer.is_none();
+        Ok(Self { lab, traders, taps, readings, start_ns, state, is_warm, reads_tape })
     }
 
     /// `None` on all but the first machine.
@@ -164,8 +167,8 @@ impl Run {
     }
 
     fn play(self, patience: Patience, progress: &dyn Fn(Progress)) -> anyhow::Result<Ending> {
-        let Self { mut lab, traders, taps, readings, start_ns, state, is_warm } = self;
-        let mut started = Default::default();
+        let Self { mut lab, traders, taps, readings, start_ns, state, is_warm, reads_tape } = self;
+        let (mut started, mut first_block) = Default::default();
         if lab.returned_to.is_none() {
             started =
                 Started { was_warm: is_warm, ..await_ready(&mut lab, &traders.book, patience, progress)? };
@@ -173,6 +176,7 @@ impl Run {
             traders.threads().for_each(|thread| lab.cores.clear_the_way(thread));
             await_convergence(&mut lab, patience)?;
             state.iter().try_for_each(|state| state.take(&lab))?;
+            first_block = if reads_tape { nodes::next_block(&lab) } else { 0 };
             let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
             start_ns.store(lab.machines.agree((), |_| lab.clock().now_ns() + lead_ns)?, Ordering::Relaxed);
         }
@@ -192,7 +196,8 @@ impl Run {
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
         await_deliveries(&mut lab, &traders.book)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
-        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started })
+        let finality = reads_tape.then(|| Finality::read(&lab, first_block)).transpose()?;
+        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started, finality })
     }
 }
 

@@ -191,6 +191,16 @@ fn print_lab_figures(report: &Report) {
         let (real, less) = (spread(&others["head_start_us"]), spread(&others["head_start_less_lateness_us"]));
         println!("head start among nodes that were never cut off or lost: {real}; less lateness, {less}");
     }
+    if let Some(tape) = report.extra.get("tape") {
+        println!(
+            "the tape: {} of {} orders, {} marked late; {} of {} nodes lack its last block",
+            tape["taped"],
+            tape["offered"],
+            tape["marked_late"],
+            tape["nodes_without_last_block"],
+            tape["nodes"],
+        );
+    }
     if report.extra.contains_key("machines") {
         println!(
             "the machines: {}, crossed in {}; their clocks agreed within {}",
