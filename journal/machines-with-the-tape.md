@@ -12,3 +12,4 @@ and compares the last block's hash at every honest node.
 ## A small step first
 **The question.** Does the lab still run across machines, how many daemons does a machine hold at 20,000 orders/s, and how should their threads be seated? The last large run blamed the seating, and never tried another.
 36 daemons on 12 machines should answer that, for about 15 core-hours.
+192 daemons at 2,000 orders/s on the same machines then show whether 16 to a machine can hold, as 4,000 daemons would need.
