@@ -13,3 +13,21 @@ and compares the last block's hash at every honest node.
 **The question.** Does the lab still run across machines, how many daemons does a machine hold at 20,000 orders/s, and how should their threads be seated? The last large run blamed the seating, and never tried another.
 36 daemons on 12 machines should answer that, for about 15 core-hours.
 192 daemons at 2,000 orders/s on the same machines then show whether 16 to a machine can hold, as 4,000 daemons would need.
+
+**The answer** cost 9 core-hours. Each row is one run of 8 s under `host-only`, with the product of 891fc32b. Every order was final everywhere, and none was refused. Times are in ms, at p50 / p99.
+
+| Daemons, orders/s | Seating | Unqueued head start, less the lab's lateness | Hand-over | Marked late | Confirmed in |
+|---|---|---|---|---|---|
+| 36, 20,000 | As it was: pinned in turn, and all but the senders at idle priority | 0.20 / 13 | 0.59 / 69 | 16% | 1,140 / 3,430 |
+| | A core for each core thread | 0.19 / 28 | 0.59 / 41 | 3.9% | 2,940 / 6,510 |
+| | Nothing pinned | 0.19 / 45 | 0.68 / 41 | 6.1% | 670 / 957 |
+| | **Nothing pinned, and one priority** | 0.29 / 10 | 0.44 / 29 | 1.6% | 759 / 1,060 |
+| 192, 2,000 | As it was | 0.35 / 4.3 | 0.61 / 53 | 31% | 833 / 1,910 |
+| | **Nothing pinned, and one priority** | 0.67 / 5.8 | 0.40 / 21 | 29% | 1,510 / 4,530 |
+
+The machines were two thirds busy. Their hosts kept 3 to 10% of the median machine's time, and up to 47% of the worst one's, which matters more than any seating. So the plainest one goes forward.
+Bundles took 5 to 16 ms at p99 to cross between machines, so districts are 10 ms apart from here on.
+
+## Does a real venue carry the full flow?
+**The question.** Do 256 daemons, 31 of them clerks, carry 20,000 orders/s under `host-only`, with under 0.1% refused and every order final everywhere? Is the head start within 1 ms at p50 and 5 ms at p99?
+The tape fell seconds behind in three of the small runs, so I also want to know whether that grows over 30 s. A daemon takes 1.07 cores, and a machine has six beside its hub, so that is 96 machines, or about 65 core-hours.
