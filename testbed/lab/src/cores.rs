@@ -68,8 +68,8 @@ pub(crate) struct Cores {
     pub crowded: bool,
     /// Nothing else was.
     alone: bool,
-    /// Logs and clients give way to the senders too. That is fairer, and slows the hand-over.
-    pub senders_only: bool,
+    /// The daemons' threads are neither pinned nor ranked. On rented machines that halves the slowest hand-overs.
+    pub is_flat: bool,
 }
 
 impl Cores {
@@ -110,7 +110,7 @@ impl Cores {
             spin,
             crowded: false,
             alone: false,
-            senders_only: false,
+            is_flat: false,
         }
     }
 
@@ -147,22 +147,11 @@ impl Cores {
         let sender = name.strip_prefix("evencast-send").and_then(|rank| rank.parse::<usize>().ok());
         let turn = if name == "evencast-core" { Some(place) } else { sender.map(|rank| place + 1 + rank) };
         // A thread starts on the cores of the one that made it.
-        let _ = match turn.filter(|_| self.spin && self.alone) {
+        let _ = match turn.filter(|_| self.spin && self.alone && !self.is_flat) {
             Some(turn) => pin_thread(thread, &[self.daemons[turn % self.daemons.len()]]),
             None => pin_thread(thread, &self.daemons),
         };
-        match name {
-            "evencast-core" | "evencast-check" => self.hold_back(thread),
-            "evencast-plan" => {}
-            _ if sender.is_none() => self.clear_the_way(thread),
-            _ => {}
-        }
-    }
-
-    /// Holds back a thread that is on an order's path, if only the senders are to run ahead. A sender pays for
-    /// each wait that it causes an equal, by waiting itself, and then even behind threads that are held back.
-    pub fn clear_the_way(&self, thread: u32) {
-        if self.senders_only && self.spin && self.alone {
+        if matches!(name, "evencast-core" | "evencast-check") && !self.is_flat {
             self.hold_back(thread);
         }
     }

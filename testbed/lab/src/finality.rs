@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct Finality {
     /// For each that runs, the hash of the last block that any node had.
     last_hashes: Vec<Option<[u8; 32]>>,
-    /// Each of the run's orders that is on the tape, and whether it is marked late. Only the first machine reads them.
+    /// Each of the run's orders that is on the tape, and whether it is marked late. Only one machine reads them.
     taped: Vec<(usize, bool)>,
 }
 
@@ -35,10 +35,13 @@ impl Finality {
         let furthest = |parts: Vec<u64>| parts.into_iter().max().unwrap_or(0);
         let last = lab.machines.agree(nodes::next_block(lab), furthest)?.saturating_sub(1);
         let targets = Vec::from_iter(nodes::honest(lab, usize::MAX).map(|node| lab.target(node)));
+        let can_read = !targets.is_empty() && lab.returned_to.is_none();
+        let first_of = |places: Vec<Option<u16>>| places.into_iter().flatten().min();
+        let reader = lab.machines.agree(can_read.then_some(lab.machines.place()), first_of)?;
         let mut taped = Vec::new();
         let read = async {
             let hashes = JoinSet::from_iter(targets.iter().map(|target| hash_at(target.clone(), last)));
-            if let Some(target) = targets.first().filter(|_| lab.machines.is_first()) {
+            if let Some(target) = targets.first().filter(|_| reader == Some(lab.machines.place())) {
                 let note = |block: Block| taped.extend(genuine(&block, &lab.venue().orders));
                 read_blocks(target.clone(), (first, last), note).await;
             }

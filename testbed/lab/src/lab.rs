@@ -166,7 +166,7 @@ impl Lab {
         let couriers = setup.couriers.map_or(for_load, Couriers::Exactly);
         let mut cores = Cores::share(setup.pace, machines.turn_on_computer(), couriers)?;
         setup.daemon_cores.map_or(Ok(()), |count| cores.set_apart(count))?;
-        cores.senders_only = machines.count() > 1;
+        cores.is_flat = machines.count() > 1;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
         let spawner = cores.on_nodes(|| Spawner::start(files.root())).context("starting the lab's keeper")?;

@@ -92,7 +92,7 @@ impl Member {
 }
 
 /// The ids and names in a process's `task` directory.
-pub(crate) fn threads_in(tasks: &str) -> Vec<(u32, String)> {
+fn threads_in(tasks: &str) -> Vec<(u32, String)> {
     let named = |thread: DirEntry| {
         let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
         Some((thread.file_name().to_str()?.parse().ok()?, name.trim().to_owned()))

@@ -173,7 +173,6 @@ impl Run {
             started =
                 Started { was_warm: is_warm, ..await_ready(&mut lab, &traders.book, patience, progress)? };
             lab.favour_senders();
-            traders.threads().for_each(|thread| lab.cores.clear_the_way(thread));
             await_convergence(&mut lab, patience)?;
             state.iter().try_for_each(|state| state.take(&lab))?;
             first_block = if reads_tape { nodes::next_block(&lab) } else { 0 };

@@ -14,10 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use crate::clock::Clock;
-use crate::member::threads_in;
 use crate::times::Times;
 
-const THREAD_NAME: &str = "lab-traders";
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// What a trader did with an order, or was told of it.
@@ -132,7 +130,7 @@ impl Traders {
     ) -> std::io::Result<Self> {
         let desks = colludes.iter().map(|_| Desk::default()).collect();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(threads).thread_name(THREAD_NAME).enable_all().build()?;
+        let runtime = runtime.worker_threads(threads).thread_name("lab-traders").enable_all().build()?;
         let (slips, open, confirmed) = Default::default();
         Ok(Self {
             runtime,
@@ -193,10 +191,6 @@ impl Traders {
             };
             book.note(index, outcome);
         });
-    }
-
-    pub fn threads(&self) -> impl Iterator<Item = u32> {
-        threads_in("/proc/self/task").into_iter().filter(|(_, name)| name == THREAD_NAME).map(|(id, _)| id)
     }
 
     pub fn stop(self) -> Arc<Book> {
