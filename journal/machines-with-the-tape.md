@@ -31,3 +31,9 @@ Bundles took 5 to 16 ms at p99 to cross between machines, so districts are 10 ms
 ## Does a real venue carry the full flow?
 **The question.** Do 256 daemons, 31 of them clerks, carry 20,000 orders/s under `host-only`, with under 0.1% refused and every order final everywhere? Is the head start within 1 ms at p50 and 5 ms at p99?
 The tape fell seconds behind in three of the small runs, so I also want to know whether that grows over 30 s. A daemon takes 1.07 cores, and a machine has six beside its hub, so that is 96 machines, or about 65 core-hours.
+
+**It failed.** No promise was broken, and none of 109 million copies was missing. But 3.7% of the orders were refused, and confirmation took 4.3 s at p50 and 17 s at p99. The head start was 1.5 ms at p50 and 138 ms at p99.
+The run cost 45 core-hours, and I lost 42 more by not giving the machines back in the same breath as I fetched the results.
+
+## Why does the tape fall behind?
+**The question.** Is it the flow, or one of the attacks? One shared machine cannot say: 36 daemons under this attack left its hub half a second late. So the twelve machines play the attacks on orders one at a time, for about 8 core-hours.
