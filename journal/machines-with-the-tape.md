@@ -37,3 +37,14 @@ The run cost 45 core-hours, and I lost 42 more by not giving the machines back i
 
 ## Why does the tape fall behind?
 **The question.** Is it the flow, or one of the attacks? One shared machine cannot say: 36 daemons under this attack left its hub half a second late. So the twelve machines play the attacks on orders one at a time, for about 8 core-hours.
+
+**It is no attack.** 40 daemons carried 20,000 orders/s for 15 s, five times, while I read each node's status four times a second. Twice the tape made no block for 5 to 7 s, after one leader had missed a view.
+A leader takes in 8 MB of reports a second. Its successors were sent the whole backlog, of 17, 42 and then 60 MB, and each put it all in one proposal of about 700 KB, which is 22 MB to 30 clerks. Each timed out in turn, until the timeouts had doubled.
+The clerks now send a short page of reports, and a term begins with small proposals.
+
+In the large run, 25 members also stayed behind the clerks for 6 to 47 s. One that lacked a single batch fetched whole entries, more slowly than the tape grew. That is bug 67.4.
+
+The refusals were all but 26 at the busiest publisher. It sent 2 Gbit/s, with bursts of five times that, because it had been told of a link of 10 Gbit/s. Its hub and tunnel fell 133 ms behind. With `--link-mbit-s 1000` the 40 daemons refused 0.12% in every run, so that is too low.
+
+## The full flow again
+**The question** is the first one again, on the same seed and as many machines, with those mends. The daemons are told of links of 2 Gbit/s, which is what a tunnel was seen to carry, and the hubs run at a higher priority.
