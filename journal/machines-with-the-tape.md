@@ -48,3 +48,10 @@ The refusals were all but 26 at the busiest publisher. It sent 2 Gbit/s, with bu
 
 ## The full flow again
 **The question** is the first one again, on the same seed and as many machines, with those mends. The daemons are told of links of 2 Gbit/s, which is what a tunnel was seen to carry, and the hubs run at a higher priority.
+
+**The tape was mended, and my guess about the link was wrong.** Every order that was taken was final everywhere, in 0.71 s at p50 and 2.6 s at p99. But 10.7% were refused: 49,664 at the busiest publisher, and 6,084 at the next, whose host kept 37% of its machine's time.
+I had expected a slower link to turn the busiest to relays. It still sent 1.6 Gbit/s for two thirds of its orders. That publisher needs more than a rented machine with a hub and a tunnel can give it, and no larger one can be had in a cluster.
+
+## An even flow, and failures at its peak
+**The questions.** If the refusals are that one machine's, the same rate spread evenly over the members should have none. This is another workload, and does not replace the miss above. After 30 s of it, a clerk's machine loses power for 5 s, and then Asia is cut off for 10 s.
+Is any promise broken, and are the others timely within 5 s? An even flow has three times as many batches, so it gets two daemons to a machine: 130 machines, or about 90 core-hours.
