@@ -74,6 +74,13 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
     }
 }
 
+/// Reading a datagram that has waited in a backlog, and which begins with `first`.
+pub(crate) fn of_waiting(first: Option<&Frame<'_>>) -> Cost {
+    let account =
+        if matches!(first, Some(Frame::Tape { .. })) { Account::WaitingTape } else { Account::Waiting };
+    Cost { account, work: FREE }
+}
+
 /// Taking in a well-signed batch: its signature, its datagrams, the log and a subscriber.
 pub(crate) const fn of_batch(batch_bytes: usize) -> Duration {
     Duration::from_micros(24).saturating_add(of_batch_bytes(batch_bytes))
@@ -113,10 +120,11 @@ pub(crate) const fn of_chase(account: Account) -> Cost {
     account.pays(150_000)
 }
 
-/// What a well-signed batch earns its publisher: more than its shards and a chase can have cost this node.
-pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 2] {
+/// What a well-signed batch earns its publisher: more than its shards, its notices and a chase can have cost this node.
+pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 3] {
     let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 64;
-    [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes)]
+    let notices = Cost { account: Account::Waiting, work: 4 * FREE };
+    [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes), notices]
 }
 
 /// Most of it falls on the thread that checks rosters.

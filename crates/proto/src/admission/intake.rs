@@ -143,6 +143,11 @@ impl Intake {
         self.wait_in(self.rounds.front().filter(|_| self.takes_turns(source)).unwrap_or(&self.others))
     }
 
+    /// Of the sources that do not take turns.
+    pub fn usual_wait(&self) -> Duration {
+        self.wait_in(&self.others).max(self.wait_in(&self.passing))
+    }
+
     pub fn longest_wait(&self) -> Duration {
         let queues = [&self.passing, &self.others].into_iter().chain(self.rounds.front());
         queues.map(|queue| self.wait_in(queue)).max().unwrap_or_default()
@@ -156,8 +161,7 @@ impl Intake {
     pub fn push(&mut self, source: Source, members: usize, arrived: Now, datagram: &[u8]) -> bool {
         self.newest = arrived.mono;
         let (payer, is_full) = (source.payer(), self.len == self.room);
-        let is_long = self.wait_in(&self.others).max(self.wait_in(&self.passing)) > LONG_WAIT
-            || 2 * self.len > self.room;
+        let is_long = self.usual_wait() > LONG_WAIT || 2 * self.len > self.room;
         let among =
             if matches!(source, Source::Relayed { .. }) { members.min(FEWEST_RELAYS) } else { members };
         let most = FEWEST_DATAGRAMS.max(MOST_PARTS * (self.passing.len() + self.others.len()) / among.max(1));

@@ -38,6 +38,10 @@ pub(crate) enum Account {
     Requests,
     /// Passing signed rosters on, and checking them. A burst holds the largest.
     Rosters,
+    /// Places in a backlog, for datagrams that are no part of a batch. Well-signed batches earn credit here too.
+    Waiting,
+    /// The same for the tape's notes. Any member may be this node's feed, which needs the pool.
+    WaitingTape,
 }
 
 /// Rates are microseconds of work in each second.
@@ -52,7 +56,7 @@ struct Budget {
 }
 
 impl Account {
-    const COUNT: usize = 7;
+    const COUNT: usize = 9;
 
     const fn budget(self) -> Budget {
         let (shares, neighbour, pool, burst_us) = match self {
@@ -60,6 +64,7 @@ impl Account {
             Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
             Self::Relaying => (20_000, 0, 5_000, 1_000),
             Self::Rosters => (5_000, 0, 20_000, 8_000),
+            Self::Waiting | Self::WaitingTape => (200_000, 5_000, 25_000, 320),
             Self::Requests => (50_000, 4_000, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }
@@ -129,8 +134,8 @@ impl Admission {
     pub fn charge(&mut self, now: Instant, payer: Payer, Cost { account, work }: Cost) {
         if now >= self.next_tidying {
             self.next_tidying = now + TIDY_EVERY;
-            // A start puts every peer in these two, and few stay.
-            for account in [Account::Handshake, Account::Requests] {
+            // A start puts every peer in these, and few stay.
+            for account in [Account::Handshake, Account::Requests, Account::Waiting] {
                 self.ledgers[account as usize].forget_the_even(now);
             }
         }

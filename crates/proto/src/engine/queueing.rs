@@ -1,18 +1,33 @@
 //! A driver's way into and out of the [intake](crate::admission::intake), while it is behind.
 
-use evencast_types::Now;
+use std::time::Duration;
+
+use evencast_types::{NodeId, Now};
 
 use super::Core;
+use crate::admission::cost;
 use crate::admission::intake::Source;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
 use crate::store::Store;
 use crate::wire::{Datagram, Frame, MAX_DATAGRAM_BYTES};
 
+/// Once datagrams wait longer than this, each member's are held to its share. It is well under the wait at which a node
+/// counts as behind, and holds its own orders back.
+const FREE_WAIT: Duration = Duration::from_millis(1);
+
 impl<S: Suite, L: Store> Core<S, L> {
     /// Keeps a datagram for later. False if one was dropped for want of room, which need not be this one.
     pub fn queue_datagram(&mut self, arrived: Now, datagram: &[u8]) -> bool {
-        let source = self.source_of(arrived, datagram).unwrap_or(Source::Unproven);
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let (source, first) = self.peek(arrived, datagram, &mut buffer).unwrap_or((Source::Unproven, None));
+        if let Source::Control(from) | Source::Signals(from) = source
+            && self.context.intake.usual_wait() > FREE_WAIT
+            && !self.pay_for_waiting(arrived, from, first.as_ref())
+        {
+            self.context.counters.dropped_over_rate += 1;
+            return true;
+        }
         let had_room = self.context.intake.push(source, self.context.roster.ids().len(), arrived, datagram);
         self.context.counters.dropped_in_backlog += u64::from(!had_room);
         had_room
@@ -40,9 +55,28 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.intake.room = datagrams;
     }
 
-    /// It opens a copy of the datagram, and changes nothing.
-    fn source_of(&self, arrived: Now, datagram: &[u8]) -> Option<Source> {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    /// The intake alone cannot tell many members that each send too much, since none has much in it at any one time.
+    fn pay_for_waiting(&mut self, arrived: Now, from: NodeId, first: Option<&Frame<'_>>) -> bool {
+        let was_fetched =
+            matches!(first, Some(Frame::Repair { piece }) if self.repair.expects(piece.publisher, from));
+        if was_fetched || self.is_clerk(from) {
+            return true;
+        }
+        let cost = cost::of_waiting(first);
+        let can_pay = self.allows(arrived.mono, from, cost.account);
+        if can_pay {
+            self.charge(arrived.mono, from, cost);
+        }
+        can_pay
+    }
+
+    /// Whose datagram it is, and its first frame. It opens a copy, and changes nothing.
+    fn peek<'a>(
+        &self,
+        arrived: Now,
+        datagram: &[u8],
+        buffer: &'a mut [u8],
+    ) -> Option<(Source, Option<Frame<'a>>)> {
         let copy = buffer.get_mut(..datagram.len())?;
         copy.copy_from_slice(datagram);
         let post = PostNumber::unmark(copy);
@@ -51,12 +85,14 @@ impl<S: Suite, L: Store> Core<S, L> {
             Some(post) => self.leases.peek(arrived.mono, post, envelope, copy)?,
             None => self.sessions.peek(envelope, copy)?,
         };
-        Some(match (Source::of(envelope, frames), Frame::decode(&mut { frames })) {
+        let first = Frame::decode(&mut { frames });
+        let source = match (Source::of(envelope, frames), &first) {
             (Source::Control(relay), Some(Frame::Shard { shard })) => Source::Relayed {
                 relay,
                 in_turn: self.context.intake.takes_turns(Source::Timed(shard.publisher)),
             },
             (source, _) => source,
-        })
+        };
+        Some((source, first))
     }
 }

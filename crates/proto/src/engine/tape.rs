@@ -138,7 +138,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if hold.venue_reach.is_some() { &hold.clerks } else { self.context.roster.clerks() }
     }
 
-    fn is_clerk(&self, id: NodeId) -> bool {
+    pub(super) fn is_clerk(&self, id: NodeId) -> bool {
         self.clerks().contains(&id)
     }
 

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_proto::Production;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::wire::{Fetch, Frame, MAX_FRAMES_BYTES, Piece, Shard};
+use evencast_proto::{Production, Ration};
 use evencast_types::{OrderId, Sequence};
 
 use crate::arena::{Arena, take_work};
@@ -291,4 +291,32 @@ fn searches_of_the_disk_for_a_quiet_publishers_batches_keep_to_the_total() {
     // At 30 us each, that is under a fifth of the thread.
     let searches = arena.core.store().reads.take().len() as u64 / SECONDS;
     assert!((1000..6500).contains(&searches), "{searches}");
+}
+
+/// The core reads 50 datagrams in a millisecond, and the colluders send 90.
+#[test]
+fn many_members_that_each_send_too_much_put_no_node_behind() {
+    for junk in [Frame::Ration { ration: Ration(0) }, Frame::Unfollow {}, Frame::Tape { note: &[] }] {
+        let (mut arena, mut longest_wait) = (arena(), Duration::ZERO);
+        let queue = |arena: &mut Arena, from, frame: &Frame<'_>| {
+            let datagram = arena.sealed(from, &frame.to_bytes());
+            arena.core.queue_datagram(arena.now, &datagram);
+        };
+        for tick in 0..2000 {
+            (0..90).for_each(|it| queue(&mut arena, 100 + it % 30, &junk));
+            if tick % 100 == 0 {
+                queue(&mut arena, HONEST, &Frame::Note { note: &[] });
+            }
+            for _ in 0..50 {
+                let Some((arrived, mut datagram)) = arena.core.poll_queued() else { break };
+                arena.core.handle_datagram(arrived, &mut datagram);
+                if tick >= 1000 {
+                    longest_wait = longest_wait.max(arena.now.mono - arrived.mono);
+                }
+            }
+            arena.run(ms(1));
+        }
+        assert!(longest_wait < ms(5), "{junk:?} made datagrams wait {longest_wait:?}");
+        assert_eq!(take_work().notes, 20);
+    }
 }
