@@ -64,7 +64,7 @@ impl Account {
             Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
             Self::Relaying => (20_000, 0, 5_000, 1_000),
             Self::Rosters => (5_000, 0, 20_000, 8_000),
-            Self::Waiting | Self::WaitingTape => (200_000, 5_000, 25_000, 320),
+            Self::Waiting | Self::WaitingTape => (100_000, 5_000, 25_000, 160),
             Self::Requests => (50_000, 4_000, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }
