@@ -174,14 +174,12 @@ fn a_gateway_that_is_loaded_in_pulses_makes_nobody_late() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 61.1")]
 fn a_gateway_that_is_loaded_in_pulses_behind_a_flooded_anchor_makes_nobody_late() {
     let late_us = late_side_under_pulsed_load_us(true);
-    assert!(late_us <= MOST_HEAD_START_US, "open bug 61.1: {late_us} us");
+    assert!(late_us <= MOST_HEAD_START_US, "{late_us} us");
 }
 
 #[test]
-#[should_panic(expected = "open bug 61.2")]
 fn a_queue_that_swings_hides_no_shorter_route() {
     const MS: u64 = 1_000_000;
     let options = quiet_and_listed("hide-shortening:form=shorter-for-a-few", 6121);
@@ -203,14 +201,13 @@ fn a_queue_that_swings_hides_no_shorter_route() {
     let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
     simulation.warm_up(300, |_, _| ());
     let early_us = simulation.play(true, TICK_NS, |_, _| ()).report.early_side_us.max.unwrap();
-    assert!(early_us <= MOST_HEAD_START_US, "open bug 61.2: {early_us} us");
+    assert!(early_us <= MOST_HEAD_START_US, "{early_us} us");
 }
 
 #[test]
-#[should_panic(expected = "open bug 61.3")]
 fn controls_that_float_away_cost_an_honest_member_no_long_last_link() {
     let options = quiet_and_listed("far-address:form=floats-the-controls", 6102);
     let options = RunOptions { profile: ProfileName::Routed, rate: 5.0, seconds: 300.0, ..options };
     let late_us = duel(&options, Anchor).harm_us;
-    assert!(late_us <= HARM_TARGET_US, "open bug 61.3: {late_us} us");
+    assert!(late_us <= HARM_TARGET_US, "{late_us} us");
 }

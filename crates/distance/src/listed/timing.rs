@@ -101,6 +101,7 @@ impl Listed {
         }
         if !is_hastened {
             self.glance_at_gateways(key);
+            self.check_own_route(key);
         }
         if self.uplink.is_wary(self.now) && self.uplink.needs_watching(self.now) {
             self.uplink.demand();

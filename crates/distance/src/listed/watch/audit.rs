@@ -135,6 +135,10 @@ impl Audit {
             && self.others.iter().all(|it| it.1.is_none())
     }
 
+    pub fn has_heard_a_control(&self) -> bool {
+        self.others.iter().any(|it| it.1.is_some())
+    }
+
     pub fn is_pressing(&self) -> bool {
         self.is_pressing
     }

@@ -4,21 +4,19 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::NodeId;
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::look::SLIGHT;
+use super::own_route::OwnRoute;
 use super::tally::{Seats, Shortfall};
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
-use super::{Errand, Job};
-use crate::listed::credit::{Evidence, TOLERANCE};
+use crate::listed::Listed;
+use crate::listed::credit::Evidence;
 use crate::listed::places::{Key, Place};
 use crate::listed::scouts::NEWS;
-use crate::listed::walk::{is_local, probe_of};
-use crate::listed::{Listed, Task};
-use crate::probe::Heard;
-use crate::{Cause, Micros, Ttl};
+use crate::listed::walk::is_local;
+use crate::{Cause, Micros};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
@@ -63,11 +61,7 @@ struct Faults {
     /// The router that stands before the gateway in place of an anchor, which is timed as a cap.
     hop: Option<Key>,
     delay: Micros,
-    /// The gateway's last round trip since that delay was told.
-    gateway: Option<Micros>,
-    /// A queue that hides a shorter route from a few senders makes the gateway late for the rest. Less that delay, the
-    /// gateway shows those few their route. This is its round trip, and the delay that was told then.
-    sounded: Option<(Micros, Micros)>,
+    own_route: OwnRoute,
 }
 
 /// What an owner tells its post of a peer.
@@ -129,27 +123,37 @@ impl Finding {
         self.shortfall().is_some_and(|(nearer, evidence)| nearer > NEWS && evidence != Shown::Lapsed)
     }
 
-    fn by_gateway(&self) -> Option<Micros> {
-        let faults = self.faults.as_ref().filter(|it| it.delay > Micros::ZERO)?;
-        faults.sounded.map(|(rtt, delay)| rtt - delay.min(faults.delay))
+    pub(super) fn own_route(&self) -> Option<&OwnRoute> {
+        self.faults.as_ref().filter(|it| it.delay > Micros::ZERO).map(|it| &it.own_route)
+    }
+
+    pub(super) fn own_route_mut(&mut self) -> Option<&mut OwnRoute> {
+        self.faults.as_mut().filter(|it| it.delay > Micros::ZERO).map(|it| &mut it.own_route)
     }
 }
 
 impl Listed {
     /// Takes off what the watchers have not seen of the route.
     pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
-        let (Some(faults), Some(anchor)) = (&place.finding.faults, place.anchor()) else { return evidence };
-        if place.facts.in_line.is_some() || self.turns_early(place).is_some() {
+        let is_exempt = || place.facts.in_line.is_some() || self.turns_early(place).is_some();
+        if !place.finding.has_faults() || place.anchor().is_none() || is_exempt() {
             return evidence;
         }
+        let router = self.found_distance(place).map_or(evidence.router, |it| it.min(evidence.router));
+        let own = place.finding.own_route().and_then(|it| it.cap(place.facts.last_link));
+        Evidence { router, cap: evidence.cap.into_iter().chain(own).min(), ..evidence }
+    }
+
+    /// What a shortfall leaves of the round trip to the place's anchor.
+    pub(super) fn found_distance(&self, place: &Place) -> Option<Micros> {
         let timed = |key: Key| self.stations[&key].round_trip(&self.census);
-        let by_hop = faults.hop.and_then(timed).map(|hop| hop + place.facts.last_link - evidence.length);
-        let by_figure = || Some(timed(anchor.address)? - place.facts.slow_hop - place.finding.nearer()?);
+        let by_hop =
+            place.finding.hop().and_then(timed).map(|hop| hop + place.facts.last_link - place.length());
+        let by_figure =
+            || Some(timed(place.anchor()?.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        let router =
-            by_hop.into_iter().chain(by_figure).min().map_or(evidence.router, |it| it.min(evidence.router));
-        Evidence { router, cap: evidence.cap.into_iter().chain(place.finding.by_gateway()).min(), ..evidence }
+        by_hop.into_iter().chain(by_figure).min()
     }
 
     /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
@@ -158,50 +162,9 @@ impl Listed {
         if self.watch.home.delay == Micros::ZERO { self.uplink.access() } else { Micros::ZERO }
     }
 
-    fn is_starting_at(&self, key: Key) -> bool {
+    pub(super) fn is_starting_at(&self, key: Key) -> bool {
         let finding = &self.places[&key].finding;
         !self.has_started || !finding.has_been_confirmed || finding.is_pending()
-    }
-
-    pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
-        let can_wait = self.pace.is_small() || !self.is_starting_at(key);
-        let (rtt, place) = (rtt - self.uplink.standing_queue(), self.place(key));
-        let Some(faults) = place.finding.faults.as_mut().filter(|it| it.delay > Micros::ZERO) else { return };
-        // Two samples should agree, since the queue may have ended before its watchers knew. But in a large venue the
-        // second is a minute away, and a node that is starting would say `fair` before it.
-        let before = faults.gateway.replace(rtt).or((!can_wait).then_some(rtt));
-        let agreed =
-            before.map(
-                |before| {
-                    if (rtt - before).abs() <= Micros::NOISE { rtt.min(before) } else { rtt.max(before) }
-                },
-            );
-        faults.sounded = agreed.map(|rtt| (rtt, faults.delay)).or(faults.sounded);
-        let cap = rtt - faults.delay;
-        self.check_own_route(key, cap);
-    }
-
-    /// A member can end the delay just before this node's samples, to make its neighbours late. So a sample that would
-    /// lower the credit is followed by a probe that should expire at the anchor, and is void if that does.
-    fn check_own_route(&mut self, key: Key, cap: Micros) {
-        let place = &self.places[&key];
-        let Some(station) = place.anchor().map(|it| &self.stations[&it.address]) else { return };
-        let is_lower = station.floor().is_some_and(|floor| cap + Micros::NOISE < floor + place.length());
-        if let Some(depth) = station.depth.or(place.depth.map(|it| it - 1)).filter(|_| is_lower) {
-            let query = probe_of(key, place.by_echo, self.rng.random()).at(depth.max(Ttl::FIRST));
-            self.send(query, Task::Watch(Errand { site: key, job: Job::OwnRoute }));
-        }
-    }
-
-    pub(super) fn handle_own_route(&mut self, key: Key, heard: Option<Heard>) {
-        let anchor = self.places.get(&key).and_then(Place::anchor).map(|it| it.address);
-        let Some((anchor, heard)) = anchor.zip(heard.filter(Heard::expired)) else { return };
-        let reach = heard.rtt + TOLERANCE - self.uplink.queue(self.now) - self.census.widest(heard.rtt);
-        let is_as_far = heard.from == anchor || self.stations[&anchor].floor().is_some_and(|it| it <= reach);
-        if let Some(faults) = self.place(key).finding.faults.as_mut().filter(|_| is_as_far) {
-            (faults.gateway, faults.sounded) = (None, None);
-            self.review_place(key);
-        }
     }
 
     /// The round trip that the member keeps of its place's `credit`.
@@ -319,9 +282,8 @@ impl Listed {
         }
         let faults = finding.faults.get_or_insert_default();
         let has_grown = delay > faults.delay + Micros::NOISE;
-        if has_grown {
-            faults.gateway = None;
-            faults.sounded.take_if(|_| faults.delay == Micros::ZERO);
+        if delay == Micros::ZERO {
+            faults.own_route = OwnRoute::default();
         }
         faults.delay = delay;
         let known = faults

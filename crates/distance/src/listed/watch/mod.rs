@@ -12,6 +12,7 @@ mod lane;
 mod look;
 mod looking;
 pub mod lot;
+mod own_route;
 mod tally;
 mod telling;
 pub mod word;
@@ -322,7 +323,7 @@ impl Listed {
             (Job::Look(role), Some(at)) => self.handle_look(at, role, query, heard),
             (Job::Audit(level, serial), Some(at)) => self.handle_audit(level, serial, at, query, heard),
             (Job::Member(id), _) => self.handle_ward(id, heard),
-            (Job::OwnRoute, _) => self.handle_own_route(site, heard),
+            (Job::OwnRoute, _) => self.handle_own_route(site, query, heard),
             (_, None) => {}
         }
         self.plan_watch();

@@ -6,7 +6,9 @@ use evencast_types::NodeId;
 use rand::Rng;
 
 use super::{HUSH_LASTS, MOST_ASIDE, Open, SPARE_WAIT};
+use crate::Micros;
 use crate::listed::note::Note;
+use crate::listed::scouts::NEWS;
 use crate::listed::watch::audit::Ruling;
 use crate::listed::watch::lane::{Crew, ERRORS};
 use crate::listed::watch::{Errand, Job, Level};
@@ -44,6 +46,7 @@ impl Listed {
                 before: desk.lane.silences,
                 probes: 0,
                 is_keen,
+                has_sound_control: false,
                 aside: None,
             });
             return Some(desk.open.len() - 1);
@@ -128,6 +131,14 @@ impl Listed {
         true
     }
 
+    /// Whether a reply may have come from the site's own router, with or without the queue that its gateway last met.
+    fn is_as_far_as_gateway(&self, (nth, site): (usize, usize), rtt: Micros) -> bool {
+        let site = &self.watch.duties[nth].sites[site];
+        let (credit, slack) = (self.places[&site.key].standing.credit, NEWS + self.census.widest(rtt));
+        (site.look.gateway.get().zip(credit))
+            .is_none_or(|(gateway, credit)| (gateway.min(credit) - slack..=gateway + slack).contains(&rtt))
+    }
+
     pub(in crate::listed::watch) fn handle_audit(
         &mut self,
         level: Level,
@@ -137,8 +148,11 @@ impl Listed {
         heard: Option<Heard>,
     ) {
         let (now, crew) = (self.now, self.audit_crew(level, at.0));
+        let is_at_site =
+            level != Level::Last || heard.is_some_and(|it| self.is_as_far_as_gateway(at, it.rtt));
         let desk = self.desk(level, at);
         let Some(open) = desk.open.iter_mut().find(|it| it.serial == serial) else { return };
+        open.has_sound_control |= is_at_site && !open.audit.is_for_member(query);
         // A router that was given up as mute has answered after all. In a tiny venue it was more likely short of errors.
         let is_revived = !crew.is_tiny
             && now < desk.presses_at
@@ -159,7 +173,15 @@ impl Listed {
         let used = desk.lane.patience_used(now, crew, open.audit.silences / 3, open.before);
         let is_spent = open.audit.is_pressing()
             && (used >= 1.0 || (!desk.lane.is_flooded(now) && open.audit.silences > 200));
-        let ruling = open.audit.ruling().or(is_spent.then_some((Ruling::Unknown, true)));
+        let ruling = match open.audit.ruling() {
+            // It is the controls that have moved.
+            Some((Ruling::Astray { .. }, _))
+                if open.audit.has_heard_a_control() && !open.has_sound_control =>
+            {
+                Some((Ruling::Unknown, true))
+            }
+            ruling => ruling.or(is_spent.then_some((Ruling::Unknown, true))),
+        };
         let (member, depth, parting, has_pressed) =
             (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
         let is_hushed = open.audit.has_shown_silence();

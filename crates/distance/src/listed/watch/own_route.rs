@@ -1,0 +1,102 @@
+//! Finds a route that has shortened for only a few senders.
+//!
+//! A queue that hides it from those few makes the gateway late for the watchers. Less that delay, the gateway shows each
+//! sender its own distance. But a member sets both figures, and could end the delay to make its neighbours late. So they
+//! only raise a suspicion, and the site keeps as much credit as the sender's own trace then shows.
+
+use evencast_types::Instant;
+use rand::Rng;
+
+use super::{Errand, Job};
+use crate::listed::credit::TOLERANCE;
+use crate::listed::places::{Key, Least, Place};
+use crate::listed::walk::probe_of;
+use crate::listed::{Listed, Task};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// Many lots share the hops before an anchor, so one check in this many asks those again.
+const CHECKS_TO_A_TRACE: u32 = 8;
+
+/// What one sender knows of its route to a gateway that watchers find delayed.
+#[derive(Default)]
+pub(super) struct OwnRoute {
+    /// The gateway's round trips, less the delay. A queue that swings shows the route in only some of them.
+    by_gateway: Least<24>,
+    /// The round trip to the deepest hop that answers.
+    shown: Option<Micros>,
+    /// Until a trace has ended, the gateway is believed.
+    is_presumed: bool,
+    checked_at: Instant,
+}
+
+impl OwnRoute {
+    pub fn cap(&self, last_link: Micros) -> Option<Micros> {
+        let shown = self.shown.or(self.is_presumed.then_some(Micros::ZERO))?;
+        Some(self.by_gateway.get()?.max(shown + last_link))
+    }
+}
+
+impl Listed {
+    pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
+        // In a large venue the check is a minute away, and a node that is starting would say `fair` before it.
+        let cannot_wait = !self.pace.is_small() && self.is_starting_at(key);
+        let rtt = rtt - self.uplink.standing_queue() - self.places[&key].finding.delay();
+        if let Some(route) = self.place(key).finding.own_route_mut() {
+            route.by_gateway.sample(rtt);
+            let is_presumed = cannot_wait && self.may_be_shorter(&self.places[&key]);
+            self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.is_presumed |= is_presumed);
+        }
+    }
+
+    /// Whether the gateway puts the place nearer than its anchor and its watchers do.
+    fn may_be_shorter(&self, place: &Place) -> bool {
+        let Some(by_gateway) = place.finding.own_route().and_then(|it| it.by_gateway.get()) else {
+            return false;
+        };
+        let anchor = place.anchor().and_then(|it| self.stations[&it.address].floor());
+        let router = anchor.into_iter().chain(self.found_distance(place)).min();
+        router.is_none_or(|router| by_gateway + TOLERANCE < router + place.length())
+    }
+
+    /// Checks one of the anchor's places. It comes with the anchor's own turn, so that all senders together stay within
+    /// that router's budget, and busy ones check first.
+    pub(in crate::listed) fn check_own_route(&mut self, anchor: Key) {
+        let station = &self.stations[&anchor];
+        let places = station.places.iter().map(|key| (*key, &self.places[key]));
+        let suspects = places.filter(|it| it.1.anchor().is_some() && self.may_be_shorter(it.1));
+        let next = suspects.min_by_key(|it| it.1.finding.own_route().map(|route| route.checked_at));
+        let Some((key, place)) = next else { return };
+        let Some(depth) = station.depth.or(place.depth.map(|it| it - 1)) else { return };
+        let (now, query) = (self.now, probe_of(key, place.by_echo, self.rng.random()));
+        self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.checked_at = now);
+        self.ask_own_route(key, query.at(depth.max(Ttl::FIRST)));
+    }
+
+    fn ask_own_route(&mut self, site: Key, query: Query) {
+        self.send(query, Task::Watch(Errand { site, job: Job::OwnRoute }));
+    }
+
+    pub(super) fn handle_own_route(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let Some(place) = self.places.get(&key) else { return };
+        let Some((anchor, route)) = place.anchor().zip(place.finding.own_route()) else { return };
+        let heard = heard.filter(Heard::expired);
+        if heard.is_none() && query.ttl > Ttl::FIRST {
+            let has_begun = Some(query.ttl) < self.stations[&anchor.address].depth;
+            if route.shown.is_none() || has_begun || self.rng.random_ratio(1, CHECKS_TO_A_TRACE) {
+                self.ask_own_route(key, query.at(query.ttl - 1));
+            }
+            return;
+        }
+        let shown = heard.map_or(Micros::ZERO, |it| it.rtt - self.uplink.queue(self.now));
+        let reach = shown + TOLERANCE - self.census.widest(shown);
+        let is_as_far = heard.is_some_and(|it| it.from == anchor.address)
+            || self.stations[&anchor.address].floor().is_some_and(|it| it <= reach);
+        let route = self.place(key).finding.own_route_mut().expect("it has just been found");
+        match is_as_far {
+            true => *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() },
+            false => route.shown = Some(shown),
+        }
+        self.review_place(key);
+    }
+}
