@@ -158,23 +158,6 @@ impl Router {
         let Content::Visit(visiting) = letter.content else { return };
         if visiting.is_honest_probe {
             self.honest_probes.count(Instant::from_nanos(letter.at_ns));
-            static LOG: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("PLOG").is_some());
-            if *LOG {
-                let p = &visiting.packet;
-                println!(
-                    "P {} {:?} {}.{}.{}.{} {} {} {}",
-                    letter.at_ns / 1_000_000_000,
-                    visiting.visit.router.0,
-                    p[16],
-                    p[17],
-                    p[18],
-                    p[19],
-                    if p[9] == 1 { "echo" } else { "udp" },
-                    if p[8] < 40 { "exp" } else { "full" },
-                    visiting.visit.sender.0
-                );
-            }
         }
         let reply =
             step.world.network.answer(&visiting.visit, &visiting.packet, letter.at_ns, &mut self.state);
