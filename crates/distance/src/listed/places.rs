@@ -42,6 +42,14 @@ pub(super) struct Facts {
     pub shares_anchor: bool,
 }
 
+impl Facts {
+    /// Signers measure a slowness afresh for each subnet, so those of one router differ by noise.
+    fn are_like(&self, other: &Self) -> bool {
+        (self.slow_hop - other.slow_hop).abs() <= Micros::NOISE
+            && *self == Self { slow_hop: self.slow_hop, ..other.clone() }
+    }
+}
+
 /// The least of the last `N` samples, or of up to twice as many.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Least<const N: u8 = 6> {
@@ -300,8 +308,12 @@ impl Listed {
             let (facts, own) = (self.facts_of(site), site.gateway.unwrap_or(address));
             let router = site.last_router.filter(|_| facts.has_gateway);
             let shared = router.map(|router| *by_router.entry(router).or_insert(own));
-            let key = shared.filter(|key| groups.get(key).is_some_and(|it| it.0 == facts)).unwrap_or(own);
-            groups.entry(key).or_insert_with(|| (facts, SmallVec::new())).1.push(id);
+            let key =
+                shared.filter(|key| groups.get(key).is_some_and(|it| it.0.are_like(&facts))).unwrap_or(own);
+            let slow_hop = facts.slow_hop;
+            let (facts, members) = groups.entry(key).or_insert_with(|| (facts, SmallVec::new()));
+            facts.slow_hop = facts.slow_hop.max(slow_hop);
+            members.push(id);
             self.peers[id.index()].place = Some(key);
         }
         let is_gone = |(key, place): &(&Key, &Place)| groups.get(key).is_none_or(|it| it.0 != place.facts);
