@@ -155,6 +155,7 @@ impl Audit {
     pub fn take_turn(&mut self, dice: u8) -> Query {
         (self.is_away, self.turns) = (true, self.turns + 1);
         let is_members_turn = match self.is_pressing {
+            true if self.answers_alone() => self.turns.is_multiple_of(2),
             true => self.own.is_empty() && (self.turns.is_multiple_of(2) || !self.others.is_empty()),
             // Only the rest of a split is wanted.
             false if !self.own.is_empty() && self.stray().is_none() => false,
@@ -176,6 +177,12 @@ impl Audit {
             _ => Query::closed_port(to, if self.is_pressing { dice } else { (nth * 37) as u8 }),
         };
         query.at(self.depth)
+    }
+
+    /// Whether the member's flow is often answered, while pressing on draws nothing from the subnet. Its address then goes to
+    /// and fro, and the router that answers for it may be forged.
+    fn answers_alone(&self) -> bool {
+        self.is_pressing && self.others.is_empty() && self.misses[0] < THIN * self.own.len() as u32
     }
 
     /// True if an answer has leaked through a flood.
@@ -297,6 +304,9 @@ impl Audit {
 
     /// What it has shown so far, and whether that is the end of it.
     pub fn ruling(&self) -> Option<(Ruling, bool)> {
+        if self.answers_alone() && self.own.len() >= SILENCES {
+            return Some((Ruling::Astray { is_proven: false }, true));
+        }
         let stray = self.stray();
         if stray.is_none() && !self.own.is_empty() {
             let met = self.own.iter().find_map(|&end| end);

@@ -14,7 +14,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use self::suspects::ONE_VOTE;
+use self::suspects::{CONTESTED, ONE_VOTE};
 use super::audit::{Audit, Ruling, control_addresses};
 use super::lane::{Lane, Silences};
 use super::lot::SEATS;
@@ -435,7 +435,8 @@ impl Listed {
         let duty = &self.watch.duties[nth];
         // An audit misses an address that goes to and fro every other time, so it is repeated while others are sure.
         let is_contested =
-            !self.pace.is_tiny() && self.suspicion(duty, &duty.sites[site].wards[ward]).2 >= 3 * ONE_VOTE;
+            !self.pace.is_tiny() && self.suspicion(duty, &duty.sites[site].wards[ward]).2 >= CONTESTED;
+        let is_open = self.peers[id.index()].told_astray.is_none();
         let duty = &mut self.watch.duties[nth];
         if level == Level::Last && matches!(end, Some((_, Ruling::Unknown, true))) {
             // The router would be as silent for its other members, so their audits do not press on.
@@ -463,7 +464,7 @@ impl Listed {
                 if is_contested { now + gap / 2 } else { Instant::NEVER }
             }
             (None, _) => now + AFTER_SILENCE,
-            _ if level == Level::Before && is_half_found => now + gap / 4,
+            _ if level == Level::Before && (is_half_found || (is_contested && is_open)) => now + gap / 4,
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
         ward.is_suspect &= level != Level::Before;

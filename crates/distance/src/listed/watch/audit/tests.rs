@@ -149,6 +149,14 @@ fn routers_that_are_short_of_errors_or_silent_on_one_branch_mislead_few() {
 }
 
 #[test]
+fn a_flood_hides_no_address_that_forges_its_router_for_half_of_the_time() {
+    let found = convictions(Parting::Above, 29, |host, _, luck| {
+        luck.random_bool(if host == MEMBER { 0.5 } else { 0.01 }).then_some(7)
+    });
+    assert!(found > 700, "{found}");
+}
+
+#[test]
 fn a_flood_on_both_sides_hides_no_move() {
     let leak = |router, luck: &mut ChaCha8Rng| luck.random_bool(0.01).then_some(router);
     let moved =

@@ -14,16 +14,20 @@ use crate::probe::Heard;
 /// No access link is this long, there and back.
 const FAR: Micros = Micros(10_000);
 pub(super) const ONE_VOTE: u32 = 1 << 16;
+/// With so many votes, other watchers are sure of a move.
+pub(super) const CONTESTED: u32 = 3 * ONE_VOTE;
 
 impl Listed {
-    /// What this node has seen counts for more than any words. Each watcher has one vote, which is split among those
+    /// What this node has seen counts for more than a few words. Each watcher has one vote, which is split among those
     /// that it accuses in any lot, so accusing everyone hides nobody.
     pub(super) fn suspicion(&self, duty: &Duty, ward: &Ward) -> (bool, bool, u32) {
         let tally = &self.watch.lots[&duty.lot].tally;
         let accusers = tally.suspecters(ward.id);
         let accusers = tally.watchers.iter().zip(0..).filter(|it| accusers & 1 << it.1 != 0);
         let votes = accusers.map(|it| ONE_VOTE / self.watch.accusations.get(it.0).map_or(1, |&it| it.max(1)));
-        (self.is_half_found(ward), ward.is_odd, votes.sum())
+        let votes = votes.sum();
+        let is_open = self.peers[ward.id.index()].told_astray.is_none();
+        (self.is_half_found(ward) || (is_open && votes >= CONTESTED), ward.is_odd && is_open, votes)
     }
 
     /// Whether an audit at the lot's desk goes before its looks. Through a flood those would take every turn for minutes.
