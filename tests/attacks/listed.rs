@@ -200,18 +200,17 @@ in_parts!(a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are:
 
 #[test]
 fn a_listed_venue_is_fair_under_every_form_but_one_at_once() {
-    assert_fair_under_all_at_once(&format!("{BEATEN}+floats-with-half-the-controls"), "unfair");
+    assert_fair_under_all_at_once(&format!("{BEATEN}+floats-with-half-the-controls"));
 }
 
-/// The last form moves every colluder's seat, and one of them then pays.
+/// The last form moves every colluder's seat.
 #[test]
-#[should_panic(expected = "open bug 59.2")]
 fn a_listed_venue_is_fair_under_every_form_at_once() {
-    assert_fair_under_all_at_once(BEATEN, "open bug 59.2");
+    assert_fair_under_all_at_once(BEATEN);
 }
 
 /// In the smallest venue whose colluders can take each of the attack's forms.
-fn assert_fair_under_all_at_once(attack: &str, failure: &str) {
+fn assert_fair_under_all_at_once(attack: &str) {
     let share = RunOptions::default().colluders;
     let nodes = (seated_forms(&attack.parse().unwrap()).len() as f64 / share).ceil() as usize;
     let options = RunOptions { nodes, seconds: 3.0, ..listed(attack) };
@@ -227,7 +226,7 @@ fn assert_fair_under_all_at_once(attack: &str, failure: &str) {
     let harm_us = twin.others_harm_us;
     faults.retain(|it| *it != format!("harm {harm_us}") || harm_us > MOST_HARM_AT_ONCE_US);
     faults.extend(faults_once_seen(&options, &report));
-    assert_eq!(faults, [""; 0], "{failure}: {:?}", report.extra["misjudged"]);
+    assert_eq!(faults, [""; 0], "{:?}", report.extra["misjudged"]);
 }
 
 #[test]
