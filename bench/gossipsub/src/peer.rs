@@ -119,6 +119,7 @@ impl Peer {
             Request::Terms(_)
             | Request::History(_)
             | Request::Steady
+            | Request::Columns
             | Request::Writer { .. }
             | Request::AskTime { .. }
             | Request::Copy(_)
@@ -211,6 +212,7 @@ impl Peer {
                 batch: None,
                 repeat: false,
                 expired: false,
+                firm: None,
                 conditions: Default::default(),
                 bytes,
             };

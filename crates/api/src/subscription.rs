@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use arc_swap::ArcSwap;
 use evencast_client::{CloseReason, Event, History, Message, Positions};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Roster, Sequence};
 
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
-use crate::feed::Feed;
+use crate::feed::{Feed, with_firm};
 use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
@@ -21,6 +22,7 @@ use crate::wire::Wire;
 pub struct Subscription {
     log: Reader,
     clock: crate::tape::VenueClock,
+    roster: Arc<ArcSwap<Roster>>,
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
@@ -92,6 +94,7 @@ impl Subscription {
         Self {
             log: log.clone(),
             clock: Arc::clone(&context.venue_clock),
+            roster: Arc::clone(&context.roster),
             tail,
             feed,
             records: Vec::new(),
@@ -135,6 +138,22 @@ impl Subscription {
         Ok(())
     }
 
+    /// Retention has overtaken the replay. That can happen to the fastest reader, if it began at the oldest orders.
+    fn resume(&mut self, wire: &mut Wire) {
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            self.tail = self.log.replay(|publisher| Sequence(self.feed.position(publisher))).asking_peers();
+            for (publisher, refused) in
+                self.feed.positions().into_keys().filter_map(|it| Some((it, self.log.refused(it)?)))
+            {
+                has_moved |=
+                    self.feed.check_refused(publisher, refused, |event| wire.send(&Message::Event(event)))
+                        && refused.1 > refused.0.after;
+            }
+        }
+        self.checks.look_again();
+    }
+
     /// Gets the next records, and tries what a replay must read besides to tell of them.
     fn read(&mut self) -> Result<(), Halt> {
         if self.records.is_empty() {
@@ -167,12 +186,16 @@ impl Subscription {
                 self.is_held = true;
                 return Ok(());
             }
+            Err(Halt::Lapsed) if self.level_at.is_none() => {
+                self.resume(wire);
+                return Ok(());
+            }
             Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),
         }
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
-            wire.send(&Message::Event(event));
+            wire.send(&Message::Event(with_firm(event, &self.roster)));
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
@@ -227,7 +250,7 @@ impl Subscription {
                 }
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
-                    self.encoded.send(wire, batch, arrived, arrival);
+                    self.encoded.send(wire, batch, arrived, arrival, |it| with_firm(it, &self.roster));
                 }
                 _ => self.feed.step(&record, |event| tell(wire, event)),
             }

@@ -67,6 +67,8 @@ pub enum Trouble {
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
 struct Jump {
     number: u64,
+    /// The earliest that was on offer.
+    earliest: u64,
     transfer: Transfer,
     give_up_at: Instant,
     offers: Vec<(u64, Peer)>,
@@ -94,6 +96,8 @@ pub struct Replica<S> {
     is_level_with_feed: bool,
     /// Since when the next entry has waited for the stream.
     lacking_since: Option<Instant>,
+    /// Its brief while the whole entry is being fetched, with who gave it, and when to try it again.
+    kept_brief: Option<(Bytes, NodeId, Instant)>,
     rest_until: Instant,
     full_since: Option<Instant>,
     hold_us: Option<u32>,
@@ -135,6 +139,7 @@ impl<S: Suite> Replica<S> {
             has_jumped: false,
             is_level_with_feed: false,
             lacking_since: None,
+            kept_brief: None,
             rest_until: now,
             full_since: None,
             hold_us,
@@ -175,7 +180,10 @@ impl<S: Suite> Replica<S> {
 
     /// Whether [`Self::advance`] has work that no note will announce.
     pub fn is_waiting(&self) -> bool {
-        self.lacking_since.is_some() || !self.is_caught_up
+        self.lacking_since.is_some()
+            || self.kept_brief.is_some()
+            || !self.is_caught_up
+            || self.repairs.is_busy()
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -348,9 +356,16 @@ impl<S: Suite> Replica<S> {
 
     /// True if the tape has grown.
     fn take_next(&mut self, now: Instant, stream: &impl Stream) -> bool {
-        let mut lacks = false;
+        if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
+            if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
+                self.follower.want_briefs();
+                return self.append(now, entry, Some(peer));
+            }
+            self.kept_brief = Some((bytes, peer, now + STREAM_PATIENCE));
+        }
+        let mut unread = None;
         for (peer, form, bytes) in self.follower.ready() {
-            match self.read_entry(form, bytes, stream) {
+            match self.read_entry(form, bytes.clone(), stream) {
                 Ok(Some(entry)) => {
                     let mut places =
                         entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
@@ -363,15 +378,15 @@ impl<S: Suite> Replica<S> {
                     }
                     return self.append(now, entry, Some(peer));
                 }
-                Ok(None) => lacks = true,
+                Ok(None) => unread = unread.or(Some((bytes, peer, now + STREAM_PATIENCE))),
                 Err(Malformed) => self.follower.shun(now, peer),
             }
         }
         let since = *self.lacking_since.get_or_insert(now);
-        if !lacks {
+        if unread.is_none() {
             self.lacking_since = None;
         } else if now >= since + STREAM_PATIENCE && stream.has_room() {
-            self.foresight.is_needed = true;
+            (self.foresight.is_needed, self.kept_brief) = (true, unread);
             self.follower.want_batches(now, &mut self.out);
         } else {
             self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
@@ -437,7 +452,7 @@ impl<S: Suite> Replica<S> {
 
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
-        (self.ledger, self.grown_at) = (ledger, now);
+        (self.ledger, self.grown_at, self.kept_brief) = (ledger, now, None);
         (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 
@@ -476,18 +491,19 @@ impl<S: Suite> Replica<S> {
             // A lone clerk that has lost its disk would otherwise begin the tape again.
             self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
             self.roll_call = None;
-            self.try_offer(now, offers);
+            self.try_offer(now, offers.last().map_or(0, |it| it.0), offers);
         } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
             self.roll_call = None;
         }
     }
 
     /// The earliest checkpoint comes first, since it gives up least.
-    fn try_offer(&mut self, now: Instant, mut offers: Vec<(u64, Peer)>) {
+    fn try_offer(&mut self, now: Instant, earliest: u64, mut offers: Vec<(u64, Peer)>) {
         self.jump = offers.pop().map(|(number, peer)| {
             let mut transfer = Transfer::new(peer.id, peer.round_trip);
             transfer.ask(now, number, Form::Start, false, &mut self.out);
-            Jump { number, transfer, give_up_at: now + CHECKPOINT_PATIENCE + 8 * peer.round_trip, offers }
+            let give_up_at = now + CHECKPOINT_PATIENCE + 8 * peer.round_trip;
+            Jump { number, earliest, transfer, give_up_at, offers }
         });
     }
 
@@ -496,7 +512,7 @@ impl<S: Suite> Replica<S> {
         let Some(bytes) = jump.transfer.checkpoint() else {
             if now >= jump.give_up_at {
                 self.is_caught_up |= jump.offers.is_empty();
-                return self.try_offer(now, jump.offers);
+                return self.try_offer(now, jump.earliest, jump.offers);
             }
             if now >= jump.transfer.asked_at + jump.transfer.round_trip + BUSY_PATIENCE {
                 jump.transfer.ask(now, jump.number, Form::Start, false, &mut self.out);
@@ -505,6 +521,10 @@ impl<S: Suite> Replica<S> {
         };
         let is_good = |it: &Ledger| it.blocks() > self.ledger.blocks() && it.is_genuine::<S>(&self.roster);
         match Ledger::decode(&bytes).filter(is_good) {
+            // Peers keep blocks from before it.
+            Some(ledger) if ledger.blocks() > jump.earliest && self.trouble().is_none() => {
+                self.leap(now, ledger)
+            }
             Some(ledger) => {
                 let begun = self.archive.begin_again(ledger.blocks(), &bytes);
                 self.land(now, ledger, begun);
@@ -515,7 +535,7 @@ impl<S: Suite> Replica<S> {
                     Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
                 jump.offers.splice(..0, (jump.number != LATEST).then_some((LATEST, peer)));
                 self.is_caught_up |= jump.offers.is_empty();
-                self.try_offer(now, jump.offers);
+                self.try_offer(now, jump.earliest, jump.offers);
             }
         }
     }

@@ -42,7 +42,9 @@ impl Sources {
 
     /// The peer's answer is complete.
     pub fn handle_end(&mut self, from: NodeId) {
-        if let Some(transfer) = self.transfer(from).filter(|it| it.has_progress) {
+        if let Some(transfer) = self.transfer(from)
+            && transfer.handle_end()
+        {
             transfer.asked_at = Instant::ZERO;
         }
     }
@@ -63,8 +65,11 @@ impl Sources {
             if form != Form::Start {
                 transfer.forget_before(wanted);
             }
+            let has_more = form == Form::Whole && transfer.has_progress;
             transfer.ask(now, wanted, form, false, out);
+            transfer.expect_bytes(if has_more { u32::MAX } else { 0 });
         }
+        transfer.ask_further(now, false, out);
         true
     }
 }

@@ -1,8 +1,10 @@
 //! One clerk, with no socket, clock or thread of its own.
 
 mod early;
+mod fetching;
 mod gate;
 mod jobs;
+mod leaps;
 mod office;
 mod recall;
 mod reports;
@@ -32,6 +34,7 @@ use crate::{Input, Output, Setup, Standing, Status};
 use early::Early;
 use gate::Gate;
 use jobs::Task;
+use leaps::Leaps;
 use recall::Recall;
 use reports::Reports;
 use shelf::Shelf;
@@ -55,6 +58,7 @@ pub struct Clerk<S, D> {
     accused: Vec<NodeId>,
     is_caught_up: bool,
     hears_everyone: bool,
+    leaps: Leaps,
 
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
@@ -110,6 +114,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             accused: Vec::new(),
             is_caught_up: false,
             hears_everyone: false,
+            leaps: Leaps::new(now),
             stored: ledger.blocks(),
             stored_at: now.mono,
             shelf: Shelf::open(store.clone(), ledger.blocks(), &mut desk, now.wall),
@@ -159,6 +164,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Call [`Self::poll`] soon after.
     pub fn take(&mut self, input: Input, now: Now) {
+        let now = self.smooth(now);
         match input {
             Input::Note { from, bytes } => {
                 for message in self.links.receive(from, bytes, now.mono) {
@@ -170,13 +176,13 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
             }
             Input::Notice { publisher, instant, seal, arrived } => {
-                self.desk.notice(publisher, instant, seal, arrived)
+                self.desk.notice(publisher, instant, seal, self.leaps.arrival(arrived))
             }
             Input::Batch { batch, arrived } => {
                 let (receipt, header) = (batch.receipt(), batch.header());
                 let row = Row { publisher: header.publisher, end: header.end(), hash: receipt.hash() };
                 self.shelf.offer(&row, &batch);
-                self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
+                self.desk.see(batch, row.hash, Notice::seal_of(&receipt), self.leaps.arrival(arrived));
             }
             Input::Offer { batch } => {
                 let hash = batch.receipt().hash();
@@ -195,6 +201,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
     }
 
+    fn smooth(&mut self, now: Now) -> Now {
+        self.leaps.smooth(now, self.ledger.tip().end, self.standing == Standing::Voting)
+    }
+
     fn take_message(&mut self, from: NodeId, message: Message, now: Now) {
         match message {
             Message::Hello(hello) => {
@@ -209,6 +219,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     return;
                 };
                 if report.is_sound::<S>(bench, seat) {
+                    self.fetch_for_report(from, &report.sighting, now.mono);
                     self.reports.tray.add(from, report);
                 } else {
                     self.gate.penalize(from, now.mono);
@@ -226,9 +237,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     self.links.send(from, Message::Batches(batches).encode(), now.mono);
                 }
             }
-            Message::Batches(batches) => {
-                self.shelf.take_answer::<S>(batches, &mut self.desk, &self.roster, now.wall)
-            }
+            Message::Batches(batches) => self.shelf.take_answer::<S>(batches, &self.roster),
             Message::Engine(office, channel, bytes) => {
                 self.take_engine_message(from, office, channel, bytes, now.mono)
             }
@@ -273,6 +282,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Does all that is due, and returns when to call again at the latest. It may wait for the disk.
     pub fn poll(&mut self, now: Now, out: &mut impl FnMut(Output)) -> Instant {
+        let now = self.smooth(now);
         self.report(now);
         self.keep_tempo(now.mono);
         self.keep_office(now.mono);
@@ -315,7 +325,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     fn greet(&mut self, id: NodeId) {
-        let hello = self.recall.hello_to(id, self.office(), self.ledger.blocks());
+        let hello =
+            self.recall.hello_to(id, self.office(), self.ledger.blocks(), self.desk.inheritance.len());
         self.links.knock(id, Message::Hello(hello).encode());
     }
 
@@ -337,22 +348,5 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if let Err(error) = saved {
             self.pause(format!("its disk failed: {error}"), now);
         }
-    }
-
-    /// Asks for missing batches: first the two nearest peers, and then the others in turn.
-    fn fetch(&mut self, now: Instant) {
-        if now < self.next_fetch {
-            return;
-        }
-        let lacking = self.tasks.iter().flat_map(|it| &it.missing).copied().filter(|it| self.desk.lacks(it));
-        let rows: Vec<_> = self.shelf.missing().chain(lacking).collect();
-        if rows.is_empty() {
-            return self.fetches = 0;
-        }
-        let message = Message::WantBatches(self.shelf.want(rows.into_iter(), &self.desk)).encode();
-        let nearest = self.links.nearest(now);
-        let in_turn = nearest.iter().cycle().skip(self.fetches * 2).take(nearest.len().min(2));
-        in_turn.for_each(|&id| self.links.send(id, message.clone(), now));
-        (self.fetches, self.next_fetch) = (self.fetches + 1, now + FETCH_EVERY);
     }
 }

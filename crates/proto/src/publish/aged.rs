@@ -12,38 +12,57 @@ use crate::wire::Frame;
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
 struct Asked {
-    peer: NodeId,
     due: Instant,
     aged: Sequence,
 }
 
 #[derive(Default)]
-pub(crate) struct AgedAtPeers(Vec<Asked>);
+pub(crate) struct AgedAtPeers {
+    peers: Vec<NodeId>,
+    /// Of each of those.
+    asked: Vec<Asked>,
+    /// No peer that is up is due sooner.
+    due: Instant,
+}
 
 impl AgedAtPeers {
     /// Nothing waits for the answers. Without them, a start only reads more ids.
     pub fn ask(&mut self, now: Instant, context: &mut Context) {
-        if self.0.is_empty() {
-            let asked = |peer| Asked { peer, due: now, aged: Sequence::ZERO };
-            self.0 = assessors_of(&context.roster, context.me).into_iter().map(asked).collect();
+        if now < self.due {
+            return;
         }
-        for Asked { peer, due, .. } in &mut self.0 {
-            if *due <= now && context.is_up(*peer) {
-                context.send(*peer, &Frame::AskAged {});
-                *due = now + ASK_EVERY;
+        if self.asked.is_empty() {
+            self.peers = assessors_of(&context.roster, context.me);
+            self.asked = self.peers.iter().map(|_| Asked { due: now, aged: Sequence::ZERO }).collect();
+        }
+        self.due = Instant::NEVER;
+        for (peer, Asked { due, .. }) in self.peers.iter().zip(&mut self.asked) {
+            if context.is_up(*peer) {
+                if *due <= now {
+                    context.send(*peer, &Frame::AskAged {});
+                    *due = now + ASK_EVERY;
+                }
+                self.due = self.due.min(*due);
             }
         }
     }
 
+    pub fn handle_session(&mut self, peer: NodeId) {
+        if self.peers.contains(&peer) {
+            self.due = Instant::ZERO;
+        }
+    }
+
     pub fn handle_answer(&mut self, from: NodeId, aged: Sequence) {
-        if let Some(asked) = self.0.iter_mut().find(|asked| asked.peer == from) {
+        if let Some((_, asked)) = self.peers.iter().zip(&mut self.asked).find(|it| *it.0 == from) {
             (asked.due, asked.aged) = (Instant::NEVER, aged);
         }
     }
 
     /// The end up to which two thirds of them call the chain old.
     pub fn end(&self) -> Sequence {
-        let is_agreed = |end: &_| self.0.iter().filter(|it| it.aged >= *end).count() >= quorum(self.0.len());
-        self.0.iter().map(|asked| asked.aged).filter(is_agreed).max().unwrap_or_default()
+        let is_agreed =
+            |end: &_| self.asked.iter().filter(|it| it.aged >= *end).count() >= quorum(self.asked.len());
+        self.asked.iter().map(|asked| asked.aged).filter(is_agreed).max().unwrap_or_default()
     }
 }

@@ -3,7 +3,6 @@
 
 use std::mem::discriminant;
 use std::net::Ipv4Addr;
-use std::ops::Range;
 
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -41,6 +40,8 @@ pub(super) struct Tally {
     has_called_roll: bool,
     /// In order of member, and then as they came.
     words: Vec<Said>,
+    /// The [`mark`] of every member that has had a word. Most have had none, and need no search.
+    marks: u128,
 }
 
 /// A word about a member, and who says it.
@@ -50,9 +51,13 @@ struct Said {
     seats: Seats,
 }
 
+fn mark(id: NodeId) -> u128 {
+    1 << (id.0 % 128)
+}
+
 impl Tally {
     pub fn new(watchers: Vec<NodeId>) -> Self {
-        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new() }
+        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new(), marks: 0 }
     }
 
     /// Keeps what those who stay have said of the members that `stay`.
@@ -68,15 +73,9 @@ impl Tally {
         self.words.retain(|it| stays(it.about) && it.seats != 0);
     }
 
-    /// Where the words about these members lie.
-    fn span(&self, first: NodeId, last: NodeId) -> Range<usize> {
-        self.words.partition_point(|it| it.about < first)..self.words.partition_point(|it| it.about <= last)
-    }
-
     fn about(&self, id: NodeId) -> impl Iterator<Item = &Said> {
-        self.words[self.words.partition_point(|it| it.about < id)..]
-            .iter()
-            .take_while(move |it| it.about == id)
+        let words = if self.marks & mark(id) == 0 { &[] } else { &self.words[..] };
+        words[words.partition_point(|it| it.about < id)..].iter().take_while(move |it| it.about == id)
     }
 
     pub fn seat_of(&self, id: NodeId) -> Option<u8> {
@@ -105,8 +104,8 @@ impl Tally {
 
     /// Whether the watcher has said just this before, as it has in most pages.
     pub fn is_repeat(&self, seat: u8, page: &Page) -> bool {
-        let known =
-            self.words[self.span(page.first, page.last)].iter().filter(|it| it.seats & 1 << seat != 0);
+        let is_covered = |it: &&Said| (page.first..=page.last).contains(&it.about);
+        let known = self.words.iter().filter(|it| it.seats & 1 << seat != 0).filter(is_covered);
         known.map(|it| (it.about, it.word)).eq(page.words.iter().copied())
     }
 
@@ -141,7 +140,9 @@ impl Tally {
 
     /// A watcher has one word of each kind about a member.
     fn add(&mut self, new: Said) {
-        let span = self.span(new.about, new.about);
+        self.marks |= mark(new.about);
+        let first = self.words.partition_point(|it| it.about < new.about);
+        let span = first..first + self.words[first..].iter().take_while(|it| it.about == new.about).count();
         let known = &mut self.words[span.clone()];
         if known
             .iter()
