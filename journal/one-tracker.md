@@ -189,6 +189,7 @@ Nothing was tuned to these seeds. The simulated figures are from one seed each, 
 | The same with no attack, seed 9403 | 150 | 226 | Not mended | One tracker had 109. Fewer looks for a tenant did nothing |
 | Fair venues of 8 on real routers, seeds 9601 to 9624 | 70% | 6 of 12, on seeds 9501 to 9512 | 14 of 24, missed | One tracker, and the table above |
 | A liar gains in | None | 1 of 12, by 1.8 ms | 2 of 24, missed: 9.0 ms with a routed block, and 1.3 ms with only a host | The same |
+| Fair venues of 20 on real routers, seeds 9631 to 9638 | 70% | | 4 of 8, missed. A liar gained 2.3 ms in one. The emulator fell behind in at least three of the unfair ones | The same |
 | Fair venues, rehearsed, seeds 9701 to 9732 | 70% | | 19 of 64, missed. A liar gains in five | The same |
 
 The real routers ran with `--busy` on a loaded machine. I did not trace the gains. The largest rehearsed one is 27 ms, with seed 9720 and 8 members. Honest members are 25 ms late there,
