@@ -13,6 +13,7 @@
 | A fetch of a quiet publisher's old batch was charged as if it were in memory. In the pure core 30 colluders got all of the 24,000 searches a second that they asked for, and now get under 6,500 | `searches_of_the_disk_for_a_quiet_publishers_batches_keep_to_the_total` |
 | Four colluders could spend the reserve for catching up at a node that was already behind. It now serves at the quick pace only while its own datagrams do not wait. In the pure core they get 19 MB in a second from such a node, against 49 MB from an idle one. An honest peer catches up more slowly from it too | `four_colluders_get_no_more_history_than_thirty_from_a_node_that_is_behind` |
 | Members that published without regard for others delayed everyone's orders | `colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse` |
+| Hundreds of members that each sent a few hundred small datagrams a second put the busiest node 100 ms behind. Each now has [a share of a backlog](../shares-of-a-backlog.md) | `many_members_that_each_send_too_much_put_no_node_behind` |
 
 ## Open
 
