@@ -1,27 +1,35 @@
 #!/usr/bin/env python3
 """Overloads a venue of real daemons, through real clients, and holds what their traders see against the limits.
 
-The daemons share a few cores, so that they are overloaded long before the lab is. It needs a quiet machine with
-eight cores, and takes about six minutes. It exits with 1 if a limit is missed.
+The daemons share a few cores, so that they are overloaded before the lab is. It needs six quiet cores, and takes about
+eight minutes. It exits with 1 if a limit is missed.
 """
 
 import argparse
 import json
+import signal
+import statistics
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 Report = dict[str, Any]
 INFINITE = float("inf")
-STEP = 1.1
-STEPS = 12
-# The first round of pings is timed on a crowded core. Until the second, peers of one city seem to lie apart, and
-# a sender wakes for each of them.
-IDLE_S = 8
+STEP = 1.15
+STEPS = 10
+STEP_S = 4
+MOST_LAG_MS = 2000
+IDLE_S = 2
+BEFORE_S = 6
+TROUBLE_S = 4
+RECOVERY_S = 5
+AFTER_S = 8
+LEADER_TRIES = 6
 
 
 @dataclass
@@ -35,9 +43,9 @@ class Figure:
         return self.least <= self.value <= self.most
 
 
-def phase(name: str, seconds: float, rate: float, event: str = "") -> str:
+def phase(name: str, seconds: float, rate: float, *events: str) -> str:
     text = f'[[phase]]\nname = "{name}"\nseconds = {seconds}\nrate = {rate}\n'
-    return text + (f"[[phase.event]]\n{event}\n" if event else "")
+    return text + "".join(f"[[phase.event]]\n{event}\n" for event in events)
 
 
 def age_ms(part: Report, quantile: str) -> float:
@@ -54,6 +62,46 @@ def taken_per_s(part: Report) -> float:
 
 
 @dataclass
+class Venue:
+    """A venue whose orders have begun to flow."""
+
+    program: str
+    folder: Path
+    nodes: int
+    began: float
+
+    def tapes(self, at_s: float, step: int = 1) -> dict[int, Report]:
+        """Waits until `at_s`, and asks every `step`th node about its tape. Dead nodes are left out."""
+        time.sleep(max(0, self.began + at_s - time.monotonic()))
+        tapes = {}
+        for node in range(0, self.nodes, step):
+            api = f"unix:{self.folder}/{node}/api.sock"
+            command = [self.program, "status", "--json", "--api", api]
+            answer = subprocess.run(command, capture_output=True, check=False).stdout
+            if answer:
+                tapes[node] = json.loads(answer)["tape"]
+        return tapes
+
+    def lag_ms(self, at_s: float) -> float:
+        """How far the tape is behind at that time, at the median of a few nodes."""
+        return float(
+            statistics.median(it["lag_ms"] for it in self.tapes(at_s, step=6).values())
+        )
+
+    def leader(self, at_s: float) -> int:
+        """The clerk that sent the most in the second before, since it sends every proposal to all the others."""
+        first, last = self.tapes(at_s - 1), self.tapes(at_s - 0.4)
+        return max(
+            last, key=lambda it: last[it]["bytes_sent"] - first[it]["bytes_sent"]
+        )
+
+
+class WrongVictim(Exception):
+    def __init__(self, leader: int) -> None:
+        self.leader = leader
+
+
+@dataclass
 class Lab:
     program: str
     nodes: int
@@ -61,111 +109,163 @@ class Lab:
     seed: int
     keep: Path | None
 
-    def play(self, name: str, phases: list[str], *options: str) -> Report:
+    def play(
+        self,
+        name: str,
+        phases: list[str],
+        *options: str,
+        lags_at_s: Sequence[float] = (),
+        check: Callable[[Venue], None] = lambda _: None,
+    ) -> Report:
+        """The lab's report, with the tape's lag at those times as `lags_ms`."""
         # Dozens of daemons on one disk would wait for each other's syncs, which no real venue does.
         with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
-            scenario, out = (
-                Path(scratch, "scenario.toml"),
-                (self.keep or Path(scratch)) / name,
-            )
+            scenario, folder = Path(scratch, "scenario.toml"), Path(scratch, "nodes")
+            out = (self.keep or Path(scratch)) / name
             scenario.write_text("".join([phase("idle", IDLE_S, 0), *phases]))
-            command = [
+            venue = (
+                f"--nodes {self.nodes} --daemon-cores {self.cores} --seed {self.seed}"
+            )
+            venue += " --estimator direct-ping --relaxed --settle 1 --flow even"
+            command: list[str | Path] = [
                 self.program,
                 "lab",
                 "run",
-                "--nodes",
-                str(self.nodes),
-                "--daemon-cores",
-                str(self.cores),
+                *venue.split(),
+                *options,
             ]
-            command += [
-                "--estimator",
-                "direct-ping",
-                "--settle",
-                "1",
-                "--scenario",
-                str(scenario),
-                "--out",
-                str(out),
-            ]
-            command += ["--seed", str(self.seed), "--dir", str(Path(scratch, "nodes"))]
-            command += options if "--flow" in options else [*options, "--flow", "even"]
+            command += ["--scenario", scenario, "--out", out, "--dir", folder]
             command += [] if "--colluders" in options else ["--colluders", "0"]
-            run = subprocess.run(command, capture_output=True, text=True, check=False)
+            said = ""
+            with subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            ) as lab:
+                try:
+                    for line in lab.stdout or ():
+                        said += line
+                        if "orders are flowing (0%)" in line:
+                            began = time.monotonic() + IDLE_S
+                            live = Venue(self.program, folder, self.nodes, began)
+                            check(live)
+                            lags_ms = [live.lag_ms(it) for it in lags_at_s]
+                except BaseException:
+                    lab.send_signal(signal.SIGINT)
+                    lab.communicate()
+                    raise
             if not (out / "report.json").exists():
-                sys.exit(f"the lab failed:\n{run.stdout}{run.stderr}")
+                sys.exit(f"the lab failed:\n{said}")
             report: Report = json.loads((out / "report.json").read_text())
-            del report["phases"][0]
-            return report
+            return report | {"phases": report["phases"][1:], "lags_ms": lags_ms}
 
     def capacity(self, start: float) -> float:
-        """The most orders a second that are taken while the median hand-over is under 50 ms and under 5% are refused.
-
-        An order then waits about as long at its publisher, so it is 100 ms past its signed instant.
-        """
+        """The most orders a second of which 99% are timely, while the tape keeps up."""
         rates = [round(start * STEP**step) for step in range(STEPS)]
-        parts = self.play("capacity", [phase(str(rate), 4, rate) for rate in rates])[
-            "phases"
-        ]
+        report = self.play(
+            "capacity",
+            [phase(str(rate), STEP_S, rate) for rate in rates],
+            lags_at_s=[STEP_S * (step + 1) - 0.3 for step in range(STEPS)],
+        )
+        steps = zip(rates, report["phases"], report["lags_ms"], strict=True)
         kept_up = [
-            it
-            for it in parts
-            if it["hand_over_us"]["p50"] < 50_000 and refused_percent(it) < 5
+            rate
+            for rate, part, lag_ms in steps
+            if part["timely_share"] >= 0.99 and lag_ms <= MOST_LAG_MS
         ]
         if not kept_up:
-            return self.capacity(start / STEP ** (STEPS - 1))
-        return (
-            self.capacity(rates[-1])
-            if parts[-1] in kept_up
-            else max(map(taken_per_s, kept_up))
-        )
+            if start < 1:
+                sys.exit("even an idle venue is too much for these cores")
+            return self.capacity(start / STEP**STEPS)
+        return self.capacity(rates[-2]) if rates[-1] in kept_up else max(kept_up)
 
 
-def recovery(lab: Lab, name: str, rate: float, trouble: str) -> Iterator[Figure]:
-    phases = [phase("start", 2, rate), phase("before", 12, rate), trouble]
-    report = lab.play(
-        name,
-        [
-            *phases,
-            phase("recovery", 5, rate),
-            phase("after", 4, rate),
-            phase("later", 8, rate),
-        ],
-    )
-    _, before, _, _, after, later = report["phases"]
+def recovery(
+    lab: Lab,
+    name: str,
+    rate: float,
+    *events: str,
+    trouble_s: float = TROUBLE_S,
+    load: float = 1,
+    meanwhile: tuple[str, ...] = (),
+    check: Callable[[Venue], None] = lambda _: None,
+) -> Iterator[Figure]:
+    """The trouble is the `events`, and `load` times the rate. The events of `meanwhile` begin with the flow."""
+    phases = [
+        phase("start", 2, rate, *meanwhile),
+        phase("before", BEFORE_S - 2, rate),
+        phase(name, trouble_s, load * rate, *events),
+        *(phase(f"second {it + 1}", 1, rate) for it in range(RECOVERY_S)),
+        phase("after", AFTER_S / 2, rate),
+        phase("later", AFTER_S / 2, rate),
+    ]
+    due_s = BEFORE_S + trouble_s + RECOVERY_S
+    times = [due_s, due_s + AFTER_S - 1]
+    report = lab.play(name, phases, "--rate", str(rate), lags_at_s=times, check=check)
+    _, before, *_, after, later = report["phases"]
     yield Figure("timely before, %", 100 * before["timely_share"])
-    for when, part in [("5-9 s", after), ("9-17 s", later)]:
-        yield Figure(
-            f"timely {when} after, % of that",
-            100 * part["timely_share"] / before["timely_share"],
-            least=95,
-        )
+    for when, part in [("5-9 s", after), ("9-13 s", later)]:
+        yield Figure(f"timely {when} after, %", 100 * part["timely_share"], least=99)
+    yield Figure("the tape's lag 5 s after, ms", report["lags_ms"][0])
+    yield Figure(
+        "the tape's lag 12 s after, ms", report["lags_ms"][1], most=MOST_LAG_MS
+    )
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
 def spike(lab: Lab, capacity: float) -> Iterator[Figure]:
-    return recovery(
-        lab, "spike", 0.75 * capacity, phase("spike", 4, 5 * 0.75 * capacity)
-    )
+    return recovery(lab, "spike", 0.75 * capacity, load=5)
 
 
 def pause(lab: Lab, capacity: float) -> Iterator[Figure]:
-    event = 'do = "pause"\nnodes = "all"\nfor_s = 4'
-    return recovery(
-        lab, "pause", 0.75 * capacity, phase("pause", 4, 0.75 * capacity, event)
-    )
+    event = f'do = "pause"\nnodes = "all"\nfor_s = {TROUBLE_S}'
+    return recovery(lab, "pause", 0.75 * capacity, event)
 
 
 def partition(lab: Lab, capacity: float) -> Iterator[Figure]:
-    event = 'do = "partition"\nnodes = "40%"\nfor_s = 4'
+    event = f'do = "partition"\nnodes = "40%"\nfor_s = {TROUBLE_S}'
+    return recovery(lab, "partition", 0.75 * capacity, event)
+
+
+def death(
+    lab: Lab, name: str, rate: float, nodes: str, **more: Any
+) -> Iterator[Figure]:
     return recovery(
-        lab, "partition", 0.75 * capacity, phase("partition", 4, 0.75 * capacity, event)
+        lab, name, rate, f'do = "kill"\nnodes = "{nodes}"', trouble_s=0.01, **more
     )
+
+
+def busiest(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """Node 0 sends a quarter of the flow until it dies."""
+    more = f'do = "burst"\nnodes = 0\nload = {1 / 3}\nfor_s = {BEFORE_S}'
+    return death(lab, "busiest", 0.75 * 0.75 * capacity, "0", meanwhile=(more,))
+
+
+def leader(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """A scenario names its victim ahead. If another clerk leads when the time comes, the run begins again with that one."""
+    victim = 3
+
+    def check(venue: Venue) -> None:
+        if (found := venue.leader(BEFORE_S)) != victim:
+            raise WrongVictim(found)
+
+    for _ in range(LEADER_TRIES):
+        try:
+            return iter(
+                list(death(lab, "leader", 0.75 * capacity, str(victim), check=check))
+            )
+        except WrongVictim as wrong:
+            victim = wrong.leader
+    return iter([Figure("runs that killed the leader", 0, least=1)])
+
+
+def quarter(lab: Lab, capacity: float) -> Iterator[Figure]:
+    return death(lab, "quarter", 0.75 * capacity, "25%")
 
 
 def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
     report = lab.play(
-        "twice", [phase("start", 3, 2 * capacity), phase("steady", 15, 2 * capacity)]
+        "twice",
+        [phase("start", 3, 2 * capacity), phase("steady", 15, 2 * capacity)],
+        lags_at_s=[17.5],
     )
     steady, taken = (
         report["phases"][1],
@@ -177,6 +277,9 @@ def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
     yield Figure("age at p50, ms", age_ms(steady, "p50"))
     yield Figure("age at p99, ms", age_ms(steady, "p99"), most=500)
     yield Figure("age at p99 with the first 3 s, ms", age_ms(report, "p99"))
+    yield Figure(
+        "the tape's lag at the end, ms", report["lags_ms"][0], most=MOST_LAG_MS
+    )
     yield Figure("refused, %", refused_percent(steady))
     yield Figure(
         "refused for another reason",
@@ -188,6 +291,26 @@ def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
         sum(taken) ** 2 / len(taken) / sum(it * it for it in taken),
         least=0.95,
     )
+    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
+
+
+def swamp(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """Ten times the capacity, from the venue's first order."""
+    phases = [phase("start", 5, 10 * capacity), phase("steady", 5, 10 * capacity)]
+    phases += [
+        phase("recovery", RECOVERY_S, 0.75 * capacity),
+        phase("after", AFTER_S / 2, 0.75 * capacity),
+    ]
+    report = lab.play("swamp", phases, lags_at_s=[10, 15])
+    start, steady, _, after = report["phases"]
+    yield Figure("age at p99 in the first 5 s, ms", age_ms(start, "p99"))
+    yield Figure("age at p99 in the next 5 s, ms", age_ms(steady, "p99"), most=500)
+    yield Figure(
+        "shown, % of the capacity", 100 * taken_per_s(steady) / capacity, least=90
+    )
+    yield Figure("the tape's lag at the end, ms", report["lags_ms"][0])
+    yield Figure("the tape's lag 5 s after, ms", report["lags_ms"][1])
+    yield Figure("timely 5-9 s after, %", 100 * after["timely_share"], least=99)
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
@@ -229,16 +352,28 @@ def stuff(lab: Lab, capacity: float) -> Iterator[Figure]:
 
 
 CASES: dict[str, Callable[[Lab, float], Iterator[Figure]]] = {
-    case.__name__: case for case in [twice, spike, pause, partition, slow, stuff]
+    case.__name__: case
+    for case in [
+        twice,
+        spike,
+        pause,
+        partition,
+        busiest,
+        leader,
+        quarter,
+        swamp,
+        slow,
+        stuff,
+    ]
 }
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a release build of evencast")
-    parser.add_argument("--nodes", type=int, default=50)
+    parser.add_argument("--nodes", type=int, default=28)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores", type=int, default=1, help="that the daemons share")
+    parser.add_argument("--cores", type=int, default=4, help="that the daemons share")
     parser.add_argument(
         "--capacity", type=float, help="in orders a second [default: search for it]"
     )
@@ -248,7 +383,7 @@ def main() -> int:
     options = parser.parse_args()
 
     lab = Lab(options.program, options.nodes, options.cores, options.seed, options.keep)
-    capacity = options.capacity or lab.capacity(8_000 * options.cores / options.nodes)
+    capacity = options.capacity or lab.capacity(1_750 * options.cores / options.nodes)
     print(f"capacity: {capacity:.0f} orders/s", flush=True)
     results: dict[str, Any] = {"capacity": capacity}
     misses = 0
