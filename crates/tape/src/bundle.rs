@@ -121,6 +121,13 @@ impl Bundle {
         bench.third().min(self.reports.len().div_ceil(2))
     }
 
+    /// Several reports speak of its slot, but too few for a row to count. Clerks that were away cover a backlog with one
+    /// empty report each, and so make a quorum before the others' reports have come.
+    pub fn is_nearly_vouched(&self, bench: &Bench) -> bool {
+        let speaking = self.reports.iter().filter(|it| matches!(it.rows, Rows::Named { .. })).count();
+        !self.rows.is_empty() && (bench.third() / 2 + 1..self.third(bench)).contains(&speaking)
+    }
+
     /// The rows that count, in rising order. The bundle must be sound.
     pub fn tally(&self, bench: &Bench) -> Vec<Counted> {
         let mut votes = vec![(0, 0); self.rows.len()];

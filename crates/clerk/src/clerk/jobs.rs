@@ -8,13 +8,17 @@ use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, slot};
 use evencast_types::{Instant, Now};
 
 use super::Clerk;
-use super::reports::ASK_EVERY;
-use crate::engine::{Job, Question, term_of};
+use super::reports::{ASK_EVERY, stride};
+use crate::engine::{Job, Question, place_in_term, term_of};
 use crate::message::Message;
 use crate::store::Disk;
 
 /// A leader waits so long for reports that are better than those it has.
 const CHOOSY: Duration = Duration::from_millis(200);
+/// A term's first proposal has at most so many blocks, and later ones gain a block in so many views. If a backlog made
+/// them larger, clerks that are short of time would time out on each, and the backlog would only grow.
+const FIRST_BLOCKS: u64 = 3;
+const VIEWS_PER_BLOCK: u64 = 5;
 
 pub struct Task {
     job: Job,
@@ -104,7 +108,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             return is_pressed.then(Vec::new);
         }
         let first = slot::of(tip.end);
-        let bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        let mut bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        if !is_pressed && first + slot::STUCK < slot::open(now.wall) {
+            bundles.truncate(bundles.iter().take_while(|it| !it.is_nearly_vouched(bench)).count());
+        }
         let next = bundles.last().map_or(first, |it| it.slot() + 1);
         let is_overdue = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age())
             || is_pressed && self.reports.own.from(next).next().is_some();
@@ -114,6 +121,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.links.send(id, Message::WantReports(next).encode(), now.mono);
             }
         }
+        let blocks = FIRST_BLOCKS + place_in_term(task.job.view) / VIEWS_PER_BLOCK;
+        bundles.truncate(blocks as usize * stride(&self.links));
         Some(bundles).filter(|it| !it.is_empty())
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_tape::slot::{self, Slot};
-use evencast_tape::{MOST_BLOCKS, Report, Series, Tray};
+use evencast_tape::{Report, Series, Tray};
 use evencast_types::{Instant, NodeId};
 
 use crate::link::Links;
@@ -14,7 +14,12 @@ use crate::message::Message;
 const ASKER_LISTENS: Duration = Duration::from_secs(2);
 /// No clerk is answered more often.
 pub const ASK_EVERY: Duration = Duration::from_millis(150);
-const PAGE: usize = 4 * MOST_BLOCKS;
+/// About what a new leader can have in flight. It asks for more as it needs them, so a backlog does not swamp it.
+const PAGE: usize = 24;
+/// A leader's work for each slot grows with the clerks, so half as many as this may send twice as much at once.
+const MANY_CLERKS: usize = 28;
+/// The link repeats what it loses, so until then a page that is asked for again is on its way, or waits to be read.
+const PAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PAGE_ROWS: usize = 1 << 16;
 
 #[derive(Default)]
@@ -22,6 +27,8 @@ struct Listener {
     /// It has been sent every report before this slot.
     next: Slot,
     asked: Option<Instant>,
+    /// When it was last sent several at once.
+    paged: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -52,8 +59,7 @@ impl Reports {
         for (&id, listener) in &mut self.listeners {
             let is_asking = listener.asked.is_some_and(|it| now < it + ASKER_LISTENS);
             if (is_asking || leaders.contains(&id)) && links.is_live(id, now) {
-                let page = self.own.from(taped).take(PAGE).skip_while(|it| it.sighting.slot < listener.next);
-                listener.next = send(page, id, links, now).unwrap_or(listener.next);
+                listener.send(self.own.from(taped), id, links, now);
             }
         }
     }
@@ -62,8 +68,10 @@ impl Reports {
         let listener = self.listeners.entry(to).or_default();
         if listener.asked.is_none_or(|it| now >= it + ASK_EVERY / 2) {
             listener.asked = Some(now);
-            listener.next =
-                listener.next.max(send(self.own.from(first).take(PAGE), to, links, now).unwrap_or(0));
+            if listener.paged.is_none_or(|it| now >= it + PAGE_AGAIN_AFTER) {
+                listener.next = listener.next.min(first);
+            }
+            listener.send(self.own.from(first), to, links, now);
         }
     }
 
@@ -75,20 +83,33 @@ impl Reports {
     }
 }
 
-/// Returns the slot after the last that it sent.
-fn send<'a>(
-    reports: impl Iterator<Item = &'a Report>,
-    to: NodeId,
-    links: &mut Links,
-    now: Instant,
-) -> Option<Slot> {
-    let (mut next, mut rows) = (None, 0);
-    for report in reports {
-        links.send(to, Message::Report(report.clone()).encode(), now);
-        (next, rows) = (Some(report.sighting.slot + 1), rows + report.sighting.rows());
-        if rows > PAGE_ROWS {
-            break;
+/// How many times its least size a page or a proposal may be.
+pub fn stride(links: &Links) -> usize {
+    (MANY_CLERKS / (links.peers().count() + 1)).max(1)
+}
+
+impl Listener {
+    /// Sends what it has not had of the first page of `reports`.
+    fn send<'a>(
+        &mut self,
+        reports: impl Iterator<Item = &'a Report>,
+        to: NodeId,
+        links: &mut Links,
+        now: Instant,
+    ) {
+        let (mut rows, mut sent) = (0, 0);
+        for report in reports.take(PAGE * stride(links)) {
+            if report.sighting.slot >= self.next {
+                links.send(to, Message::Report(report.clone()).encode(), now);
+                (self.next, sent) = (report.sighting.slot + 1, sent + 1);
+                rows += report.sighting.rows();
+            }
+            if rows > PAGE_ROWS {
+                break;
+            }
+        }
+        if sent > 1 {
+            self.paged = Some(now);
         }
     }
-    next
 }

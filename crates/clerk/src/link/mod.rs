@@ -29,6 +29,10 @@ const CONGESTED_BYTES: usize = 2 << 20;
 /// An acknowledgement waits so long for a note to ride on, or until so many notes need one.
 const ACK_DELAY: Duration = Duration::from_millis(30);
 const ACK_EVERY: usize = 24;
+/// A peer that leaves more notes than this unanswered is likely to be slow. It gets only a few of them again, and its
+/// answer to those shows which others are lost.
+const MOST_REPEATED: usize = 8;
+const PROBES: usize = 3;
 pub const SILENCE: Duration = Duration::from_millis(2500);
 /// Two numbers that are further apart are from different runs of the sender.
 const SAME_RUN: u32 = 1 << 20;
@@ -66,6 +70,8 @@ struct Peer {
     round_trip: Option<Duration>,
     /// How often the timer has run out since the last acknowledgement.
     timeouts: u32,
+    /// When it last ran out with too many notes in flight to send them all again.
+    probed: Instant,
     received: (u32, u64),
     unacknowledged: usize,
     ack_due: Option<Instant>,
@@ -258,12 +264,16 @@ impl Peer {
     fn timeout(&self) -> Option<Instant> {
         let oldest = self.in_flight.front()?;
         let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
-        Some(oldest.sent + usual * (1 << self.timeouts.min(3)))
+        Some(oldest.sent.max(self.probed) + usual * (1 << self.timeouts.min(3)))
     }
 
     fn expire(&mut self, now: Instant) {
         if self.timeout().is_none_or(|it| now < it) {
             return;
+        }
+        if self.in_flight.len() > MOST_REPEATED {
+            self.lost.extend(self.in_flight.drain(..PROBES).map(|it| it.pieces));
+            self.probed = now;
         }
         while self.timeout().is_some_and(|it| it <= now) {
             self.lost.extend(self.in_flight.pop_front().map(|it| it.pieces));

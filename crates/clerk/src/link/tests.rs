@@ -112,3 +112,15 @@ fn a_peer_that_finishes_no_message_takes_bounded_memory() {
         assert!(links.peers[&PEER].unfinished_bytes <= MOST_BYTES + PIECE_BYTES);
     }
 }
+
+#[test]
+fn a_peer_that_is_slow_to_answer_gets_few_notes_again() {
+    let mut pair = Pair::new();
+    pair.send(&vec![0; 100 * PIECE_BYTES].into());
+    let mut sent = 0;
+    for ms in 0..1000 {
+        let now = pair.now() + Duration::from_millis(ms);
+        pair.ends[0].flush(now, &mut |_, _| sent += 1);
+    }
+    assert!((100..120).contains(&sent), "{sent}");
+}

@@ -153,3 +153,13 @@ fn a_dawdling_leader_is_deposed_but_a_terms_first_proposal_always_passes() {
     assert_eq!((0..100).filter(|_| bears(2, 800)).count(), 6);
     assert!(bears(3, 86_400_000));
 }
+
+#[test]
+fn a_leader_that_inherits_a_backlog_is_borne_only_while_it_gains() {
+    let tape = Tape::new(1);
+    let proposal = tape.propose(tape.unanimous(&[], &[]), &Held::default()).unwrap();
+    let mut patience = Patience::default();
+    let borne = [5000, 5010, 6000, 6700, 7400]
+        .map(|ms| patience.bears(1, &proposal, at(ms), Duration::from_millis(500)));
+    assert_eq!(borne, [true, true, true, true, false]);
+}

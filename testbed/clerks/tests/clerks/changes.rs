@@ -198,6 +198,11 @@ fn a_clerk_that_is_cut_off_does_not_go_on_alone_when_its_signers_remove_the_othe
     venue.sign_roster();
     venue.run(300);
     (1..4).for_each(|at| venue.kill(at));
+    // It fetches only now and then, and a restart would give up any block that died with the three.
+    let made = (1..4).map(|at| &venue.hosts[at]).max_by_key(|it| it.ledger.blocks()).unwrap().tape.clone();
+    let stretches = made.len();
+    venue.hosts[4].tape = made;
+    venue.hosts[4].cut_tape(stretches);
     venue.run(30_000);
     venue.hosts[0].side = 0;
     assert_needs_restart(&mut venue, 0);
