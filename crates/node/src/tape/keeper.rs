@@ -29,6 +29,8 @@ const OPEN_AGAIN: Duration = Duration::from_secs(5);
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
 /// Most of the clerks that a roster names may not run yet.
 const TIME_PATIENCE: Duration = Duration::from_secs(5);
+/// A tape is this far behind only if something worse has happened than the death of a leader or two.
+const STARVED_AFTER: Duration = Duration::from_millis(2500);
 const CLAIM_EVERY: Duration = Duration::from_secs(4);
 /// A reach that has moved by this much is claimed at once.
 const NEW_REACH: Duration = Duration::from_millis(1);
@@ -268,6 +270,8 @@ impl Keeper {
             self.keep_terms(now);
             self.keep_clerk(now);
             self.publish_status(now);
+            let is_starved = self.setup.reader.lag(now) > STARVED_AFTER && self.clerking.hears_quorum();
+            self.desk.is_starved.store(is_starved, Ordering::Relaxed);
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));

@@ -1,4 +1,5 @@
 //! A publisher's assessors are the peers whose word on overload it heeds. They say nothing while they keep up.
+//! A clerk of a starved tape gives its word to every publisher.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -49,8 +50,10 @@ impl Assessor {
 
     pub fn handle_advance(&mut self, context: &Context, publisher: NodeId) {
         let is_drawn = || assessors_of(&context.roster, publisher).contains(&context.me);
-        if (!context.rationer.pressure().is_zero() || self.limited.contains(&publisher))
-            && *self.duties.entry(publisher).or_insert_with(is_drawn)
+        if self.limited.contains(&publisher)
+            || !context.rationer.pressure().is_zero()
+                && (context.rationer.is_tape_starved
+                    || *self.duties.entry(publisher).or_insert_with(is_drawn))
         {
             self.owed.insert(publisher);
         }

@@ -14,6 +14,10 @@ use crate::wire::Field;
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
 /// times as long as most, so a longer one would leave orders stale. See journal/capacity.md.
 const TARGET_WAIT: Duration = Duration::from_millis(15);
+/// A clerk yields to the core thread, so it starves while batches hardly wait. Their wait then counts so many times, up to
+/// the second. A host with a core to spare stays under the target even so, and rations nobody for a bad leader's sake.
+const STARVED_WEIGHT: u32 = 30;
+const MOST_WEIGHTED: Duration = Duration::from_millis(60);
 /// The flow is cut by this part for each doubling of the wait past that, and by the second part more with each
 /// doubling, down to a quarter. A shorter wait lets it rise.
 const CUT_PER_DOUBLING: f32 = 0.1;
@@ -74,6 +78,8 @@ pub(crate) struct Rationer {
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
     last: (Duration, Instant),
+    /// The tape is far behind, though this node's clerk hears a quorum.
+    pub is_tape_starved: bool,
     /// A running mean of those waits.
     usual_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
@@ -103,8 +109,12 @@ impl Rationer {
     pub fn judge(&mut self, now: Instant) {
         let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
         for (publisher, arrived) in self.unjudged.drain(..) {
-            self.flows[publisher.index()].wait_us = micros(now - arrived) as u32;
-            sum += now - arrived;
+            let mut wait = now - arrived;
+            if self.is_tape_starved {
+                wait = wait.max((wait * STARVED_WEIGHT).min(MOST_WEIGHTED));
+            }
+            self.flows[publisher.index()].wait_us = micros(wait) as u32;
+            sum += wait;
         }
         if let Some(wait) = sum.checked_div(count) {
             self.handle_wait(now, wait);
@@ -234,6 +244,16 @@ mod tests {
             play(&mut rationer, ms..ms + 1, 75);
         }
         assert!((1100..1500).contains(&(rationer.ration(NodeId(2)).0 / BATCH_US)));
+    }
+
+    #[test]
+    fn a_starved_tape_begins_a_ration_only_on_a_host_where_batches_wait() {
+        let is_rationed = |is_tape_starved, wait_ms| {
+            let mut rationer = Rationer { is_tape_starved, ..Rationer::default() };
+            play(&mut rationer, 5000..6000, wait_ms);
+            rationer.ration(NodeId(2)) != Ration::UNLIMITED
+        };
+        assert!(is_rationed(true, 2) && !is_rationed(true, 0) && !is_rationed(false, 2));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use crate::context::Guest;
 use crate::crypto::{Hash, Suite};
 use crate::post::PostNumber;
 use crate::post::siblings::is_hail;
+use crate::publish::throttle::Panels;
 use crate::repair::anti_entropy::answer_ping;
 use crate::repair::{Grounds, Way};
 use crate::session::HELLO_STAMP;
@@ -177,10 +178,17 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
             Frame::Fork { fork } => self.handle_fork(now, from, &fork),
-            Frame::Ration { ration } if self.assessors.binary_search(&from).is_ok() => {
+            Frame::Ration { ration }
+                if self.assessors.binary_search(&from).is_ok() || self.is_clerk(from) =>
+            {
                 #[cfg(feature = "testbed")]
                 let ration = self.ration_heeded(ration);
-                self.publisher.throttle.handle_ration(now, from, ration, self.assessors.len());
+                let seats = Panels {
+                    assessors: self.assessors.binary_search(&from).is_ok(),
+                    clerks: self.is_clerk(from),
+                };
+                let sizes = Panels { assessors: self.assessors.len(), clerks: self.clerks().len() };
+                self.publisher.throttle.handle_ration(now, (from, seats), ration, sizes);
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
             Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),

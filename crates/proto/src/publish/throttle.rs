@@ -1,8 +1,7 @@
 //! Holds this node's own batches to the ration that its assessors give it.
 //!
-//! It takes more than a third of them to set a ration. So neither colluders nor a slow minority can make
-//! this node refuse an order, and whenever confirmations are slow for overload, there are enough who say so.
-//! This node is a member too, so while confirmations keep up, it takes more than a third of them and it together.
+//! It takes more than a third of them and this node together to set a ration, so neither colluders nor a slow third can
+//! make this node refuse an order. While confirmations are late, more than a third of the clerks can set one too.
 
 use std::time::Duration;
 
@@ -38,11 +37,25 @@ const LEAST_OWN_PART: f32 = 0.3;
 /// With no ration, what was sent fades in this time. So a busy node meets its first ration with no burst to spend.
 const FADES_IN: Duration = Duration::from_millis(125);
 
+/// Something about each of the two groups that can set a ration.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Panels<T> {
+    pub assessors: T,
+    pub clerks: T,
+}
+
+struct Limit {
+    ration: Ration,
+    from: NodeId,
+    seats: Panels<bool>,
+    until: Instant,
+}
+
 #[derive(Default)]
 pub(crate) struct Throttle {
-    /// The assessors whose last word was a limit, and until when it holds.
-    limits: Vec<(Ration, NodeId, Instant)>,
-    assessors: usize,
+    /// Of the peers whose last word was a limit.
+    limits: Vec<Limit>,
+    sizes: Panels<usize>,
     /// The end of the orders that had been taken at some time, and that time, until they are confirmed.
     awaited: (Sequence, Instant),
     /// Until then, confirmations count as falling behind.
@@ -61,12 +74,19 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    /// `from` is one of so many `assessors`.
-    pub fn handle_ration(&mut self, now: Instant, from: NodeId, ration: Ration, assessors: usize) {
+    /// `from` has those `seats`, on panels of those `sizes`.
+    pub fn handle_ration(
+        &mut self,
+        now: Instant,
+        (from, seats): (NodeId, Panels<bool>),
+        ration: Ration,
+        sizes: Panels<usize>,
+    ) {
         if ration != Ration::UNLIMITED || !self.limits.is_empty() {
-            self.limits.retain(|&(_, id, until)| id != from && now < until);
-            self.limits.extend((ration != Ration::UNLIMITED).then_some((ration, from, now + RATION_LIFE)));
-            (self.assessors, self.review_at) = (assessors, Instant::ZERO);
+            self.limits.retain(|it| it.from != from && now < it.until);
+            let limit = Limit { ration, from, seats, until: now + RATION_LIFE };
+            self.limits.extend((ration != Ration::UNLIMITED).then_some(limit));
+            (self.sizes, self.review_at) = (sizes, Instant::ZERO);
         }
     }
 
@@ -115,11 +135,12 @@ impl Throttle {
         };
         self.debt = (debt, now.max(self.debt.1));
         if now >= self.review_at {
-            self.limits.retain(|&(.., until)| now < until);
-            self.limits.sort_unstable();
-            let needed = (self.assessors + usize::from(now >= self.late_until)) / 3 + 1;
-            self.set = self.limits.get(..needed).and_then(mean_of_slowest);
-            self.review_at = self.limits.iter().map(|&(.., until)| until).min().unwrap_or(Instant::NEVER);
+            self.limits.retain(|it| now < it.until);
+            self.limits.sort_unstable_by_key(|it| it.ration);
+            let by_assessors = self.set_by(self.sizes.assessors + 1, |it| it.assessors);
+            let by_clerks = self.set_by(self.sizes.clerks, |it| it.clerks && now < self.late_until);
+            self.set = by_assessors.into_iter().chain(by_clerks).reduce(f32::min);
+            self.review_at = self.limits.iter().map(|it| it.until).min().unwrap_or(Instant::NEVER);
         }
         self.ration = match (self.ration, self.set) {
             (Some(before), Some(set)) => Some(follow(before, set, passed)),
@@ -129,6 +150,13 @@ impl Throttle {
             }
             (_, set) => set,
         };
+    }
+
+    /// The ration of the slowest third of a panel of `size`, if they all give one.
+    fn set_by(&self, size: usize, is_seated: impl Fn(Panels<bool>) -> bool) -> Option<f32> {
+        let rations: Vec<_> =
+            self.limits.iter().filter(|it| is_seated(it.seats)).map(|it| it.ration).collect();
+        rations.get(..size / 3 + 1).and_then(mean_of_slowest)
     }
 }
 
@@ -141,9 +169,9 @@ fn follow(before: f32, set: f32, passed: Duration) -> f32 {
 
 /// At a ration that a third of the venue can just take, the rest of that `third` would fall behind without end. So
 /// they all count, once there is a ration anyway. The 15% that may lie can take under a quarter off it by that.
-fn mean_of_slowest(third: &[(Ration, NodeId, Instant)]) -> Option<f32> {
-    let least = (third.last()?.0.0 as f32 * LEAST_PART).max(1.0);
-    Some(third.iter().map(|(Ration(it), ..)| least.max(*it as f32)).sum::<f32>() / third.len() as f32)
+fn mean_of_slowest(third: &[Ration]) -> Option<f32> {
+    let least = (third.last()?.0 as f32 * LEAST_PART).max(1.0);
+    Some(third.iter().map(|Ration(it)| least.max(*it as f32)).sum::<f32>() / third.len() as f32)
 }
 
 #[cfg(test)]
@@ -159,7 +187,11 @@ mod tests {
         let mut throttle = Throttle::default();
         for id in 0..crying + limiting {
             let batches = if id < crying { 0 } else { 100 };
-            throttle.handle_ration(Instant::ZERO, NodeId(id), Ration(batches * BATCH.as_micros() as u32), 48);
+            let (from, sizes) = (
+                (NodeId(id), Panels { assessors: true, clerks: false }),
+                Panels { assessors: 48, clerks: 31 },
+            );
+            throttle.handle_ration(Instant::ZERO, from, Ration(batches * BATCH.as_micros() as u32), sizes);
         }
         throttle
     }
@@ -179,21 +211,29 @@ mod tests {
         assert_eq!([taken(16, 0), taken(17, 0), taken(48, 0), taken(48, 2000)], [1000, 106, 106, 1000]);
     }
 
+    /// Whether so many `slow` clerks hold this node back.
+    fn is_held_back(slow: u16, assessors: bool, sizes: Panels<usize>, confirmed_after_ms: u64) -> bool {
+        let (mut throttle, seats) = (Throttle::default(), Panels { assessors, clerks: true });
+        (0..8).any(|second| {
+            let (now, ms) = (Instant::ZERO + Duration::from_secs(second), 1000 * second);
+            throttle.handle_progress(now, Sequence(ms), Sequence(ms) - confirmed_after_ms);
+            for id in 0..slow {
+                throttle.handle_ration(now, (NodeId(id), seats), Ration(BATCH.as_micros() as u32), sizes);
+            }
+            taken(&mut throttle, ms..ms + 1000) < 1000
+        })
+    }
+
     #[test]
-    fn two_slow_members_of_six_set_a_ration_only_while_confirmations_fall_behind() {
-        for (confirmed_after_ms, is_rationed) in [(900, false), (4000, true)] {
-            let mut throttle = Throttle::default();
-            let taken_in = |second: u64| {
-                let now = Instant::from_nanos(second * 1_000_000_000);
-                let ms = 1000 * second;
-                throttle.handle_progress(now, Sequence(ms), Sequence(ms) - confirmed_after_ms);
-                (0..2).for_each(|id| {
-                    throttle.handle_ration(now, NodeId(id), Ration(BATCH.as_micros() as u32), 5)
-                });
-                taken(&mut throttle, ms..ms + 1000)
-            };
-            assert_eq!((0..8).map(taken_in).any(|it| it < 1000), is_rationed);
-        }
+    fn two_slow_members_of_six_set_no_ration_however_late_confirmations_are() {
+        let sizes = Panels { assessors: 5, clerks: 6 };
+        assert!(!is_held_back(2, true, sizes, 4000) && is_held_back(3, true, sizes, 900));
+    }
+
+    #[test]
+    fn over_a_third_of_the_clerks_set_a_ration_only_while_confirmations_are_late() {
+        let is_held_back = |slow, ms| is_held_back(slow, false, Panels { assessors: 128, clerks: 31 }, ms);
+        assert!(is_held_back(11, 4000) && !is_held_back(11, 900) && !is_held_back(10, 4000));
     }
 
     #[test]
