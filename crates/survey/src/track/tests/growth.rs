@@ -101,8 +101,19 @@ fn a_credit_is_right_soon_after_bursts_that_have_passed_for_branches() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 25.3")]
 fn no_peer_is_early_soon_after_bursts() {
-    let credits = credits_after_bursts(Some(GATEWAY), 1311, true).map(Option::unwrap);
-    assert_eq!(credits, [60; 3], "open bug 25.3");
+    // The first leaves its anchor to be sounded, and the second gives it only the even turns.
+    for (blind, seed) in [(GATEWAY, 1311), (BROADCAST, 979)] {
+        assert_eq!(credits_after_bursts(Some(blind), seed, true), [Some(60); 3], "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 25.3")]
+fn no_peer_is_early_while_bursts_last() {
+    let mut bench = Bench::new(Some(GATEWAY), false, 1311);
+    bench.run(20);
+    bench.restart();
+    bench.bursts_until = bench.now + Duration::from_secs(6);
+    bench.watch(6, |bench| assert!(bench.credit_ms() <= Some(60), "open bug 25.3"));
 }
