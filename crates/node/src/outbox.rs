@@ -11,6 +11,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
+use evencast_proto::wire::Frame;
 use evencast_proto::{Core, MAX_DATAGRAM_BYTES, Production};
 use evencast_store::Log;
 use evencast_sys::host::{SendReport, UdpSocket};
@@ -20,6 +21,8 @@ use crate::status::SocketCounters;
 
 /// So few are sent in the time that it takes to wake the courier.
 const MOST_INLINE: usize = 6;
+/// A notice has 2 ms to spare, and the courier may wait longer for a core. See journal/tape-targets.md.
+const MOST_INLINE_WITH_NOTICE: usize = 70;
 /// The most that are sealed between two looks at the socket.
 const MOST_IN_PARCEL: usize = 128;
 /// With more than this waiting, the core thread waits for the courier.
@@ -35,6 +38,7 @@ pub enum Untimed {
 struct Parcel {
     bytes: Vec<u8>,
     labels: Vec<(SocketAddrV4, usize)>,
+    has_notice: bool,
 }
 
 impl Parcel {
@@ -119,6 +123,8 @@ impl Outbox {
                 match datagram {
                     Untimed::Ready { to, bytes } => parcel.add(to, &bytes),
                     Untimed::Unsealed { to, frames } => {
+                        parcel.has_notice = parcel.has_notice
+                            || matches!(Frame::decode(&mut &frames[..]), Some(Frame::Notice { .. }));
                         if let Some((to, length)) = core.seal(to, &frames, &mut buffer) {
                             parcel.add(to, &buffer[..length]);
                         }
@@ -138,7 +144,8 @@ impl Outbox {
             self.owed.clear();
         }
         let is_owed = |(to, _): &(SocketAddrV4, usize)| self.owed.get(to).is_some_and(|&given| given > done);
-        let is_inline = parcel.labels.len() <= MOST_INLINE && !parcel.labels.iter().any(is_owed);
+        let most = if parcel.has_notice { MOST_INLINE_WITH_NOTICE } else { MOST_INLINE };
+        let is_inline = parcel.labels.len() <= most && !parcel.labels.iter().any(is_owed);
         if !is_inline && self.courier.is_none() {
             self.courier = Courier::start(socket, Arc::clone(&self.progress)).ok();
         }
