@@ -51,6 +51,17 @@ The reader hashes every batch again after its checksum has passed, which is the 
 
 A new archive copied and checked the first tape at 1.4 million orders a second.
 
+## By columns
+
+A block's frame now has a column for each field. Python's `Tape.columns()` gives those as they are, and a WebSocket client can ask for the same in JSON. These are four replays each of 300,000 orders, by an optimised debug build on a busy machine.
+
+| Client | An object for each order | By columns |
+|---|---|---|
+| Python | 0.69 to 0.86 million a second | 0.94 to 1.19 |
+| WebSocket, from Python | 0.34 to 0.44 | 0.83 to 0.93 |
+
+Orders that unpack their fields only when asked halved the decoding in a trial, from 0.47 to 0.23 us. We dropped that, since an engine that reads the fields would pay it back.
+
 ## Limits
 
 - Damage is found only when a reader meets it. Reading the tape from its first block checks every file.

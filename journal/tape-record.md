@@ -93,6 +93,7 @@ These were release builds on eight cores, where the earlier ones were debug buil
 | | 49203 | **1,800** | 503 | 353,305 | Proof, once: [67.1](bugs/67.1-joiner-gives-up-the-blocks-before-the-latest-checkpoint.md) |
 
 The last set had 1,642 faults, and each of its 1,113,073 confirmed orders was on the tape once.
+With the mend of 67.1, at baa5d556, its author ran seed 49203 for 420 s. That held, with 77 faults and 79,572 confirmed orders.
 
 A record of rival writers, `writers=1 seed=55002 nodes=4 rate=50 clients=few seconds=600`, held Expiry, Turns and Fence at 70690aff. It had 200 faults, 33 writers and 50,045 confirmed orders. Its judge saw four breaches that we planted.
 
@@ -134,5 +135,5 @@ We also blamed the judge for one `too_old` after a full disk, which was 55.5. An
 
 ## Not tried
 
-Hostile clerks on real sockets, auctions, an upgrade, and the targets for latency. No run stopped the tape for longer than the logs retain and then let it go on, so [38.3](bugs/38.3-orders-retire-before-they-are-taped.md) was not met.
+Hostile clerks, which only `tests/operate/tape.rs` runs on real sockets, auctions, an upgrade, and the targets for latency. No run stopped the tape for longer than the logs retain and then let it go on, so [38.3](bugs/38.3-orders-retire-before-they-are-taped.md) was not met.
 GoesOn asks only for new blocks, so it passes a tape that is far behind.

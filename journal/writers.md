@@ -43,6 +43,19 @@ At 4118ab5f, 24 more trials in one city gave the standby a place in 1.14 to 1.31
 
 Four writers also ran for 370 s on five nodes, through 100 kills, pauses and lost disks, with bursts over the rate limit. Each of 341,779 confirmed orders stood once and in turn, and none that ended as expired, fenced or not sent stood. The tape voided 19,894 repeats.
 
+## A faster standby
+
+Two things kept a standby waiting worldwide. A dead node's last orders [prolonged the lease](bugs/67.2-late-orders-prolong-a-dead-writers-lease.md) by 0.6 s. And its next opening came up to 0.2 s after the lapse, so it now opens eight times as often once the holder is overdue.
+These are seven real nodes on a busy machine, with two trials of each fault. Only the second change can act when just the maker dies.
+
+| The standby has a place after | Before | With both |
+|---|---|---|
+| The maker dies | 1.89, 1.90 s | 1.84, 1.86 s |
+| Its host dies | 1.90, 2.55 s | 1.91, 1.93 s |
+| Its host hangs | 2.52, 2.61 s | 1.82, 1.96 s |
+
+That order is final about 0.55 s later. What is left is the lease, two holds and the round in which the standby learns its number.
+
 ## Wrong guesses
 
 1. **That a writer could drop its node and then dial the next.** When the tape stalled because the spare node hung, the writer left its good node for 0.4 s. It now keeps a connection until the next answers. The table is from before that change.

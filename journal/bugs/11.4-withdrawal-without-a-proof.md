@@ -25,3 +25,7 @@ Each receipt takes 164 bytes of the checkpoint, so 4,000 members can add 5 MB. T
 Nor has one whose peers all met that opening only as a gap, or under an earlier release.
 
 `the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_opening_has_gone` in `crates/proto/tests/venue/jumps.rs` shows it.
+
+## No fix is left to try
+
+The withdrawal itself is right, since the tape's certified cut names the jump. Only the publisher's own signature is missing, and any bounded store of those has an edge. `it_has_it_after_eight_starts_of_the_publisher` bounds it, and the test after that is expected to fail.

@@ -75,3 +75,7 @@ A model went through the options once more, and built none.
 | A note for each old gap, made by reading the whole log at the upgrade | It helps only with damage that comes later, and only until retention has passed that gap |
 
 With the hash on no disk and the key ended, one peer's batch cannot be told from a forgery. The guarantees state that as a condition of Retention.
+
+## No fix is left to try
+
+It takes a gap with no note, damage to the one batch before it, an ended key, and under a third of the peers holding that batch. The subscriber is told `gap`, and the order stays at that peer. `the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it` in `crates/store/src/tests/gaps.rs` bounds it.

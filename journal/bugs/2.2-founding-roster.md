@@ -41,3 +41,7 @@ None was built. An endless wait was tried, in which a signed node with an empty 
 
 **Tests.** `crates/proto/tests/venue/old_rosters.rs`. `a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_orders` had waited for such a member to take orders,
 which was this bug. It now asserts that the member refuses them.
+
+## No fix is left to try
+
+The first block now needs every founding clerk, so one founder with its disk prevents it. With none, the two runs above are still the same bytes. `founders_that_all_have_new_disks_wait_while_later_members_call_them` in `crates/proto/tests/venue/old_rosters.rs` bounds it.

@@ -74,3 +74,7 @@ The `gap` for positions of another venue rested on times, and moved true positio
 ## Since the tape decides
 
 An opening is shown only [once it is final](../one-answer.md), so no position lies in a lost epoch, and the four seeds get no gap. Unmarked repeats are left, and the test is still expected to fail for them.
+
+## No fix is left to try
+
+Whether an order is a repeat depends on what that subscriber saw, and a bare position does not say. The subscriber was told `abandoned`, so one that undoes such orders is right. `saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence` in `testbed/checker/tests/seeds.rs` bounds it.

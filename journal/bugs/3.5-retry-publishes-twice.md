@@ -54,3 +54,7 @@ A search that took over 100 s used to give no result, since the core might have 
 
 `a_busy_node_knows_an_id_until_its_last_retry_has_timed_out` in crates/proto, `a_retry_that_the_node_may_have_forgotten_only_asks` in both libraries,
 and `the_node_keeps_the_terms_of_each_order` and old_orders.rs in crates/api/tests/server. The last test there shows the open part.
+
+## No fix is left to try
+
+The tape is kept for a quarter as long as the log, so it knows no id that the log has lost. Only a retry that comes long after the documented 90 s, under an id of the trader's own, can meet this. The first test of `crates/api/tests/server/old_orders.rs` bounds it.

@@ -34,3 +34,7 @@ In `crates/proto/tests/venue/old_rosters.rs`, `a_new_disk_whose_file_lists_it_al
 ## Since rosters are always signed
 
 Now that [every change is a signed roster](../signed-history.md), a node refuses any file that differs from the venue it has run, and `members` and its rules are gone. `a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_laid_out` in `crates/config/tests/in_force.rs` shows it. What could not be fixed for an empty disk still cannot.
+
+## No fix is left to try
+
+A certificate means nothing without a roster, and this node's roster makes it the only clerk. So the tape cannot tell it from a new venue of one either. `a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it` and `a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members`, in `crates/proto/tests/venue/old_rosters.rs`, bound it.

@@ -15,3 +15,7 @@ members go and their own hosts come, and with no member left to vouch for either
 
 **Tests.** `the_largest_proposal_has_room_for_its_signatures` and `a_new_signer_must_prove_that_it_holds_its_key` in the roster crate, and its letters.rs.
 The last test there shows what is left.
+
+## No fix is left to try
+
+The tape names each roster, but its certificates are checked against the clerks that this node knows, and those are the members who have gone. It costs time and no order. `a_node_that_was_away_while_every_peer_changed_its_key_and_moved_catches_up` in `crates/roster/tests/rosters/letters.rs` bounds it, and the test of replaced signers there shows what a looser rule would allow.

@@ -34,3 +34,7 @@ Probes also still cannot prove a fact, as [the admission's limits](../../crates/
 
 Now that [every change is a signed roster](../signed-history.md), no edit replaces a member's key. It takes a signed roster, which every node logs and every subscriber is told of. The expected failure became a case of `a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_laid_out`. A venue that has not yet named signers takes them from whoever writes the node's file, and docs/rosters.md states that limit.
 That signer can then replace a key, so [it stays a known issue](../tests-second-reading.md), and `whoever_writes_the_file_of_a_venue_with_no_signers_cannot_make_itself_the_signer` is expected to fail.
+
+## No fix is left to try
+
+The one rule left is that the members' own keys must countersign the first signers. But a node on a new disk has only the file to tell it who the members are, so the file's writer would still own it. The rule would also refuse the foundings that release 0.3.0 documents. `a_venue_that_has_run_names_signers_only_with_the_members_that_ran` in `crates/config/tests/in_force.rs` bounds it.

@@ -1,6 +1,6 @@
 # 68.2: A prompt replay is cut off as `slow_reader`
 
-[The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b, on seed 68001. Its grade is Promise, and it is open.
+[The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b, on seed 68001. Its grade is Promise, and it is fixed.
 
 **The promise.** A node disconnects a subscriber that stays behind for 5 s.
 
@@ -9,3 +9,7 @@
 **The cause** is not proven. `Subscription::feed` in `crates/api` gives that reason both when a segment is retired under a replay, and when a batch that the replay looks ahead to cannot be read.
 
 The libraries resume from their cursors, and miss nothing.
+
+**Fix.** The replay had read about one segment, and the node had fetched those orders 95 s before, so retention had just become free to take them. A replay that retention overtakes now gets a `gap`, and goes on. A look ahead that fails just after it has succeeded still closes the connection.
+
+**Test.** `a_replay_that_retention_overtakes_is_told_of_the_gap_and_goes_on` in `crates/api/tests/server/subscribing.rs`.

@@ -44,3 +44,7 @@ A simulated campaign with withholding met a relative of this in one seed of 22. 
 None of 66 seeds with ten members broke a promise.
 
 **Since [the tape decides](../one-answer.md).** The stray no longer matters, and a node that is no clerk starts. A clerk still waits, for another reason: its revoked seat and the clerk that is down are two faults, and six clerks or fewer bear only one. `a_clerks_new_key_starts_though_another_of_five_clerks_is_down` is expected to fail.
+
+## No fix is left to try
+
+The three clerks that run would have to be a quorum. Two sets of three among five seats can share just one, and a certificate cannot show that its signers had heard of the revocation. So one false clerk could then split the tape. It costs time and no order. `it_starts_once_that_clerk_is_back_and_keeps_its_orders` bounds it.

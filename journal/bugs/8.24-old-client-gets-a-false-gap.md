@@ -38,3 +38,7 @@ the node errs towards telling. I tried keeping every position out of lost epochs
 ## Since the tape decides
 
 No epoch is lost [once it has been shown](../one-answer.md). Only positions from before the upgrade can lie in one, and the test is still expected to fail for those.
+
+## No fix is left to try
+
+The only other answer to those positions is silence, which would hide orders from a subscriber that really lacks them. No new position can lie there. `a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap` bounds it.

@@ -32,3 +32,7 @@ stale flag, so it was dropped. Taking a stale line back out of the pipe would re
 ## Since then
 
 The script is gone, and the bug [is still open](../clients-second-reading.md#three-bugs-that-were-called-limits). In clients/python/tests/test_subscribe.py, `test_only_the_first_order_that_waits_in_the_pipe_stays_on_time` bounds it, and the test after that is expected to fail.
+
+## No fix is left to try
+
+The flag is true when the line is written, and a pipe's writer cannot change it afterwards. To call every piped order `late` would be wrong for every prompt reader. A line has `instant_ns`, by which its reader can judge. The test above bounds it.
