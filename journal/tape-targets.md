@@ -2,6 +2,28 @@
 
 Times are from an order's instant until a member has its block, as p50 / p99. Each figure is the worst of its runs.
 
+## Every target
+
+| Target | Goal | Measured | Commit | Met |
+|---|---|---|---|---|
+| Simulated, 31 clerks | 550 / 800 ms | 513 / 667 ms | 12f818e7 | Yes |
+| With 15% silent | 650 / 1,100 ms | 542 / 772 ms, on one seed | a831ada4 | Yes |
+| With 15% hostile | 650 / 3,000 ms | 502 / 1,762 ms | 12f818e7 | Yes |
+| Real, 7 clerks worldwide | 550 / 800 ms | 472 / 594 ms | c19304e7 | Yes |
+| Real, 4 in one city | 90 / 150 ms | 66 / 95 ms | c19304e7 | Yes |
+| The leader dies, simulated | 2.5 s | 1.6 s, on one seed | a831ada4 | Yes |
+| A lost quorum returns, simulated | 6 s | 5.0 and 6.1 s on the two worst seeds known, and at most 2.7 s on four others in earlier builds | a831ada4 | Not on seed 4811 |
+| A member's cost, real | 100 KB/s, 0.05 cores | 34 KB/s, 0.035 cores | 2669f738 | Yes |
+| A clerk's cost, real | 2 cores | 0.2 cores | 2669f738 | Yes |
+| Honest orders marked late | Under 0.1% | At most 0.03% with 4 or 7 real clerks, and 0.47 to 0.84% with 31 on one machine | c19304e7, 7dda371f | [Not with 31](#three-ways-to-get-notices-out-sooner) |
+| Tapes that differ | None | None, in 1,642 faults | f137c29c | Yes |
+| Backdaters that win, simulated | None | None of 297,930 | 12f818e7 | Yes |
+| A skipped hold with auctions of 300 ms, simulated | No gain | It ties in answering an order, where it won by 152 ms | 85ffe561 | Yes |
+| A standby trades | 2 s | Worldwide its order has a place in 1.82 to 1.96 s, and is final in 2.3 to 2.6 s | 2669f738 | [By its place](writers.md#a-faster-standby) |
+| Replay, in millions of orders a second | 1 | Rust 1.27 and the command 1.23. By columns on a busy machine, Python 0.94 to 1.19 and the WebSocket 0.83 to 0.93 | 59cf40ad, 2669f738 | [Not by the WebSocket](archive.md#by-columns), and not always by Python |
+
+[Fetching batches ahead](bugs/67.3-withholders-slow-the-tape.md) changed neither slow return of a quorum, so those do not wait for missing batches. A clerk's cost is that of one that follows, and leaves out its notes' share of the core thread.
+
 ## Simulated
 
 These are `evencast sim tape --scenario NAME` at 12f818e7, with 31 real clerks among 4,000 modelled members at 20,000 orders/s. The seeds are 5501 to 5503, for 21 s. `hostile` ran on the first two, for 160 s.
@@ -65,3 +87,22 @@ Three runs each of `bench/tape.py`, in a release build of c19304e7, on twelve co
 | 4 in one city | 20,000 | 66, 66, 65 | 95, 93, 92 | None |
 
 On twelve other cores, `bench/failover.py --nodes 7` gave a standby its place 1.78 to 1.95 s after the maker died, and 2.39 to 2.66 s after its host died or hung.
+
+## Three ways to get notices out sooner
+
+These are three runs each of `bench/tape.py --nodes 32 --loopback --rate 20000 --seconds 6`, taken in turn on a quiet machine of 32 cores, with logs in memory. Commit 7dda371f has the switches. Each change was tried by itself.
+
+| Change | Marked late | Time to final | Its cost |
+|---|---|---|---|
+| None | 2.3, 1.5, 2.5% | 77 / 106 ms | |
+| The core thread sends up to 70 datagrams itself | 0.47, 0.84, 0.74% | 77 / 104 ms | 0.12 of a core on a busy publisher's core thread |
+| Two cores for each publisher's daemon alone | 3.7, 7.7, 3.4% | 83 / 114 ms | |
+| A slack of 5 ms, in place of 2 | 0, 0.20, 0.07% | 79 / 108 ms | 3 ms of added delay |
+
+We kept the second, but only for datagrams that leave with a notice, so that a relay's shards still go by the courier. That narrower form was not measured. Only more slack comes near the goal, and the added delay has no room for it.
+
+**A wrong guess.** We expected cores of its own to cure a publisher. Two are probably too few, since its sending threads spin.
+
+## Files as people save them
+
+We wrote an archive's config, a token's file and a node's config with a token again in 64 forms, such as with other line ends, a byte order mark or a no-break space. Each gave the expected result or an error, and none was misread. One error did not name its cause, which was an empty path, and now does.
