@@ -25,6 +25,7 @@ mod stream;
 
 pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
+pub use admission::tape_room::TapePace;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, TapeNews, Unchecked, WrongRelease};
 pub use finality::{Closure, Final, Link, Seam};

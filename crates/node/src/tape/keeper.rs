@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
-use evencast_proto::{Final, Production, SecretKey};
+use evencast_proto::{Final, Production, SecretKey, TapePace};
 use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_sys::host::clock;
 use evencast_tape::Certified;
@@ -29,6 +29,7 @@ const OPEN_AGAIN: Duration = Duration::from_secs(5);
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
 /// Most of the clerks that a roster names may not run yet.
 const TIME_PATIENCE: Duration = Duration::from_secs(5);
+const LEVEL_WITHIN: Duration = Duration::from_millis(1500);
 /// A tape is this far behind only if something worse has happened than the death of a leader or two.
 const STARVED_AFTER: Duration = Duration::from_millis(2500);
 const CLAIM_EVERY: Duration = Duration::from_secs(4);
@@ -270,8 +271,7 @@ impl Keeper {
             self.keep_terms(now);
             self.keep_clerk(now);
             self.publish_status(now);
-            let is_starved = self.setup.reader.lag(now) > STARVED_AFTER && self.clerking.hears_quorum();
-            self.desk.is_starved.store(is_starved, Ordering::Relaxed);
+            self.desk.pace.store(Arc::new(self.pace(now)));
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
@@ -304,6 +304,14 @@ impl Keeper {
             self.desk.shared.waker.wake();
         }
         self.herald.has_unread(self.replica.ledger())
+    }
+
+    fn pace(&self, now: Instant) -> TapePace {
+        match self.setup.reader.lag(now) {
+            lag if lag < LEVEL_WITHIN => TapePace::Level,
+            lag if lag > STARVED_AFTER && self.clerking.hears_quorum() => TapePace::Starved,
+            _ => TapePace::Unclear,
+        }
     }
 
     fn announce_growth(&self) {

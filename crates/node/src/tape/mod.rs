@@ -18,7 +18,7 @@ use bytes::Bytes;
 use evencast_clerk::{Input as ToClerk, Running};
 use evencast_proto::batch::Batch;
 use evencast_proto::notice::Notice;
-use evencast_proto::{Core, Final, Production, Store, TapeNews};
+use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
 use evencast_replica::Reader;
 use evencast_store::Log;
 use evencast_sys::host::clock;
@@ -91,8 +91,7 @@ struct Desk {
     /// Present once the clerk has caught up.
     conveyor: Mutex<Option<conveyor::Conveyor>>,
     status: ArcSwap<TapeStatus>,
-    /// As in [`Core::set_tape_starved`].
-    is_starved: AtomicBool,
+    pace: ArcSwap<TapePace>,
 }
 
 impl Desk {
@@ -141,7 +140,7 @@ impl Tape {
             clerk,
             conveyor,
             status,
-            is_starved: false.into(),
+            pace: Default::default(),
         });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
@@ -195,7 +194,7 @@ impl Tape {
             // The tape's thread meets a failure again, and deals with it.
             let _ = conveyor.pass_on(clerk);
         }
-        core.set_tape_starved(desk.is_starved.load(Ordering::Relaxed));
+        core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);
         self.send_notes(core) || news.is_some()
     }

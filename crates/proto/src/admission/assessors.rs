@@ -8,6 +8,7 @@ use evencast_types::{Instant, NodeId, Roster};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::admission::ration::Ration;
+use crate::admission::tape_room::TapePace;
 use crate::context::Context;
 use crate::wire::Frame;
 
@@ -52,7 +53,7 @@ impl Assessor {
         let is_drawn = || assessors_of(&context.roster, publisher).contains(&context.me);
         if self.limited.contains(&publisher)
             || !context.rationer.pressure().is_zero()
-                && (context.rationer.is_tape_starved
+                && (context.rationer.tape.pace == TapePace::Starved
                     || *self.duties.entry(publisher).or_insert_with(is_drawn))
         {
             self.owed.insert(publisher);

@@ -9,15 +9,12 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::cost;
+use super::tape_room::TapeRoom;
 use crate::wire::Field;
 
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
 /// times as long as most, so a longer one would leave orders stale. See journal/capacity.md.
 const TARGET_WAIT: Duration = Duration::from_millis(15);
-/// A clerk yields to the core thread, so it starves while batches hardly wait. Their wait then counts so many times, up to
-/// the second. A host with a core to spare stays under the target even so, and rations nobody for a bad leader's sake.
-const STARVED_WEIGHT: u32 = 30;
-const MOST_WEIGHTED: Duration = Duration::from_millis(60);
 /// The flow is cut by this part for each doubling of the wait past that, and by the second part more with each
 /// doubling, down to a quarter. A shorter wait lets it rise.
 const CUT_PER_DOUBLING: f32 = 0.1;
@@ -78,8 +75,7 @@ pub(crate) struct Rationer {
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
     last: (Duration, Instant),
-    /// The tape is far behind, though this node's clerk hears a quorum.
-    pub is_tape_starved: bool,
+    pub tape: TapeRoom,
     /// A running mean of those waits.
     usual_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
@@ -109,10 +105,7 @@ impl Rationer {
     pub fn judge(&mut self, now: Instant) {
         let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
         for (publisher, arrived) in self.unjudged.drain(..) {
-            let mut wait = now - arrived;
-            if self.is_tape_starved {
-                wait = wait.max((wait * STARVED_WEIGHT).min(MOST_WEIGHTED));
-            }
+            let wait = self.tape.weigh(now - arrived);
             self.flows[publisher.index()].wait_us = micros(wait) as u32;
             sum += wait;
         }
@@ -148,6 +141,7 @@ impl Rationer {
     fn tick(&mut self, now: Instant) {
         let passed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_TICK);
         self.span += passed.as_secs_f32();
+        self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
         self.ranked.clear();
         if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
             self.ranked.extend(self.flows.iter().map(|flow| (flow.work_us / self.span, 0.0)));
@@ -247,13 +241,19 @@ mod tests {
     }
 
     #[test]
-    fn a_starved_tape_begins_a_ration_only_on_a_host_where_batches_wait() {
-        let is_rationed = |is_tape_starved, wait_ms| {
-            let mut rationer = Rationer { is_tape_starved, ..Rationer::default() };
-            play(&mut rationer, 5000..6000, wait_ms);
+    fn a_starved_tape_begins_a_ration_only_where_batches_wait_and_the_flow_has_risen() {
+        use crate::TapePace::{Level, Starved, Unclear};
+        let is_rationed = |paces: [_; 2], wait_ms| {
+            let mut rationer = Rationer::default();
+            for (pace, span_ms) in paces.into_iter().zip([5000..10_000, 10_000..12_000]) {
+                rationer.tape.pace = pace;
+                play(&mut rationer, span_ms, wait_ms);
+            }
             rationer.ration(NodeId(2)) != Ration::UNLIMITED
         };
-        assert!(is_rationed(true, 2) && !is_rationed(true, 0) && !is_rationed(false, 2));
+        assert!(is_rationed([Unclear, Starved], 2));
+        assert!(!is_rationed([Unclear, Starved], 0) && !is_rationed([Unclear, Unclear], 2));
+        assert!(!is_rationed([Level, Starved], 2));
     }
 
     #[test]

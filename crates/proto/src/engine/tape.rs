@@ -9,6 +9,7 @@ use evencast_types::{NodeId, Now};
 
 use super::Core;
 use crate::admission::cost;
+use crate::admission::tape_room::TapePace;
 use crate::crypto::Suite;
 use crate::finality::{Closure, Final, Link};
 use crate::publish::offers;
@@ -85,9 +86,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tend_own_chain(now);
     }
 
-    /// Whether the tape is far behind, though this node's clerk hears a quorum. The node then rations publishers sooner.
-    pub fn set_tape_starved(&mut self, is_starved: bool) {
-        self.context.rationer.is_tape_starved = is_starved;
+    /// A node whose clerk starves rations publishers sooner.
+    pub fn set_tape_pace(&mut self, pace: TapePace) {
+        self.context.rationer.tape.pace = pace;
     }
 
     /// Since its start, the node has compared its chains and its roster with its peers'.
