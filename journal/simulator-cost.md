@@ -37,16 +37,71 @@ A listed venue under `host-only` without `queue-at-sender`, on seeds 88101 to 88
 - That mimalloc's delay in giving pages back explained its larger peak. A delay of 10 ms changed nothing.
 - That the padded hellos cost time. They showed as 5% in the profile, but that was the first touch of fresh memory, which the next user of those pages now pays.
 
-## What is left
+## The second attempt: the product's own state
 
-No function takes over 4% of the time. Memory is what each node keeps for each peer, 16 million times. By a heap profile at 500 nodes, in bytes a pair:
+Watchers had since been added, and the run took 3,450 core-seconds and 35 GB. This time only layout and cost could change, so the report of a seed had to stay the same, byte for byte.
+That was checked at 300 nodes after each group of changes, and at 4,000 at the end. The heap was sampled with jemalloc's profiler, preloaded.
+
+| 4,000 nodes, seeds 64101 to 64103, 125 s of start, 32 quiet cores, in turn | 891fc32b | c7d8b1cb | Aim |
+|---|---|---|---|
+| Core-seconds | 3,384-3,869 | 2,332-2,425 | 1,500 |
+| Memory | 35.1-35.6 GB | 21.7-21.9 GB | 12 GB |
+| Seconds on the clock | 162-192 | 108-110 | |
+
+**Both aims are missed.** The three reports are the same, but for three new fields. Their simulated head starts at p99 are 301 us, 300 us and 88 ms, and the last was not traced.
+
+### Memory, change by change
+
+These are bytes for each pair at one site of allocation. The profiles were taken at 1,000 to 2,500 nodes, so what a node keeps once, whatever the size, is given in kB.
+
+| Change | Before | After |
+|---|---|---|
+| A lot keeps each word once, with a bit for each watcher that says it. False watchers all say the same three things of every site | 360 | 60 |
+| Places are boxed, so that a hash table's empty slots are small. Flows and rivals, which only a tiny venue uses, take room when first written | 300 | 128 |
+| A watched publisher keeps its first readings inline, and peers' answers in a box | 200 | 77 |
+| A simulated disk's undo list boxes its rare records | Up to 453 kB | Up to 82 kB |
+| A calendar whose bursts are over is given back | 54 | 8 |
+| A session's gaps are 16-bit and boxed, and so is its window for shares. A peer's second key for hellos is kept apart | 232 | Under 180 |
+| The queue of handshakes shrinks. It waited to be empty, which it never was | 31 | Under 5 |
+| An intake gives its room back after a backlog | 28 | 2 |
+| `barred` and `held_by_most` leave each chain's head | 96 | 81 |
+
+### Time, change by change
+
+The machine was too busy to time a change of a few percent, so these are shares of a profile at 1,500 nodes, taken before each change.
+
+| Change | Its share |
+|---|---|
+| A page that repeats a watcher's last is compared, and not filed again | About 12%, of which half remains as cache misses |
+| Each thread reuses the small blocks that it has just freed. mimalloc's own lists had left the cache | 9% |
+| `seeks_branches` went through every peer after every input of the first 28 s, and only then asked whether the venue was tiny | 3%, and 9% of those seconds |
+| A false watcher sorts its members once | 2% |
+| A starting node went through its 128 assessors at every timeout | 1%, and 9% of the handshakes |
+| A sweep remembers its next turn; stations rule out races before peers are asked | 1% each |
+
+Side by side at 800 nodes on one thread, the freed blocks, the branches, the assessors and the races together took 99 core-seconds to 85.
+Threads now also take the shards that they had last, and a lot skips the search for a member with no word. Neither was timed by itself.
+
+### Wrong guesses
+
+- That an event waits mostly for its node's core to come from memory. Prefetching the whole core and estimator before a node's turn gave 84.6 core-seconds against 84.7, and was dropped.
+- That the tracker's places were the largest part. At the peak it was watchers' words.
+- That 4,000 nodes would take 16 GB. That came from a run of 2,200 whose start was cut short, so that few nodes published. The measured second adds four fifths to the heap.
+- An incremental release build inlines nothing across crates, not even `NodeId::index`. The first profile was of one.
+
+### What is left
+
+No function takes over 5% of the time. At 2,500 nodes the handshakes take an eighth, the rest of the start two thirds, and the measured second a quarter. The heap there peaks at 1,200 bytes a pair:
 
 | | Bytes | Could go |
 |---|---|---|
-| The tracker's place and station | 356 | Most of it is state for tracing and auditing, which only watchers need |
-| The session | 232 | Little: four windows against replay, and the key for hellos |
-| The head of each chain | 96 | Little |
-| Witnesses and attesting | 51, and 140 of words at that size | With the witnesses |
-| Each publisher's audience, links and calendar | About 90 | By sharing them among bursts |
+| The tracker's places, stations, peers, alarms and sweeps | 235 | A place's facts could be shared between nodes, which only a simulation would gain by |
+| The session, and its link | 200 | The key for hellos, if the stand-in cipher had a shorter one |
+| Each chain's head, final head and tail | 190 | A final head that equals the head |
+| Watchers' lots and words | 77 | Little |
+| Watched publishers | 77 | Little |
+| Proofs of forks, and the branches left | 57 | By sharing them between nodes |
+| The simulated disks | 41 | The undo list, in a run with no crash |
+| Some thirty others, none over 25 | 320 | |
 
-12 GB allows 750 bytes a pair.
+12 GB allows 750 bytes a pair, with the allocator's slack.
