@@ -105,3 +105,21 @@ No function takes over 5% of the time. At 2,500 nodes the handshakes take an eig
 | Some thirty others, none over 25 | 320 | |
 
 12 GB allows 750 bytes a pair, with the allocator's slack.
+
+## Growth with the roster
+
+A node's memory, handshakes and idle traffic may grow no faster than the roster. `bench/growth.py` measures them, and every simulation now reports the last two.
+
+| Members | 400 | 2,500 | 4,000 | 10,000 |
+|---|---|---|---|---|
+| A real daemon's peak memory, at 891fc32b and 1,000 orders/s, one run each | 44 MiB | | 97 MiB | 175 MiB |
+| Hellos that a node sends, simulated | 898 | 3,531 | 5,150-5,165 | Not run |
+| The median node's idle datagrams a second, out, simulated | 77 | 116 | 131-137 | Not run |
+| The same in Mbit/s | 0.19 | 0.73 | 0.87 | Not run |
+
+All grow more slowly than the roster, so nothing needed mending. The daemon takes 13 to 15 KiB for each member. It is given its distances, so that leaves out the tracker, which takes about 0.3 kB a member in the simulator.
+
+The simulated rows come from runs under the attack above, at c7d8b1cb, and idle means the last 10 s of the start. The script's own venue is honest, and has been run only at 400 members: 744 hellos, 56 datagrams a second and 0.17 Mbit/s.
+
+**10,000 nodes have not been simulated,** so neither their memory nor their head start is known. At the 1,360 bytes a pair of 4,000 nodes they would take 136 GB. A smaller share of them would publish in one second, and fixed costs would weigh less, so my guess is 95 to 115 GB.
+Give such a run `--warm-up-limit 300`: a start that is cut short measures a venue in which few nodes take orders.
