@@ -92,5 +92,6 @@ Of the 167 short ones, 150 passed at once on 891fc32b. These are the other 17.
 | 1 | A restart after 4 million young orders took 4.0 s, and 3.2 s with a higher priority, against a limit of 3 s | It failed on 0.3.0 too: [1.13](bugs/1.13-reads-that-stall.md) |
 
 Both campaigns of power cuts held, on ext4 and on a layer that keeps only what was synced, with 357,399 confirmed orders. The second had to learn that the tape's drafts are hard links.
+The two scripts on overload could not reach a calm start: [68.3](bugs/68.3-fifty-daemons-no-longer-fit-one-core.md).
 In the simulated crowded city, where colluders are most of one town and withhold bodies, the worst head start was 281 us.
 One script needs QEMU, which we did not install, and one needs a patched build of an old commit. Neither was run.
