@@ -73,6 +73,9 @@ All were release builds, on six cores that other work shared. Every seed was new
 |---|---|---|---|---|---|
 | 891fc32b | WRAPPED | 68001 | 595 | 367,173 | A node cut off the last replay: [68.2](bugs/68.2-prompt-replay-is-cut-off-as-slow.md). That crashed the rig, so only two of seven logs were replayed. All else held |
 | | WRITERS | 68002 | 192 | 55,705 | Held |
+| 8735950b | FAR, for 1,500 s | 68003 | 441 | 221,454 | Held |
+| | WRITERS, for 200 s | 68004 | 64 | 18,112 | Held |
+| | Four nodes with auctions and every kind of client, for 200 s | 68005 | 60 | 58,959 | Held |
 
 A drawn fault counts even if its conditions made it do nothing. The rig now records such a cut as a breach, and goes on.
 
