@@ -53,12 +53,14 @@ A new archive copied and checked the first tape at 1.4 million orders a second.
 
 ## By columns
 
-A block's frame now has a column for each field. Python's `Tape.columns()` gives those as they are, and a WebSocket client can ask for the same in JSON. These are four replays each of 300,000 orders, by an optimised debug build on a busy machine.
+A block's frame now has a column for each field. Python's `Tape.columns()` gives those as they are, and a WebSocket client can ask for the same in JSON. These are four replays each of 300,000 orders, from the page cache, by an optimised debug build. The first two rows are from a busy machine.
 
 | Client | An object for each order | By columns |
 |---|---|---|
 | Python | 0.69 to 0.86 million a second | 0.94 to 1.19 |
 | WebSocket, from Python | 0.34 to 0.44 | 0.83 to 0.93 |
+| Python, at 332b5ce8 with cores to spare | 0.99 to 1.16 | 2.3 to 2.4 |
+| WebSocket, likewise | Not run | 1.06 to 1.20 |
 
 Orders that unpack their fields only when asked halved the decoding in a trial, from 0.47 to 0.23 us. We dropped that, since an engine that reads the fields would pay it back.
 

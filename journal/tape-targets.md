@@ -6,23 +6,25 @@ Times are from an order's instant until a member has its block, as p50 / p99. Ea
 
 | Target | Goal | Measured | Commit | Met |
 |---|---|---|---|---|
-| Simulated, 31 clerks | 550 / 800 ms | 513 / 667 ms | 12f818e7 | Yes |
-| With 15% silent | 650 / 1,100 ms | 542 / 772 ms, on one seed | a831ada4 | Yes |
-| With 15% hostile | 650 / 3,000 ms | 502 / 1,762 ms | 12f818e7 | Yes |
+| Simulated, 31 clerks | 550 / 800 ms | 482 / 628 ms | 332b5ce8 | Yes |
+| With 15% silent | 650 / 1,100 ms | 564 / 716 ms | 332b5ce8 | Yes |
+| With 15% hostile | 650 / 3,000 ms | 494 / 1,724 ms | 332b5ce8 | Yes |
 | Real, 7 clerks worldwide | 550 / 800 ms | 472 / 594 ms | c19304e7 | Yes |
 | Real, 4 in one city | 90 / 150 ms | 66 / 95 ms | c19304e7 | Yes |
-| The leader dies, simulated | 2.5 s | 1.6 s, on one seed | a831ada4 | Yes |
-| A lost quorum returns, simulated | 6 s | 5.0 and 6.1 s on the two worst seeds known, and at most 2.7 s on four others in earlier builds | a831ada4 | Not on seed 4811 |
+| The leader dies, simulated | 2.5 s | 1.7 s | 332b5ce8 | Yes |
+| A lost quorum returns, simulated | 6 s | 3.5 and 3.7 s, on the seeds 4811 and 4812 | 332b5ce8 | Yes |
 | A member's cost, real | 100 KB/s, 0.05 cores | 34 KB/s, 0.035 cores | 2669f738 | Yes |
 | A clerk's cost, real | 2 cores | 0.2 cores | 2669f738 | Yes |
 | Honest orders marked late | Under 0.1% | At most 0.03% with 4 or 7 real clerks, and 0.47 to 0.84% with 31 on one machine | c19304e7, 7dda371f | [Not with 31](#three-ways-to-get-notices-out-sooner) |
 | Tapes that differ | None | None, in 1,642 faults | f137c29c | Yes |
-| Backdaters that win, simulated | None | None of 297,930 | 12f818e7 | Yes |
+| Backdaters that win, simulated | None | None of 27,579 | 332b5ce8 | Yes |
 | A skipped hold with auctions of 300 ms, simulated | No gain | It ties in answering an order, where it won by 152 ms | 85ffe561 | Yes |
-| A standby trades | 2 s | Worldwide its order has a place in 1.82 to 1.96 s, and is final in 2.3 to 2.6 s | 2669f738 | [By its place](writers.md#a-faster-standby) |
-| Replay, in millions of orders a second | 1 | Rust 1.27 and the command 1.23. By columns on a busy machine, Python 0.94 to 1.19 and the WebSocket 0.83 to 0.93 | 59cf40ad, 2669f738 | [Not by the WebSocket](archive.md#by-columns), and not always by Python |
+| A standby trades | 2 s | Worldwide its order has a place in 1.87 to 1.95 s, and is final in 2.4 to 2.6 s | 332b5ce8 | [By its place](writers.md#a-faster-standby) |
+| Replay, in millions of orders a second | 1 | Rust 1.27 and the command 1.23. Python 0.99, or 2.3 by columns. The WebSocket 1.06 by columns | 59cf40ad, 332b5ce8 | [By columns](archive.md#by-columns) |
 
-[Fetching batches ahead](bugs/67.3-withholders-slow-the-tape.md) changed neither slow return of a quorum, so those do not wait for missing batches. A clerk's cost is that of one that follows, and leaves out its notes' share of the core thread.
+The other simulated rows are single runs of 10 to 30 s on the seed 6701. There `withheld` gave 535 / 764 ms, with 0.9% late, which counts the withholders' own orders.
+The two returns of a quorum took 6.1 and 5.0 s before 4f327c44 kept a new leader's work small, and [fetching batches ahead](bugs/67.3-withholders-slow-the-tape.md) had changed neither. They now mark 0.09 and 0.27% of the orders late, where none were before those two changes.
+A clerk's cost leaves out its notes' share of the core thread.
 
 ## Simulated
 

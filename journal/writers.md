@@ -54,7 +54,7 @@ These are seven real nodes on a busy machine, with two trials of each fault. Onl
 | Its host dies | 1.90, 2.55 s | 1.91, 1.93 s |
 | Its host hangs | 2.52, 2.61 s | 1.82, 1.96 s |
 
-That order is final about 0.55 s later. What is left is the lease, two holds and the round in which the standby learns its number.
+Six more trials at 332b5ce8, on another seed, gave 1.87 to 1.95 s. That order is final about 0.55 s later. What is left is the lease, two holds and the round in which the standby learns its number.
 
 ## Wrong guesses
 
