@@ -147,6 +147,8 @@ def start_on_loopback(
     for n in range(options.nodes):
         config = folder / f"{n}.toml"
         command = [options.binary, "node", "--config", config]
+        if os.environ.get("PIN"):
+            command = ["taskset", "-c", f"{2*n},{2*n+1}" if n < 4 else "8-31", *command]
         daemon = subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL)
         stack.callback(stack.enter_context(daemon).kill)
         api = f"unix:{folder}/{n}.sock"

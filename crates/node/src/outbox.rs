@@ -25,6 +25,7 @@ const MOST_IN_PARCEL: usize = 128;
 /// With more than this waiting, the core thread waits for the courier.
 const MOST_PARCELS: usize = 256;
 
+static INLINE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("INLINE").map_or(0, |it| it.parse().unwrap()));
 pub enum Untimed {
     Ready { to: SocketAddrV4, bytes: Vec<u8> },
     Unsealed { to: NodeId, frames: Bytes },
@@ -138,7 +139,7 @@ impl Outbox {
             self.owed.clear();
         }
         let is_owed = |(to, _): &(SocketAddrV4, usize)| self.owed.get(to).is_some_and(|&given| given > done);
-        let is_inline = parcel.labels.len() <= MOST_INLINE && !parcel.labels.iter().any(is_owed);
+        let is_inline = parcel.labels.len() <= MOST_INLINE + *INLINE && !parcel.labels.iter().any(is_owed);
         if !is_inline && self.courier.is_none() {
             self.courier = Courier::start(socket, Arc::clone(&self.progress)).ok();
         }

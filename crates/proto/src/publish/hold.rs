@@ -21,6 +21,7 @@ const TWICE_UP_TO: usize = 10;
 /// More than one turn of a driver can bring.
 const MOST_OWN_NOTICES: usize = 1024;
 
+static MORE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_millis(std::env::var("MORE").map_or(0, |it| it.parse().unwrap())));
 /// When a batch that closes now is to land.
 pub(crate) struct Landing {
     /// How much of the wait the wire does not need.
@@ -45,7 +46,7 @@ pub(crate) struct Hold {
 impl Hold {
     /// What the hold has beyond the longest delay.
     pub fn margin(context: &Context) -> Duration {
-        context.roster.tape().receipt_lead + NOTICE_SLACK
+        context.roster.tape().receipt_lead + NOTICE_SLACK + *MORE
     }
 
     /// From a batch's close until its instant. It is longer here if a clerk is beyond the venue's reach.
