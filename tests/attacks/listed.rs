@@ -237,6 +237,16 @@ fn no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie() {
     assert!(probes <= MOST_PROBES_UNDER_ATTACK, "{probes} a second");
 }
 
+#[test]
+fn news_of_a_delay_does_not_send_every_sender_to_look_at_once() {
+    let attack = listed("hide-shortening:form=anchor-left-behind+shorter-for-a-few");
+    let options = RunOptions { nodes: 400, colluders: 0.02, rate: 20.0, seconds: 0.5, ..attack };
+    let sim = SimOptions { warm_up_least: 30, warm_up_limit: 30, ..traced() };
+    let report = run_variant(&options, &sim, Variant::Attacked, false, &mut |_| ()).unwrap().report;
+    let probes = report.probes_per_s.router_max;
+    assert!(probes <= MOST_PROBES_UNDER_ATTACK, "{probes} a second");
+}
+
 /// This misses the aim of 120 s by a few seconds. The test holds only that the nine leases do not add up.
 #[test]
 fn decoys_behind_a_flood_that_lets_nothing_through_do_not_each_get_a_lease() {

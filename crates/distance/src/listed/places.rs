@@ -133,6 +133,8 @@ pub(super) struct Place {
     pub short_traces: u8,
     /// Its gateway's silence does not begin the search for a hop afresh until then.
     pub afresh_at: Instant,
+    /// Its members' early answers do not bring its gateway's turn forward until then.
+    pub doubt_at: Instant,
     /// A gateway that is far nearer than its station may have left it. It caps the station for the other places only
     /// until that has had this many samples, or for good once watchers have shown that it is still behind it.
     pub caps_until: u32,
@@ -382,6 +384,7 @@ impl Listed {
             has_looped: false,
             short_traces: 0,
             afresh_at: Instant::ZERO,
+            doubt_at: Instant::ZERO,
             caps_until: 0,
             is_hastened: false,
             standing: Default::default(),

@@ -85,9 +85,13 @@ impl Listed {
         let place = &self.places[&key];
         let (credit, rtt) = (place.standing.credit, heard.filter(Heard::arrived).map(|heard| heard.rtt));
         rtt.into_iter().for_each(|rtt| self.bear_out_fall(key, rtt));
-        let peer = &mut self.peers[id.index()];
-        if rtt.zip(credit).is_some_and(|(rtt, credit)| rtt + NEWS < credit) && peer.strikes < MOST_STRIKES {
+        // Each liar behind one gateway would otherwise add every sender's probes there.
+        let is_heeded = self.pace.is_small() || self.now >= self.places[&key].doubt_at;
+        let (peer, is_early) =
+            (&mut self.peers[id.index()], rtt.zip(credit).is_some_and(|it| it.0 + NEWS < it.1));
+        if is_early && is_heeded && peer.strikes < MOST_STRIKES {
             peer.strikes += 1;
+            self.place(key).doubt_at = self.now + self.sweeps.stations.period;
             self.doubt_place(key);
         }
     }
@@ -157,6 +161,7 @@ impl Listed {
         let place = &self.places[&key];
         let (members, station) = (place.members.clone(), place.station);
         members.iter().for_each(|id| self.peers[id.index()].strikes = 0);
+        self.place(key).doubt_at = self.now;
         self.count_moved(members.len());
         let siblings = station.iter().flat_map(|station| &self.stations[station].places);
         let is_stale = |it: &&Key| self.places[it].standing.credit.is_some_and(|credit| credit + NEWS > old);

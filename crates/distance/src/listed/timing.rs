@@ -82,8 +82,10 @@ impl Listed {
         (station.turns, station.turned_at) = (station.turns + 1, self.now);
         let is_settled = self.has_started && station.gauge.is_some_and(|it| it.is_sounded(&self.census, 8));
         let port_gap = if station.port_misses < MOST_MISSES && !is_settled { 2 } else { TURNS_TO_A_CHECK };
+        // A flooded router answers no datagram, so each would cost it a retry from every sender.
+        let seeks_branches = !self.has_started && (self.pace.is_small() || !self.census.is_even());
         let tries_a_port =
-            (!is_hastened || !self.has_started) && station.turns % port_gap == 0 && !self.pace.is_tiny();
+            (!is_hastened || seeks_branches) && station.turns % port_gap == 0 && !self.pace.is_tiny();
         let place = station.places.choose(&mut self.rng).copied();
         // Datagrams need most of the errors that it will make.
         let is_sounded = self.pace.is_tiny() && self.has_started && station.flows.are_wanted();

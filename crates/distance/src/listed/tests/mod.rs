@@ -1,6 +1,7 @@
 //! What becomes of a listed site's credit when its way changes or falls silent.
 
 mod bench;
+mod findings;
 mod flaps;
 
 use super::*;

@@ -21,6 +21,8 @@ use crate::{Cause, Micros};
 
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
+/// A gateway that has missed more probes than this is silent by nature.
+const MOST_LOST: u8 = 3;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 
@@ -139,6 +141,11 @@ impl Listed {
         let is_exempt = || place.facts.in_line.is_some() || self.turns_early(place).is_some();
         if !place.finding.has_faults() || place.anchor().is_none() || is_exempt() {
             return evidence;
+        }
+        // The watchers' figures are for their own routes. One lost echo to the gateway must not leave the whole credit.
+        let is_hop_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
+        if place.cap().is_none() && place.misses <= MOST_LOST && !is_hop_timed && !place.finding.has_lapsed {
+            return Evidence { cap: Some(Micros::ZERO), ..evidence };
         }
         let router = self.found_distance(place).map_or(evidence.router, |it| it.min(evidence.router));
         let own = place.finding.own_route().and_then(|it| it.cap(place.facts.last_link));

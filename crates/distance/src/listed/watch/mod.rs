@@ -139,6 +139,8 @@ pub(super) struct Watch {
     pub has_a_lead: bool,
     /// Until then, others may not know of the last member that was found astray.
     pub is_news_until: Instant,
+    /// All sites may share the hops before their anchors, so no check of this node's own route asks those until then.
+    trace_at: Instant,
     due: Option<Instant>,
 }
 

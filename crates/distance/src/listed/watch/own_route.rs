@@ -67,10 +67,15 @@ impl Listed {
         let suspects = places.filter(|it| it.1.anchor().is_some() && self.may_be_shorter(it.1));
         let next = suspects.min_by_key(|it| it.1.finding.own_route().map(|route| route.checked_at));
         let Some((key, place)) = next else { return };
-        let Some(depth) = station.depth.or(place.depth.map(|it| it - 1)) else { return };
+        let Some(depth) = self.depth_to_check(place) else { return };
         let (now, query) = (self.now, probe_of(key, place.by_echo, self.rng.random()));
         self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.checked_at = now);
         self.ask_own_route(key, query.at(depth.max(Ttl::FIRST)));
+    }
+
+    /// A longer route has a router of the backbone at the anchor's depth, where many lots' checks would add up.
+    fn depth_to_check(&self, place: &Place) -> Option<Ttl> {
+        self.stations[&place.station?].depth.max(place.depth.map(|it| it - 1))
     }
 
     fn ask_own_route(&mut self, site: Key, query: Query) {
@@ -80,13 +85,17 @@ impl Listed {
     pub(super) fn handle_own_route(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get(&key) else { return };
         let Some((anchor, route)) = place.anchor().zip(place.finding.own_route()) else { return };
-        let heard = heard.filter(Heard::expired);
+        let (is_silent, heard) = (heard.is_none(), heard.filter(Heard::expired));
         if heard.is_none() && query.ttl > Ttl::FIRST {
-            let has_begun = Some(query.ttl) < self.stations[&anchor.address].depth;
-            if route.shown.is_none() || has_begun || self.rng.random_ratio(1, CHECKS_TO_A_TRACE) {
-                self.ask_own_route(key, query.at(query.ttl - 1));
+            if is_silent && Some(query.ttl) >= self.depth_to_check(place) {
+                let is_wanted = route.shown.is_none() || self.rng.random_ratio(1, CHECKS_TO_A_TRACE);
+                if !is_wanted || self.now < self.watch.trace_at {
+                    self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.is_presumed = true);
+                    return self.review_place(key);
+                }
+                self.watch.trace_at = self.now + self.sweeps.stations.period;
             }
-            return;
+            return self.ask_own_route(key, query.at(query.ttl - 1));
         }
         let shown = heard.map_or(Micros::ZERO, |it| it.rtt - self.uplink.queue(self.now));
         let reach = shown + TOLERANCE - self.census.widest(shown);

@@ -1,0 +1,19 @@
+//! What a sender makes of its watchers' words.
+
+use super::bench::{Bench, Shape};
+use crate::listed::watch::word::{Left, Page, Shown, Word};
+use crate::listed::*;
+
+#[test]
+fn a_site_that_may_have_moved_gets_no_credit_while_the_first_probes_to_its_gateway_are_lost() {
+    let anchor = Ipv4Addr::new(203, 0, 113, 8);
+    let left = Word::Left(Left { station: anchor, nearer: Micros::ZERO, evidence: Shown::Parted });
+    for (word, first_ms) in [(None, 60), (Some(left), 0), (Some(Word::Delayed(Micros(90_000))), 0)] {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+        let note = Note::Watched(Page::all(anchor, Vec::from_iter(word.map(|it| (NodeId(1), it))))).encode();
+        for watcher in [1, 2] {
+            bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
+        }
+        assert_eq!(bench.run(5).into_iter().flatten().next(), Some(first_ms), "{word:?}");
+    }
+}
