@@ -8,12 +8,15 @@ use crate::listed::*;
 fn a_site_that_may_have_moved_gets_no_credit_while_the_first_probes_to_its_gateway_are_lost() {
     let anchor = Ipv4Addr::new(203, 0, 113, 8);
     let left = Word::Left(Left { station: anchor, nearer: Micros::ZERO, evidence: Shown::Parted });
-    for (word, first_ms) in [(None, 60), (Some(left), 0), (Some(Word::Delayed(Micros(90_000))), 0)] {
+    for (word, credit_ms) in [(None, 60), (Some(left), 0), (Some(Word::Delayed(Micros(90_000))), 0)] {
         let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+        bench.run(20);
+        // An idle sender of a large venue has asked only once by now.
+        bench.listed.place(Ipv4Addr::new(198, 51, 101, 1)).misses = 1;
         let note = Note::Watched(Page::all(anchor, Vec::from_iter(word.map(|it| (NodeId(1), it))))).encode();
         for watcher in [1, 2] {
             bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
         }
-        assert_eq!(bench.run(5).into_iter().flatten().next(), Some(first_ms), "{word:?}");
+        assert_eq!(bench.listed.one_way(NodeId(1)).unwrap().as_millis(), credit_ms, "{word:?}");
     }
 }
