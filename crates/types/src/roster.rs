@@ -151,7 +151,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// `seed` draws panels and witnesses. It must be fixed after the members are.
+    /// `seed` draws panels, watchers and assessors. It must be fixed after the members are.
     pub fn new(
         name: String,
         seed: [u8; 32],
