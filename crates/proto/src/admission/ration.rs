@@ -9,6 +9,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::cost;
+use super::tape_room::TapeRoom;
 use crate::wire::Field;
 
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
@@ -74,6 +75,7 @@ pub(crate) struct Rationer {
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
     last: (Duration, Instant),
+    pub tape: TapeRoom,
     /// A running mean of those waits.
     usual_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
@@ -103,8 +105,9 @@ impl Rationer {
     pub fn judge(&mut self, now: Instant) {
         let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
         for (publisher, arrived) in self.unjudged.drain(..) {
-            self.flows[publisher.index()].wait_us = micros(now - arrived) as u32;
-            sum += now - arrived;
+            let wait = self.tape.weigh(now - arrived);
+            self.flows[publisher.index()].wait_us = micros(wait) as u32;
+            sum += wait;
         }
         if let Some(wait) = sum.checked_div(count) {
             self.handle_wait(now, wait);
@@ -138,6 +141,7 @@ impl Rationer {
     fn tick(&mut self, now: Instant) {
         let passed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_TICK);
         self.span += passed.as_secs_f32();
+        self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
         self.ranked.clear();
         if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
             self.ranked.extend(self.flows.iter().map(|flow| (flow.work_us / self.span, 0.0)));
@@ -234,6 +238,22 @@ mod tests {
             play(&mut rationer, ms..ms + 1, 75);
         }
         assert!((1100..1500).contains(&(rationer.ration(NodeId(2)).0 / BATCH_US)));
+    }
+
+    #[test]
+    fn a_starved_tape_begins_a_ration_only_where_batches_wait_and_the_flow_has_risen() {
+        use crate::TapePace::{Level, Starved, Unclear};
+        let is_rationed = |paces: [_; 2], wait_ms| {
+            let mut rationer = Rationer::default();
+            for (pace, span_ms) in paces.into_iter().zip([5000..10_000, 10_000..12_000]) {
+                rationer.tape.pace = pace;
+                play(&mut rationer, span_ms, wait_ms);
+            }
+            rationer.ration(NodeId(2)) != Ration::UNLIMITED
+        };
+        assert!(is_rationed([Unclear, Starved], 2));
+        assert!(!is_rationed([Unclear, Starved], 0) && !is_rationed([Unclear, Unclear], 2));
+        assert!(!is_rationed([Level, Starved], 2));
     }
 
     #[test]

@@ -9,6 +9,7 @@ use evencast_types::{NodeId, Now};
 
 use super::Core;
 use crate::admission::cost;
+use crate::admission::tape_room::TapePace;
 use crate::crypto::Suite;
 use crate::finality::{Closure, Final, Link};
 use crate::publish::offers;
@@ -83,6 +84,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
+    }
+
+    /// A node whose clerk starves rations publishers sooner.
+    pub fn set_tape_pace(&mut self, pace: TapePace) {
+        self.context.rationer.tape.pace = pace;
     }
 
     /// Since its start, the node has compared its chains and its roster with its peers'.
