@@ -100,4 +100,4 @@ These are simulated, on seeds that nothing had been run on. f2bc6635 is before t
 | Most probes a second at a router | 434, 536, 516 | **3,121, 2,270, 1,924** | 350 |
 
 **No run counts**, because of its added delay, which was not traced. No order was refused.
-The second batch bought its head start with four to seven times as many probes. The likeliest cause is that each sender now checks its own route when a gateway is delayed, which would break the rule that no anomaly makes every sender look. That was not traced either.
+The second batch bought its head start with four to seven times as many probes. The likeliest cause is that each sender now checks its own route when a gateway is delayed, which would break the rule that no anomaly makes every sender look. [A later trace](own-routes.md) bore that out.

@@ -46,3 +46,5 @@ They added about 10% to a node's probes, which is the limit of their test, becau
 ## In a listed venue
 [Watchers](../watchers.md) have since ended this for listed sites, whose senders no longer press on. What is left there is that the budgets of several lots add up if their sites all move behind one flooded router.
 `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
+
+A later check by every sender brought a storm of 3,121 a second back. [That is mended](../own-routes.md), though the aim of 350 is still missed.

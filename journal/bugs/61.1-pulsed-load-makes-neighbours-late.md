@@ -33,5 +33,7 @@ In a venue of 200 or more one sample is enough, so it should be easier there. Th
 A sample that would lower the credit is now followed by one probe that should expire at the anchor, and is void if it does. The four seeds then had head starts of 232 to 279 us at p99. `a_gateway_that_is_loaded_in_pulses_makes_nobody_late` holds that.
 One sample is now enough only for a node that is starting.
 
-A colluder that also floods the anchor stops that probe, so the bug is still open. The same test with a flooded anchor is expected to fail.
+A colluder that also floods the anchor stops that probe. The sender now [traces back to the first hop that answers](../own-routes.md), and the site keeps that much. The same test with a flooded anchor passes.
+
+Two cases are left, by reading, and neither has a test. The neighbours lose whatever distance the flood hides. And they lose the whole delay until the trace is made, at a node of a large venue that is starting, or if several sites need a trace in one sweep.
 Excusing a site whose gateway the sender has once seen late was not built. A liar could deepen its queue for a moment, and would then gain for good.

@@ -26,4 +26,6 @@ This is by reading, and the runs were not traced. As in [61.1](61.1-pulsed-load-
 A watcher tells the lesser of its last two samples, and `sample_gateway` takes the greater of two that differ. Both choices raise the cap, so a swing passes for distance and half of it pays.
 Taking the lesser there would make 61.1 worse. A mend for both needs the two figures to be of the same moment, or a cap that does not rest on the gateway.
 
-`a_queue_that_swings_hides_no_shorter_route` is expected to fail.
+## The fix
+
+The sender now keeps the least of its last 24 to 48 samples, since [its own trace](../own-routes.md) bounds the harm of a low one. `a_queue_that_swings_hides_no_shorter_route` passes. In that test the queue is steady during the start. One that swings from the first pays until a sender has sampled it while it is shallow.

@@ -16,4 +16,10 @@ These are simulated runs of 40 listed members on `routed`, with seed 6102 and 5 
 By reading, the audit at the last router uses only controls, and not the gateway. They answer from the colluder's router, while the flood keeps the victim's silent. So the victim is found astray there, and loses its last link. The victim's `cause` was not looked up.
 Controls that miss the listed last router could be left out of that audit.
 
-`controls_that_float_away_cost_an_honest_member_no_long_last_link` is expected to fail. It runs for 300 s, since later changes to the watchers left only 78 us in its first 120 s, and mended nothing.
+`controls_that_float_away_cost_an_honest_member_no_long_last_link` now passes. It runs for 300 s, since later changes to the watchers left only 78 us in its first 120 s, and mended nothing.
+
+## The fix
+
+The listed last router was no use, since it is seldom the address that errors come from. Controls now convict at the last router only if one answers within 1 ms of the gateway's round trip, with or without its queue.
+
+By reading, a colluder that is as far from most watchers as its victim is can still do this. That has no test.
