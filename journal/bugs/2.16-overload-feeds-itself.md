@@ -44,3 +44,6 @@ At a capacity of 210 the venue showed about 135 of the 178 orders a second that 
 
 **What is not shown.** The runs that first showed it have not been repeated with the present rules: 4,000 daemons on too few machines, a start of 560 daemons on eight cores, and a restart of 512.
 The causes of the last two were never found. They need many quiet machines, so no test plays them, and they may still fail.
+
+**With the tape.** `bench/overload.py --cases swamp` offers 28 daemons ten times their capacity from their first order. [That capacity is defined more strictly](../starved-tape.md), so the load is lighter than the tester's. The simulator's 30 slow hosts, at ten times theirs, were up to 3.6 s behind
+in the first 5 s and 0.23 s in the next, on six seeds. The tester's fifty daemons [no longer fit one core](68.3-fifty-daemons-no-longer-fit-one-core.md), so that case stays open.

@@ -1,6 +1,6 @@
 # 7.6: When just a third of the members are slow, the others refuse orders
 
-Found by the core tester, a model. Its grade is Promise. It is partly fixed, and the rest cannot be.
+Found by the core tester, a model. Its grade is Promise. It is fixed in small venues, as the last section says.
 
 ## The promise
 
@@ -28,11 +28,17 @@ With the case's real daemons, on crowded cores, the node refused 526 of 7,500 or
 
 `two_slow_members_of_six_set_a_ration_only_while_confirmations_fall_behind` in `crates/proto/src/publish/throttle.rs` shows it.
 
-## What cannot be fixed
+## What could not be fixed with witnesses
 
 Confirmation in a venue of six needs four of five witnesses, and so one of the two slow ones. If those read less than is offered, the unconfirmed orders grow without bound, and a publisher that must keep them all has
 to refuse some. A smaller quorum would let a confirmed order be lost with its publisher's disk.
 
 In a large venue a publisher hears only its 128 witnesses. If 44 of them are slow, it cannot tell whether 30% or 40% of the members are, and either way it needs one of them.
 
-`tests/open_bugs/core_finds/slow-third-rations-the-rest.py` shows what is left, with two members that read far less than is offered.
+A script showed what was left, with two members that read far less than is offered.
+
+## With the tape
+
+The rule for late confirmations now needs over a third of the clerks, so two of six never set a ration. The script's node refused 0 of 7,500 orders, against 1,080 at 891fc32b, in one run each. `two_slow_members_of_six_set_no_ration_however_late_confirmations_are` replaces the script and the older test.
+
+**Cost.** Six clerks need five for a block, so the tape falls behind with the slow two, as it would stop if they were dead. In a large venue assessors are still a draw, so a slow third of the members can be over a third of some publishers' assessors.
