@@ -108,6 +108,7 @@ So at this load the gain is small, and after a partition none shows. The 3.1 s w
 | A quarter die | 68.2% | 99.4% | 98.8% | 7.3 s |
 | Partition | 94.0% | 97.2% | 73.7% | 16.6 s |
 | Pause | 92.7% | 35.8% | 43.3% | 1.1 s |
+| Spike, on the old build | 91.5% | 94.1% | 93.7% | 17.1 s |
 
 ## What is left
 - On a busy machine, the tape was still 4.7 s behind 5 s after a partition.

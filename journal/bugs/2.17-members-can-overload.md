@@ -33,3 +33,5 @@ A fix was tried only for the stalled opening, the reserve and the volley.
   The honest one must get its bodies on time, so the colluder gets them too. Each can take one copy of each batch, which is what every peer takes without relays.
 
 **Since [the tape decides](../one-answer.md).** No peer is asked about an opening, so none can stall it.
+
+**Measured again at 032d912a.** `bench node --role ordinary` ran once for 4 s in each case, with two cores for the node. No order was missing. With idle colluders, a volley and a flood, the core thread took 0.56, 0.66 and 0.84 of a core, and hand-over took 20, 47 and 31 ms at p99. No new fix was tried for the reserve or the volley.
