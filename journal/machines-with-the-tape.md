@@ -55,3 +55,9 @@ I had expected a slower link to turn the busiest to relays. It still sent 1.6 Gb
 ## An even flow, and failures at its peak
 **The questions.** If the refusals are that one machine's, the same rate spread evenly over the members should have none. This is another workload, and does not replace the miss above. After 30 s of it, a clerk's machine loses power for 5 s, and then Asia is cut off for 10 s.
 Is any promise broken, and are the others timely within 5 s? An even flow has three times as many batches, so it gets two daemons to a machine: 130 machines, or about 90 core-hours.
+
+**The orders held, and the tape did not.** None was refused before the cut, no promise was broken, and the others were 98.7% timely or better in every phase. But the tape advanced at 13% of real time from the first second, so 92% of the orders that were taken ended as unknown.
+
+## The last run
+**The question** is the first one, as written, on the final code: the uneven flow, on the same seed, with the default link. The same two faults follow its 30 s. To give the busiest publishers what a rented machine can, I take 112 machines,
+keep the 96 whose hosts take least of their time in a trial of 5 s, and give the best to those publishers. That is about 90 core-hours.
