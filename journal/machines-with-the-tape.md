@@ -61,3 +61,52 @@ Is any promise broken, and are the others timely within 5 s? An even flow has th
 ## The last run
 **The question** is the first one, as written, on the final code: the uneven flow, on the same seed, with the default link. The same two faults follow its 30 s. To give the busiest publishers what a rented machine can, I take 112 machines,
 keep the 96 whose hosts take least of their time in a trial of 5 s, and give the best to those publishers. That is about 90 core-hours.
+
+```sh
+evencast lab run --nodes 256 --rate 20000 --seed 5201 --vouch all --pin-subnets --attack host-only --no-twin --scenario bench/lab/peak-faults.toml \
+    --district-gap 10 --couriers 1 --check 4 --start-limit 120 --start-anyway --dir /dev/shm/lab --machines a:7000,b:7000,... --place N
+```
+
+**It came closer, and still missed.** This is one run of f33efab1. The seed is the one that the mends were made on. Every node was fair after 19 s. Times are in ms, at p50 / p99, over the steady 30 s.
+
+| | Target | First run | Links of 2 Gbit/s | Last run | Simulated |
+|---|---|---|---|---|---|
+| Refused | 0.1% | 3.7% | 10.7% | **0.19%** | None |
+| Head start | 1 / 5 | 1.5 / 138 | 2.3 / 87 | **1.9 / 30** | 0.69 / 8.3 |
+| Without queued peers | | 1.3 / 138 | 2.0 / 87 | 1.7 / 29 | 0.67 / 6.0 |
+| Raw, less the lab's lateness | | 0.52 / 79 | 0.75 / 69 | 0.86 / 24 | |
+| The lab's lateness, over the whole run | | 0.013 / 2.1 | 0.012 / 2.8 | 0.012 / 0.86 | |
+| Added delay | 15 at p99 | 14 / 317 | 14 / 203 | **14 / 98** | 14 / 75 |
+
+No head start here counts, since colluders' queues alone put the added delay over its limit. The simulated column is `sim run` of the same commit and seats, with `--districts 96 --shared-hosts --send-threads 2`.
+
+**Why the two disagree.** At p50 the lab's lateness is most of the gap: an order is judged by its third-latest copy, and bundles took 8 ms at p99 to cross. At p99 the hosts kept 5% of the median machine's time and 35% of the worst one's,
+which I take to stall senders for longer than `--shared-hosts` does. I did not prove that. The simulator misses 5 ms too, on such hosts.
+
+Of the 4,183 orders that were refused for overload in the whole run, 4,148 were the busiest publisher's. Its machine sent 2.3 Gbit/s and 354,000 packets a second on average, through one hub thread and a tunnel. The simulated one has 25 Gbit/s to itself.
+**Relays cannot help it in this lab.** With every batch relayed, the simulated publisher still sends 1.5 Gbit/s where districts are 2, 4 or 10 ms apart. A group needs six near peers, and a district has three. I should have checked that before the second run.
+
+| Phase | The others' timely share | Their head start | Everyone's timely share |
+|---|---|---|---|
+| Steady, 30 s | 97.8% | 2.7 / 38 | 98.3% |
+| A machine with three clerks is down for 6 s of 20 | 98.2% | 2.0 / 37 | 98.3% |
+| Asia is cut off, 10 s | 98.1% | 1.4 / 25 | 65.1% |
+| The next 5 s | 98.6% | 1.8 / 34 | 87.0% |
+| The last 15 s | 99.0% | 1.7 / 30 | 98.9% |
+
+**No promise was broken**, and none of 290 million copies was missing. The faults made the others no less timely, but they were under 99% even before. Some node was still 5 s behind at p99 in the last phase.
+The tape lagged by under 3 s at a clerk that was never cut off, and confirmation took 0.79 s at p50 and 6.0 s at p99. 1,354,173 orders were confirmed, and 199 ended as unknown. All 218 honest nodes had the same last block.
+
+Three things weaken this run:
+
+- I left the lost machine's logs in memory by mistake, so its power cut was only a kill. In the even run its logs were on a disk that lost its unsynced writes.
+- The lab did not count the orders on the tape, as it had in the second run ([66.2](bugs/66.2-lab-cannot-read-a-long-tape.md)). So finality rests on the confirmations and the last block's hash.
+- 0.7% of the copies were not seen on the wire, and count from when a subscriber had them.
+
+## What was not run
+The first question failed, so I did not go on to 4,000 daemons at 2,000 orders/s, or to 1,000 at 20,000. Nor was the even flow repeated on the final code ([66.1](bugs/66.1-tape-falls-behind-an-even-flow.md)).
+The second run and the even one had an unfinished form of 4f327c44, on top of 7d7e97ee. All the runs together took 310 core-hours.
+
+**4,000 daemons at 20,000 orders/s.** A daemon took 0.75 of a core, so they need at least 3,000 cores, and more as smaller publishers put fewer orders in a batch. At this run's 2.7 daemons to a machine that is 1,500 machines, or 12,000 cores.
+Whole copies would take the busiest publisher 37 Gbit/s, so it must relay, and a machine must then hold at least six daemons of one city. So that run needs larger machines, and not only more.
+At 2,000 orders/s, 16 daemons left a machine two thirds busy in a venue of 192, which suggests at least 250 machines for 4,000.

@@ -1,0 +1,10 @@
+# 66.1: The tape fell far behind an even flow of 20,000 orders a second
+
+[256 real daemons on 130 machines](../machines-with-the-tape.md#an-even-flow-and-failures-at-its-peak) showed it, with 31 clerks. Its grade is Stall. It may be fixed, but that is not shown.
+
+The tape advanced at 13% of real time, and was 80 s behind at the end. Orders were delivered on time and no promise was broken, but 92% ended as unknown. Each leader made about one proposal, of three blocks, and took in about 55 MB of reports.
+
+**Likely cause.** That build had an unfinished form of 4f327c44. It cut a term's first proposals to three blocks, and by our reading the clerks then judged each leader too slow for the backlog that it had inherited. The finished commit allows for a backlog.
+A report also has a row for each batch, so an even flow makes it three times as large, and the leader's machine may simply have been full.
+
+**No test shows it.** `evencast sim tape --flow even --nodes 256` keeps up, but charges clerks no processor time. To settle it, repeat that run.
