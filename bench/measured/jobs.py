@@ -6,7 +6,7 @@ from .table import Json, Table
 
 LISTED = "--vouch all --pin-subnets"
 SIM = "evencast sim run --seed $seed --out $out --cipher stand-in --no-noise"
-PEAK = f"{SIM} --nodes 4000 --rate 20000 --seconds 1 {LISTED} --warm-up-limit 125"
+PEAK = f"{SIM} --nodes 4000 --rate 20000 --seconds 1 {LISTED} --warm-up-limit 125 --threads 8"
 SMALL = f"{SIM} --nodes 500 --rate 2000 --seconds 2 --warm-up-limit 180 --threads 1"
 ROUTED = f"{SMALL} {LISTED} --profile routed"
 POSTS = "--posts 80 --tried-posts 127 --borrow"
@@ -18,6 +18,7 @@ SIMULATED = Table(
     {
         "peak-no-queues": f"{PEAK} --attack {NO_QUEUES}",
         "peak-host-only": f"{PEAK} --attack host-only",
+        "peak-no-queues-no-twin": f"{PEAK} --attack {NO_QUEUES} --no-twin",
         "peak-all": f"{PEAK} --attack all --no-twin",
         "routed-calm": ROUTED,
         "routed-host-only": f"{ROUTED} --attack host-only",
@@ -36,7 +37,9 @@ SIMULATED = Table(
         "early_side_p99_us": "early_side_us.p99",
         "unqueued_head_start_p99_us": "unqueued_head_start_us.p99",
         "floor_p99_us": "floor_us.p99",
+        "added_delay_p50_us": "added_delay_us.p50",
         "added_delay_p99_us": "added_delay_us.p99",
+        "own_added_delay_p99_us": "own_added_delay_us.p99",
         "gain_us": "gain_us.best_colluder",
         "pair_gain_us": "gain_us.best_pair",
         "harm_us": "twin.harm_us",
