@@ -121,6 +121,13 @@ impl Bundle {
         bench.third().min(self.reports.len().div_ceil(2))
     }
 
+    /// Several reports speak of its slot, but too few for a row to count. Clerks that were away cover a backlog with one
+    /// empty report each, and so make a quorum before the others' reports have come.
+    pub fn is_nearly_vouched(&self, bench: &Bench) -> bool {
+        let speaking = self.reports.iter().filter(|it| matches!(it.rows, Rows::Named { .. })).count();
+        !self.rows.is_empty() && (bench.third() / 2 + 1..self.third(bench)).contains(&speaking)
+    }
+
     /// The rows that count, in rising order. The bundle must be sound.
     pub fn tally(&self, bench: &Bench) -> Vec<Counted> {
         let mut votes = vec![(0, 0); self.rows.len()];
@@ -134,6 +141,14 @@ impl Bundle {
         let third = self.third(bench);
         let counted = self.rows.iter().zip(votes).filter(|(_, (on_time, late))| on_time + late >= third);
         counted.map(|(&row, (on_time, _))| Counted { row, on_time: on_time >= third }).collect()
+    }
+
+    /// The seats whose reports name the row, on time. The bundle need not be sound.
+    pub(crate) fn namers(&self, row: &Row) -> Vec<usize> {
+        let Ok(at) = self.rows.binary_search(row) else { return Vec::new() };
+        let has_bit = |bits: &[u8]| bits.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1);
+        let names = |it: &&Packed| matches!(&it.rows, Rows::Named { on_time, .. } if has_bit(on_time));
+        self.reports.iter().take(evencast_types::MAX_CLERKS).filter(names).map(|it| it.seat.into()).collect()
     }
 
     /// The values that a third of the reports give, in rising order.

@@ -8,13 +8,17 @@ use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, slot};
 use evencast_types::{Instant, Now};
 
 use super::Clerk;
-use super::reports::ASK_EVERY;
-use crate::engine::{Job, Question, term_of};
+use super::reports::{ASK_EVERY, stride};
+use crate::engine::{Job, Question, place_in_term, term_of};
 use crate::message::Message;
 use crate::store::Disk;
 
 /// A leader waits so long for reports that are better than those it has.
 const CHOOSY: Duration = Duration::from_millis(200);
+/// A term's first proposal has at most so many blocks, and later ones gain a block in so many views. If a backlog made
+/// them larger, clerks that are short of time would time out on each, and the backlog would only grow.
+const FIRST_BLOCKS: u64 = 3;
+const VIEWS_PER_BLOCK: u64 = 5;
 
 pub struct Task {
     job: Job,
@@ -59,7 +63,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
                 continue;
             }
-            let is_waiting = task.missing.iter().any(|row| self.desk.lacks(row));
+            let is_waiting = !self.shelf.supply(&task.missing, &mut self.desk, now.wall);
             match &task.job.question {
                 Question::Propose(_) => {
                     if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
@@ -89,6 +93,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             task.bundles = self.gather(bench, task, now);
         }
         let bundles = task.bundles.as_ref()?;
+        self.supply(bench, bundles, now);
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, roster: &self.roster, ballot: &task.job.ancestors[0].ballot, cut: &cut };
         let built = Proposal::build(parent, bundles, &self.recall.nonces(now.mono), &self.desk);
@@ -103,7 +108,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             return is_pressed.then(Vec::new);
         }
         let first = slot::of(tip.end);
-        let bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        let mut bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        if !is_pressed && first + slot::STUCK < slot::open(now.wall) {
+            bundles.truncate(bundles.iter().take_while(|it| !it.is_nearly_vouched(bench)).count());
+        }
         let next = bundles.last().map_or(first, |it| it.slot() + 1);
         let is_overdue = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age())
             || is_pressed && self.reports.own.from(next).next().is_some();
@@ -113,6 +121,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.links.send(id, Message::WantReports(next).encode(), now.mono);
             }
         }
+        let blocks = FIRST_BLOCKS + place_in_term(task.job.view) / VIEWS_PER_BLOCK;
+        bundles.truncate(blocks as usize * stride(&self.links));
         Some(bundles).filter(|it| !it.is_empty())
     }
 
@@ -127,6 +137,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 return Some(false);
             }
         }
+        self.supply(bench, task.bundles.as_ref()?, now);
         let cut = cut_after(&task.job.ancestors, &self.ledger)?;
         let parent = Parent { bench, roster: &self.roster, ballot: &parent.ballot, cut: &cut };
         let follows = proposal.follows(parent, task.bundles.as_ref()?, &self.desk);
