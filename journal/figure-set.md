@@ -1,5 +1,11 @@
 # A set of figures that can be run whole
 
+## The set of 0.4.0
+The plan below was that of 0.3.0, and its code and results are in `bench/` as of 891fc32b, with the page that they made. Its scheduler and its writer of tables are gone. A job is now one command, and each run is a row of a CSV file, so a run on any machine can be added.
+
+**The smaller set was not run whole either.** It started late, on 6d1d809b, one batch of fixes before the release. The real runs had a machine to themselves, but the simulations shared their cores with CI and took several times as long as planned. So most have one seed, and `open-host-only`, `gain-with-posts` and the auctions were not run.
+I guessed that 180 s would start an open venue of 500 under attack. It took no order by then, so that job needs a longer limit before it can give a head start.
+
 ## The problem
 A set that is too dear to repeat goes stale with the first fix. The first page of 0.3.0 came from 585 jobs and over 110 core-hours, and mixed two commits.
 The second was planned for 36 minutes on ten machines of 8 cores and one of 32, and [took an hour](release-0.3.0.md). Nobody who reads the page has those machines.

@@ -56,3 +56,20 @@ My first mend sent each offer together with its timed copy, and 7% of the orders
 The peers now do as real ones do: they offer the first batch to the clerk alone, and wait. The benchmark fails if any order is not on the tape.
 
 Its node is the only clerk, since played peers cannot sign blocks. So it does a clerk's desk work, which is reported apart, but gets no notices and no votes. An ordinary member costs less than it, and a real clerk more.
+
+## Each target
+
+These are of 6d1d809b with the mended benchmark, on seeds 7411 to 7413. A lone figure is one run. **Every target is missed.** [bench/measured](../bench/measured) has the runs.
+
+| | Target | Measured |
+|---|---|---|
+| An ordinary node's cores | 0.35 | 1.24-1.33, of which the clerk has 0.19. 8dbe794, in turn: 1.00-1.03 |
+| The same in an even flow | 0.5 | 1.68 |
+| Hand-over to a client that sleeps, p50 / p99 | 120 / 400 us | 197-232 / 1,392-1,528. 8dbe794: 178-199 / 960-1,161 |
+| To one that spins | 30 / 150 us | 129-176 / 402-576, and that among only three nodes at 2,000 orders/s |
+| The busiest publisher's cores; its link | 4; 4 Gbit/s | 8.4-9.0; 5.9-6.9 |
+| Its burst; its hand-over at p99 | 150; 500 us | 231-249; 2,693-2,990 |
+| 100 daemons at 4,000 orders/s, and 48 at 20,000: head start | 1.5 ms | 45 ms and 8.1 s, at 891fc32b as above |
+| Orders for a core-second, over gossipsub's, at 200 orders/s | 4 times | 1.0 times |
+| Python's `submit`, orders/s | 50,000 | 4,817-5,202 |
+| One publisher at 100,000 orders/s | | Not run |
