@@ -147,3 +147,21 @@ def test_a_writers_turn_is_a_repeat_only_if_its_own_firm_has_shown_its_bytes() -
         assert is_new(cursor, event) == expected, sequence
         cursor = reopened(cursor, brief=True)
     assert cursor.save()["writers"]["1"] == [{"name": "m", "number": 9, "turns": [[1, 5]]}]
+
+
+@pytest.mark.parametrize(
+    "buys",
+    [
+        16,
+        pytest.param(17, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 71.1")),
+    ],
+)
+def test_a_writers_repeats_are_marked_though_stale_quotes_lie_between_them(buys: int) -> None:
+    cursor, shown = Cursor({}), []
+    # Node 1 hangs with the first copies, and the quotes are stale when the writer reaches node 2.
+    for publisher, quote in (2, b""), (1, b"quote"):
+        for turn, data in enumerate([quote, b"buy"] * buys, 1):
+            event = order(turn, turn, data=data)
+            event.publisher, event.firm, event.writer = publisher, 1, Turn("m", 9, turn)
+            shown += [data] if is_new(cursor, event) else []
+    assert shown.count(b"buy") == buys
