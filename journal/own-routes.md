@@ -65,3 +65,8 @@ I only read these again.
 | [5.4](bugs/5.4-own-queueing.md) | Both attempts to learn the link's rate refused orders on healthy links |
 | [5.5](bugs/5.5-false-fair.md) | Colluders can make themselves seem late, so a smaller allowance would let them degrade every node |
 | [15.9](bugs/15.9-wide-netmask-skips-the-survey.md) | Crediting a joiner before it is timed would credit unproven distance. The false `fair` in its test could still be mended, in the survey |
+
+## Two short runs of f33efab1
+Under `hide-shortening` at 500 simulated nodes, on seed 4301, the best colluder gained 27 us once its change was seen, where an earlier build kept 99 us. Nothing was aimed at that, so it may be luck. With every order counted, it gained 2.4 ms over the 2 s that were measured. Some forms shorten their routes just as measuring begins.
+
+On real Linux routers, 13 of 13 listed venues of 8 were fair, on new seeds from 9501 on. The machine was busy, so `--busy` judged lateness by the senders' credits. The rest of the 64, and the 32 venues of 20, were not run.
