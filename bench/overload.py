@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """Overloads a venue of real daemons, through real clients, and holds what their traders see against the limits.
 
-The daemons share a few cores, so that they are overloaded long before the lab is. It needs a quiet machine with
-eight cores, and takes about six minutes. It exits with 1 if a limit is missed.
+The daemons share a few cores, so that they are overloaded before the lab is. It needs six quiet cores, and takes about
+eight minutes. It exits with 1 if a limit is missed.
 """
 
 import argparse
 import json
+import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,11 +19,14 @@ from typing import Any
 
 Report = dict[str, Any]
 INFINITE = float("inf")
-STEP = 1.1
+STEP = 1.15
 STEPS = 12
-# The first round of pings is timed on a crowded core. Until the second, peers of one city seem to lie apart, and
-# a sender wakes for each of them.
-IDLE_S = 8
+IDLE_S = 2
+BEFORE_S = 6
+TROUBLE_S = 4
+RECOVERY_S = 5
+AFTER_S = 8
+LEADER_TRIES = 6
 
 
 @dataclass
@@ -35,9 +40,9 @@ class Figure:
         return self.least <= self.value <= self.most
 
 
-def phase(name: str, seconds: float, rate: float, event: str = "") -> str:
+def phase(name: str, seconds: float, rate: float, *events: str) -> str:
     text = f'[[phase]]\nname = "{name}"\nseconds = {seconds}\nrate = {rate}\n'
-    return text + (f"[[phase.event]]\n{event}\n" if event else "")
+    return text + "".join(f"[[phase.event]]\n{event}\n" for event in events)
 
 
 def age_ms(part: Report, quantile: str) -> float:
@@ -54,6 +59,40 @@ def taken_per_s(part: Report) -> float:
 
 
 @dataclass
+class Venue:
+    """A venue whose orders have begun to flow."""
+
+    program: str
+    folder: Path
+    nodes: int
+    began: float
+
+    def tapes(self, at_s: float, step: int = 1) -> dict[int, Report]:
+        """Waits until `at_s`, and asks every `step`th node about its tape. Dead nodes are left out."""
+        time.sleep(max(0, self.began + at_s - time.monotonic()))
+        tapes = {}
+        for node in range(0, self.nodes, step):
+            api = f"unix:{self.folder}/{node}/api.sock"
+            command = [self.program, "status", "--json", "--api", api]
+            answer = subprocess.run(command, capture_output=True, check=False).stdout
+            if answer:
+                tapes[node] = json.loads(answer)["tape"]
+        return tapes
+
+    def leader(self, at_s: float) -> int:
+        """The clerk that sent the most in the second before, since it sends every proposal to all the others."""
+        first, last = self.tapes(at_s - 1), self.tapes(at_s - 0.4)
+        return max(
+            last, key=lambda it: last[it]["bytes_sent"] - first[it]["bytes_sent"]
+        )
+
+
+class WrongVictim(Exception):
+    def __init__(self, leader: int) -> None:
+        self.leader = leader
+
+
+@dataclass
 class Lab:
     program: str
     nodes: int
@@ -61,39 +100,53 @@ class Lab:
     seed: int
     keep: Path | None
 
-    def play(self, name: str, phases: list[str], *options: str) -> Report:
+    def play(
+        self,
+        name: str,
+        phases: list[str],
+        *options: str,
+        watch: Callable[[Venue], None] = lambda _: None,
+    ) -> Report:
         # Dozens of daemons on one disk would wait for each other's syncs, which no real venue does.
         with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
-            scenario, out = (
-                Path(scratch, "scenario.toml"),
-                (self.keep or Path(scratch)) / name,
-            )
+            scenario, folder = Path(scratch, "scenario.toml"), Path(scratch, "nodes")
+            out = (self.keep or Path(scratch)) / name
             scenario.write_text("".join([phase("idle", IDLE_S, 0), *phases]))
-            command = [
+            venue = (
+                f"--nodes {self.nodes} --daemon-cores {self.cores} --seed {self.seed}"
+            )
+            venue += " --vouch all --pin-subnets --relaxed --settle 1 --flow even"
+            command: list[str | Path] = [
                 self.program,
                 "lab",
                 "run",
-                "--nodes",
-                str(self.nodes),
-                "--daemon-cores",
-                str(self.cores),
+                *venue.split(),
+                *options,
             ]
-            command += [
-                "--estimator",
-                "direct-ping",
-                "--settle",
-                "1",
-                "--scenario",
-                str(scenario),
-                "--out",
-                str(out),
-            ]
-            command += ["--seed", str(self.seed), "--dir", str(Path(scratch, "nodes"))]
-            command += options if "--flow" in options else [*options, "--flow", "even"]
+            command += ["--scenario", scenario, "--out", out, "--dir", folder]
             command += [] if "--colluders" in options else ["--colluders", "0"]
-            run = subprocess.run(command, capture_output=True, text=True, check=False)
+            said = ""
+            with subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            ) as lab:
+                try:
+                    for line in lab.stdout or ():
+                        said += line
+                        if "orders are flowing (0%)" in line:
+                            watch(
+                                Venue(
+                                    self.program,
+                                    folder,
+                                    self.nodes,
+                                    time.monotonic() + IDLE_S,
+                                )
+                            )
+                except BaseException:
+                    lab.send_signal(signal.SIGINT)
+                    lab.communicate()
+                    raise
             if not (out / "report.json").exists():
-                sys.exit(f"the lab failed:\n{run.stdout}{run.stderr}")
+                sys.exit(f"the lab failed:\n{said}")
             report: Report = json.loads((out / "report.json").read_text())
             del report["phases"][0]
             return report
@@ -121,46 +174,89 @@ class Lab:
         )
 
 
-def recovery(lab: Lab, name: str, rate: float, trouble: str) -> Iterator[Figure]:
-    phases = [phase("start", 2, rate), phase("before", 12, rate), trouble]
-    report = lab.play(
-        name,
-        [
-            *phases,
-            phase("recovery", 5, rate),
-            phase("after", 4, rate),
-            phase("later", 8, rate),
-        ],
-    )
-    _, before, _, _, after, later = report["phases"]
+def recovery(
+    lab: Lab,
+    name: str,
+    rate: float,
+    *events: str,
+    trouble_s: float = TROUBLE_S,
+    load: float = 1,
+    meanwhile: tuple[str, ...] = (),
+    check: Callable[[Venue], None] = lambda _: None,
+) -> Iterator[Figure]:
+    """The trouble is the `events`, and `load` times the rate. The events of `meanwhile` begin with the flow."""
+    lags_ms: list[int] = []
+
+    def watch(venue: Venue) -> None:
+        check(venue)
+        tapes = venue.tapes(BEFORE_S + trouble_s + RECOVERY_S, step=5)
+        lags_ms.extend(it["lag_ms"] for it in tapes.values())
+
+    phases = [
+        phase("start", 2, rate, *meanwhile),
+        phase("before", BEFORE_S - 2, rate),
+        phase(name, trouble_s, load * rate, *events),
+        *(phase(f"second {it + 1}", 1, rate) for it in range(RECOVERY_S)),
+        phase("after", AFTER_S / 2, rate),
+        phase("later", AFTER_S / 2, rate),
+    ]
+    report = lab.play(name, phases, "--rate", str(rate), watch=watch)
+    _, before, *_, after, later = report["phases"]
     yield Figure("timely before, %", 100 * before["timely_share"])
-    for when, part in [("5-9 s", after), ("9-17 s", later)]:
-        yield Figure(
-            f"timely {when} after, % of that",
-            100 * part["timely_share"] / before["timely_share"],
-            least=95,
-        )
+    for when, part in [("5-9 s", after), ("9-13 s", later)]:
+        yield Figure(f"timely {when} after, %", 100 * part["timely_share"], least=99)
+    yield Figure("the tape's lag 5 s after, ms", max(lags_ms, default=INFINITE))
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
 def spike(lab: Lab, capacity: float) -> Iterator[Figure]:
-    return recovery(
-        lab, "spike", 0.75 * capacity, phase("spike", 4, 5 * 0.75 * capacity)
-    )
+    return recovery(lab, "spike", 0.75 * capacity, load=5)
 
 
 def pause(lab: Lab, capacity: float) -> Iterator[Figure]:
-    event = 'do = "pause"\nnodes = "all"\nfor_s = 4'
-    return recovery(
-        lab, "pause", 0.75 * capacity, phase("pause", 4, 0.75 * capacity, event)
-    )
+    event = f'do = "pause"\nnodes = "all"\nfor_s = {TROUBLE_S}'
+    return recovery(lab, "pause", 0.75 * capacity, event)
 
 
 def partition(lab: Lab, capacity: float) -> Iterator[Figure]:
-    event = 'do = "partition"\nnodes = "40%"\nfor_s = 4'
+    event = f'do = "partition"\nnodes = "40%"\nfor_s = {TROUBLE_S}'
+    return recovery(lab, "partition", 0.75 * capacity, event)
+
+
+def death(
+    lab: Lab, name: str, rate: float, nodes: str, **more: Any
+) -> Iterator[Figure]:
     return recovery(
-        lab, "partition", 0.75 * capacity, phase("partition", 4, 0.75 * capacity, event)
+        lab, name, rate, f'do = "kill"\nnodes = "{nodes}"', trouble_s=0.01, **more
     )
+
+
+def busiest(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """Node 0 sends a quarter of the flow until it dies."""
+    more = f'do = "burst"\nnodes = 0\nload = {1 / 3}\nfor_s = {BEFORE_S}'
+    return death(lab, "busiest", 0.75 * 0.75 * capacity, "0", meanwhile=(more,))
+
+
+def leader(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """A scenario names its victim ahead. If another clerk leads when the time comes, the run begins again with that one."""
+    victim = 3
+
+    def check(venue: Venue) -> None:
+        if (found := venue.leader(BEFORE_S)) != victim:
+            raise WrongVictim(found)
+
+    for _ in range(LEADER_TRIES):
+        try:
+            return iter(
+                list(death(lab, "leader", 0.75 * capacity, str(victim), check=check))
+            )
+        except WrongVictim as wrong:
+            victim = wrong.leader
+    return iter([Figure("runs that killed the leader", 0, least=1)])
+
+
+def quarter(lab: Lab, capacity: float) -> Iterator[Figure]:
+    return death(lab, "quarter", 0.75 * capacity, "25%")
 
 
 def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
@@ -188,6 +284,24 @@ def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
         sum(taken) ** 2 / len(taken) / sum(it * it for it in taken),
         least=0.95,
     )
+    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
+
+
+def swamp(lab: Lab, capacity: float) -> Iterator[Figure]:
+    """Ten times the capacity, from the venue's first order."""
+    phases = [phase("start", 5, 10 * capacity), phase("steady", 5, 10 * capacity)]
+    phases += [
+        phase("recovery", RECOVERY_S, 0.75 * capacity),
+        phase("after", AFTER_S / 2, 0.75 * capacity),
+    ]
+    report = lab.play("swamp", phases)
+    start, steady, _, after = report["phases"]
+    yield Figure("age at p99 in the first 5 s, ms", age_ms(start, "p99"))
+    yield Figure("age at p99 in the next 5 s, ms", age_ms(steady, "p99"), most=500)
+    yield Figure(
+        "shown, % of the capacity", 100 * taken_per_s(steady) / capacity, least=90
+    )
+    yield Figure("timely 5-9 s after, %", 100 * after["timely_share"], least=99)
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
@@ -229,16 +343,28 @@ def stuff(lab: Lab, capacity: float) -> Iterator[Figure]:
 
 
 CASES: dict[str, Callable[[Lab, float], Iterator[Figure]]] = {
-    case.__name__: case for case in [twice, spike, pause, partition, slow, stuff]
+    case.__name__: case
+    for case in [
+        twice,
+        spike,
+        pause,
+        partition,
+        busiest,
+        leader,
+        quarter,
+        swamp,
+        slow,
+        stuff,
+    ]
 }
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a release build of evencast")
-    parser.add_argument("--nodes", type=int, default=50)
+    parser.add_argument("--nodes", type=int, default=28)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores", type=int, default=1, help="that the daemons share")
+    parser.add_argument("--cores", type=int, default=3, help="that the daemons share")
     parser.add_argument(
         "--capacity", type=float, help="in orders a second [default: search for it]"
     )
