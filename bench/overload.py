@@ -8,11 +8,12 @@ eight minutes. It exits with 1 if a limit is missed.
 import argparse
 import json
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,7 +21,9 @@ from typing import Any
 Report = dict[str, Any]
 INFINITE = float("inf")
 STEP = 1.15
-STEPS = 12
+STEPS = 10
+STEP_S = 4
+MOST_LAG_MS = 2000
 IDLE_S = 2
 BEFORE_S = 6
 TROUBLE_S = 4
@@ -79,6 +82,12 @@ class Venue:
                 tapes[node] = json.loads(answer)["tape"]
         return tapes
 
+    def lag_ms(self, at_s: float) -> float:
+        """How far the tape is behind at that time, at the median of a few nodes."""
+        return float(
+            statistics.median(it["lag_ms"] for it in self.tapes(at_s, step=6).values())
+        )
+
     def leader(self, at_s: float) -> int:
         """The clerk that sent the most in the second before, since it sends every proposal to all the others."""
         first, last = self.tapes(at_s - 1), self.tapes(at_s - 0.4)
@@ -105,8 +114,10 @@ class Lab:
         name: str,
         phases: list[str],
         *options: str,
-        watch: Callable[[Venue], None] = lambda _: None,
+        lags_at_s: Sequence[float] = (),
+        check: Callable[[Venue], None] = lambda _: None,
     ) -> Report:
+        """The lab's report, with the tape's lag at those times as `lags_ms`."""
         # Dozens of daemons on one disk would wait for each other's syncs, which no real venue does.
         with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
             scenario, folder = Path(scratch, "scenario.toml"), Path(scratch, "nodes")
@@ -115,7 +126,7 @@ class Lab:
             venue = (
                 f"--nodes {self.nodes} --daemon-cores {self.cores} --seed {self.seed}"
             )
-            venue += " --vouch all --pin-subnets --relaxed --settle 1 --flow even"
+            venue += " --estimator direct-ping --relaxed --settle 1 --flow even"
             command: list[str | Path] = [
                 self.program,
                 "lab",
@@ -133,14 +144,10 @@ class Lab:
                     for line in lab.stdout or ():
                         said += line
                         if "orders are flowing (0%)" in line:
-                            watch(
-                                Venue(
-                                    self.program,
-                                    folder,
-                                    self.nodes,
-                                    time.monotonic() + IDLE_S,
-                                )
-                            )
+                            began = time.monotonic() + IDLE_S
+                            live = Venue(self.program, folder, self.nodes, began)
+                            check(live)
+                            lags_ms = [live.lag_ms(it) for it in lags_at_s]
                 except BaseException:
                     lab.send_signal(signal.SIGINT)
                     lab.communicate()
@@ -148,30 +155,27 @@ class Lab:
             if not (out / "report.json").exists():
                 sys.exit(f"the lab failed:\n{said}")
             report: Report = json.loads((out / "report.json").read_text())
-            del report["phases"][0]
-            return report
+            return report | {"phases": report["phases"][1:], "lags_ms": lags_ms}
 
     def capacity(self, start: float) -> float:
-        """The most orders a second that are taken while the median hand-over is under 50 ms and under 5% are refused.
-
-        An order then waits about as long at its publisher, so it is 100 ms past its signed instant.
-        """
+        """The most orders a second of which 99% are timely, while the tape keeps up."""
         rates = [round(start * STEP**step) for step in range(STEPS)]
-        parts = self.play("capacity", [phase(str(rate), 4, rate) for rate in rates])[
-            "phases"
-        ]
+        report = self.play(
+            "capacity",
+            [phase(str(rate), STEP_S, rate) for rate in rates],
+            lags_at_s=[STEP_S * (step + 1) - 0.3 for step in range(STEPS)],
+        )
+        steps = zip(rates, report["phases"], report["lags_ms"], strict=True)
         kept_up = [
-            it
-            for it in parts
-            if it["hand_over_us"]["p50"] < 50_000 and refused_percent(it) < 5
+            rate
+            for rate, part, lag_ms in steps
+            if part["timely_share"] >= 0.99 and lag_ms <= MOST_LAG_MS
         ]
         if not kept_up:
-            return self.capacity(start / STEP ** (STEPS - 1))
-        return (
-            self.capacity(rates[-1])
-            if parts[-1] in kept_up
-            else max(map(taken_per_s, kept_up))
-        )
+            if start < 1:
+                sys.exit("even an idle venue is too much for these cores")
+            return self.capacity(start / STEP**STEPS)
+        return self.capacity(rates[-2]) if rates[-1] in kept_up else max(kept_up)
 
 
 def recovery(
@@ -185,13 +189,6 @@ def recovery(
     check: Callable[[Venue], None] = lambda _: None,
 ) -> Iterator[Figure]:
     """The trouble is the `events`, and `load` times the rate. The events of `meanwhile` begin with the flow."""
-    lags_ms: list[int] = []
-
-    def watch(venue: Venue) -> None:
-        check(venue)
-        tapes = venue.tapes(BEFORE_S + trouble_s + RECOVERY_S, step=5)
-        lags_ms.extend(it["lag_ms"] for it in tapes.values())
-
     phases = [
         phase("start", 2, rate, *meanwhile),
         phase("before", BEFORE_S - 2, rate),
@@ -200,12 +197,17 @@ def recovery(
         phase("after", AFTER_S / 2, rate),
         phase("later", AFTER_S / 2, rate),
     ]
-    report = lab.play(name, phases, "--rate", str(rate), watch=watch)
+    due_s = BEFORE_S + trouble_s + RECOVERY_S
+    times = [due_s, due_s + AFTER_S - 1]
+    report = lab.play(name, phases, "--rate", str(rate), lags_at_s=times, check=check)
     _, before, *_, after, later = report["phases"]
     yield Figure("timely before, %", 100 * before["timely_share"])
     for when, part in [("5-9 s", after), ("9-13 s", later)]:
         yield Figure(f"timely {when} after, %", 100 * part["timely_share"], least=99)
-    yield Figure("the tape's lag 5 s after, ms", max(lags_ms, default=INFINITE))
+    yield Figure("the tape's lag 5 s after, ms", report["lags_ms"][0])
+    yield Figure(
+        "the tape's lag 12 s after, ms", report["lags_ms"][1], most=MOST_LAG_MS
+    )
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
@@ -261,7 +263,9 @@ def quarter(lab: Lab, capacity: float) -> Iterator[Figure]:
 
 def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
     report = lab.play(
-        "twice", [phase("start", 3, 2 * capacity), phase("steady", 15, 2 * capacity)]
+        "twice",
+        [phase("start", 3, 2 * capacity), phase("steady", 15, 2 * capacity)],
+        lags_at_s=[17.5],
     )
     steady, taken = (
         report["phases"][1],
@@ -273,6 +277,9 @@ def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
     yield Figure("age at p50, ms", age_ms(steady, "p50"))
     yield Figure("age at p99, ms", age_ms(steady, "p99"), most=500)
     yield Figure("age at p99 with the first 3 s, ms", age_ms(report, "p99"))
+    yield Figure(
+        "the tape's lag at the end, ms", report["lags_ms"][0], most=MOST_LAG_MS
+    )
     yield Figure("refused, %", refused_percent(steady))
     yield Figure(
         "refused for another reason",
@@ -294,13 +301,15 @@ def swamp(lab: Lab, capacity: float) -> Iterator[Figure]:
         phase("recovery", RECOVERY_S, 0.75 * capacity),
         phase("after", AFTER_S / 2, 0.75 * capacity),
     ]
-    report = lab.play("swamp", phases)
+    report = lab.play("swamp", phases, lags_at_s=[10, 15])
     start, steady, _, after = report["phases"]
     yield Figure("age at p99 in the first 5 s, ms", age_ms(start, "p99"))
     yield Figure("age at p99 in the next 5 s, ms", age_ms(steady, "p99"), most=500)
     yield Figure(
         "shown, % of the capacity", 100 * taken_per_s(steady) / capacity, least=90
     )
+    yield Figure("the tape's lag at the end, ms", report["lags_ms"][0])
+    yield Figure("the tape's lag 5 s after, ms", report["lags_ms"][1])
     yield Figure("timely 5-9 s after, %", 100 * after["timely_share"], least=99)
     yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
@@ -364,7 +373,7 @@ def main() -> int:
     parser.add_argument("program", help="a release build of evencast")
     parser.add_argument("--nodes", type=int, default=28)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores", type=int, default=3, help="that the daemons share")
+    parser.add_argument("--cores", type=int, default=4, help="that the daemons share")
     parser.add_argument(
         "--capacity", type=float, help="in orders a second [default: search for it]"
     )
@@ -374,7 +383,7 @@ def main() -> int:
     options = parser.parse_args()
 
     lab = Lab(options.program, options.nodes, options.cores, options.seed, options.keep)
-    capacity = options.capacity or lab.capacity(8_000 * options.cores / options.nodes)
+    capacity = options.capacity or lab.capacity(1_750 * options.cores / options.nodes)
     print(f"capacity: {capacity:.0f} orders/s", flush=True)
     results: dict[str, Any] = {"capacity": capacity}
     misses = 0
