@@ -40,17 +40,8 @@ const STUCK_AFTER_STALLS: u32 = 6;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// No round helps at a hole that is past retention, until the poll and the search for its holders have ended.
 const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
-
-/// One source's pace is too little after a long absence from a venue near its rate.
-#[derive(Clone, Copy)]
-enum SecondSource {
-    Unwanted,
-    /// This answer filled a wide window, and all of it came.
-    Wanted(Fetch, Fetched),
-    Asked,
-    /// Datagrams were lost while two sources sent, so this node's link may not take both.
-    TooMuch,
-}
+/// One source's pace is too little after a long absence from a venue near its rate, so this many more may help.
+const MOST_HELPERS: usize = 2;
 
 pub(super) struct CatchUp {
     pub window_bytes: u32,
@@ -66,7 +57,11 @@ pub(super) struct CatchUp {
     torn: u32,
     /// How far apart sources are asked to send their datagrams.
     pub gap_us: u16,
-    second: SecondSource,
+    /// The last round's fetch and its answer, if that filled a wide window and all of it came.
+    filled: Option<(Fetch, Fetched)>,
+    /// How many helpers the last round had, and how many this node's link is not known to be too slow for.
+    helpers: usize,
+    most_helpers: usize,
     /// A guess that is too low would spend the source's time on later holes, which may have no room to wait.
     order_bytes: u64,
 }
@@ -81,7 +76,9 @@ impl Default for CatchUp {
             has_met_retention: false,
             torn: 0,
             gap_us: 0,
-            second: SecondSource::Unwanted,
+            filled: None,
+            helpers: 0,
+            most_helpers: MOST_HELPERS,
             order_bytes: ORDER_BYTES,
         }
     }
@@ -135,14 +132,13 @@ impl CatchUp {
     }
 
     /// A round has ended with `fetch`. There is an `answer` if all that it sent has come.
-    pub fn judge_second(&mut self, fetch: Fetch, answer: Option<Fetched>) {
+    pub fn judge_helpers(&mut self, fetch: Fetch, answer: Option<Fetched>) {
         let is_filled =
             |it: Fetched| it.sent < it.head.min(fetch.until) && fetch.limit_bytes >= NEAR_WINDOW_BYTES / 2;
-        self.second = match (self.second, answer) {
-            (SecondSource::TooMuch, _) | (SecondSource::Asked, None) => SecondSource::TooMuch,
-            (_, Some(answer)) if is_filled(answer) => SecondSource::Wanted(fetch, answer),
-            _ => SecondSource::Unwanted,
-        };
+        self.filled = answer.filter(|&it| is_filled(it)).map(|it| (fetch, it));
+        if answer.is_none() && self.helpers > 0 {
+            self.most_helpers = self.helpers - 1;
+        }
     }
 
     /// A batch of the chain, as a sample of its orders' size.
@@ -153,17 +149,23 @@ impl CatchUp {
         }
     }
 
-    /// What a second source should bring while the first answers `fetch`. It is less, so that it has come by the round's end.
-    pub fn second_fetch(&mut self, fetch: Fetch) -> Option<Fetch> {
-        let (SecondSource::Wanted(before, answer), 0) = (self.second, self.gap_us) else { return None };
-        let orders = answer.sent.since(answer.after).checked_mul(fetch.limit_bytes.into())?
-            / u64::from(before.limit_bytes);
-        // The two overlap a little, since a hole between them would cost a round.
-        let after = fetch.after + (orders - orders / 32);
-        (orders < fetch.until.min(answer.head).since(after)).then(|| {
-            self.second = SecondSource::Asked;
-            Fetch { after, limit_bytes: fetch.limit_bytes / 4 * 3, ..fetch }
-        })
+    /// What each helper should bring while the source answers `fetch`. It is less, so that it has come by the round's end.
+    pub fn helpers_fetches(&mut self, fetch: Fetch) -> Vec<Fetch> {
+        let mut fetches = Vec::new();
+        if let (Some((before, answer)), 0) = (self.filled.take(), self.gap_us) {
+            let orders = answer.sent.since(answer.after).saturating_mul(fetch.limit_bytes.into())
+                / u64::from(before.limit_bytes);
+            // They overlap a little, since a hole between two would cost a round.
+            let step = orders - orders / 32;
+            let starts = (0..self.most_helpers as u64).map(|place| fetch.after + step + step / 4 * 3 * place);
+            fetches.extend(
+                starts
+                    .take_while(|&after| orders / 4 < fetch.until.min(answer.head).since(after))
+                    .map(|after| Fetch { after, limit_bytes: fetch.limit_bytes / 4 * 3, ..fetch }),
+            );
+        }
+        self.helpers = fetches.len();
+        fetches
     }
 
     /// The start of an answer came, and not its end. A port that drops bursts would tear the same batch for ever.

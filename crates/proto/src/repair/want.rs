@@ -1,5 +1,6 @@
 //! What this node lacks of one publisher's chain: rounds of fetches, and whom each goes to.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -275,7 +276,7 @@ impl Want {
         let has_helped =
             has_walked || head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
         self.live.record(has_helped);
-        self.catch_up.judge_second(last, answer.filter(|it| it.sent <= head));
+        self.catch_up.judge_helpers(last, answer.filter(|it| it.sent <= head));
         self.search.record(peer, has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
         let is_spaced = self.catch_up.gap_us > 0;
@@ -390,12 +391,11 @@ impl Want {
         self.send(context, peer, &frames.into());
         fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &frame(fetch).to_bytes()));
         // Several chains at once have several sources already.
-        if !goes_back
-            && others_bytes < SLICE_BYTES
-            && let Some(fetch) = self.catch_up.second_fetch(last)
-            && let Some(second) = self.choose_second_source(context, neighbours, peer)
-        {
-            self.send(context, second, &frame(fetch).to_bytes());
+        if !goes_back && others_bytes < SLICE_BYTES {
+            let fetches = self.catch_up.helpers_fetches(last);
+            let helpers = self.choose_helpers(context, neighbours, peer, fetches.len());
+            std::iter::zip(helpers, fetches)
+                .for_each(|(to, it)| self.send(context, to, &frame(it).to_bytes()));
         }
 
         self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
@@ -444,18 +444,21 @@ impl Want {
         choices.get((self.turn as usize).checked_rem(choices.len())?).copied()
     }
 
-    /// Any peer about as near as `first`. If it gives nothing, the round is no slower for that.
-    fn choose_second_source(
+    /// Up to `count` peers about as near as `first`. If one gives nothing, the round is no slower for that.
+    fn choose_helpers(
         &self,
         context: &mut Context,
         neighbours: &Neighbours,
         first: NodeId,
-    ) -> Option<NodeId> {
+        count: usize,
+    ) -> Vec<NodeId> {
+        if count == 0 {
+            return Vec::new();
+        }
         let reach = context.rtt(first) * 5 / 4 + ANSWER_TIME;
         let fits = |&peer: &NodeId| peer != first && context.is_up(peer) && context.rtt(peer) <= reach;
-        let peers: SmallVec<[NodeId; 16]> =
-            neighbours.near().take(6).chain(self.claims.peers()).filter(fits).collect();
-        peers.into_iter().choose(&mut context.rng)
+        let peers: BTreeSet<_> = neighbours.near().take(6).chain(self.claims.peers()).filter(fits).collect();
+        peers.into_iter().choose_multiple(&mut context.rng, count)
     }
 
     fn send(&mut self, context: &mut Context, peer: NodeId, fetch: &Bytes) {

@@ -207,12 +207,11 @@ fn a_near_node_catches_up_on_the_venues_full_rate_in_a_quarter_of_its_absence() 
 
 #[test]
 fn a_far_node_goes_on_gaining_when_no_more_live_copies_can_wait() {
-    assert!(time_to_catch_up(140, 16) <= ms(8000));
+    assert!(time_to_catch_up(140, 16) <= ms(5800));
 }
 
 #[test]
 #[ignore = "it takes gigabytes of memory"]
-#[should_panic(expected = "open bug 2.18")]
 fn a_far_node_catches_up_on_30_s_of_the_venues_full_rate_in_10_s() {
-    assert!(time_to_catch_up(140, 30) <= ms(10_000), "open bug 2.18");
+    assert!(time_to_catch_up(140, 30) <= ms(10_000));
 }
