@@ -3,6 +3,7 @@
 //! A [`Clerk`] takes [`Input`]s from its node and gives it [`Output`]s. It has no socket, clock or thread, so it runs
 //! in virtual time too. [`Running`] puts one on a thread.
 
+mod backlog;
 mod clerk;
 mod engine;
 mod link;
@@ -148,4 +149,12 @@ impl Status {
     pub fn is_voting(&self) -> bool {
         self.standing == Standing::Voting
     }
+}
+
+pub(crate) fn x(name: &str, default: u32) -> u32 {
+    static ALL: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("XV").or_else(|_| std::fs::read_to_string("/tmp/overload4/x")).unwrap_or_default();
+        text.split_whitespace().filter_map(|it| it.split_once('=')).map(|(k, v)| (k.to_owned(), v.parse().unwrap())).collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -12,6 +11,7 @@ use evencast_proto::Production;
 use evencast_types::{Instant, Now, WallTime};
 use parking_lot::Mutex;
 
+use crate::backlog::{Backlog, Excused};
 use crate::{Clerk, FileDisk, Input, Output, Setup, Status};
 
 /// Notes and notices that find so many inputs waiting are dropped.
@@ -35,9 +35,8 @@ pub struct Running {
     thread: Option<JoinHandle<()>>,
 }
 
-#[derive(Default)]
 struct Shared {
-    waiting: AtomicUsize,
+    backlog: Arc<Backlog>,
     status: Mutex<Status>,
 }
 
@@ -45,7 +44,8 @@ impl Running {
     /// The clerk keeps one file in `directory`. A disk that fails shows in its status.
     pub fn start(setup: Setup, directory: &Path, hooks: Hooks) -> io::Result<Self> {
         let (inputs, received) = mpsc::channel();
-        let (shared, disk) = (Arc::new(Shared::default()), FileDisk::new(directory));
+        let shared = Arc::new(Shared { backlog: Arc::new(Backlog::new()), status: Mutex::default() });
+        let disk = Excused(FileDisk::new(directory), shared.backlog.clone());
         let theirs = shared.clone();
         let builder = thread::Builder::new().name("clerk".to_owned()).stack_size(8 << 20);
         let thread = builder.spawn(move || serve(setup, disk, hooks, &received, &theirs))?;
@@ -55,10 +55,15 @@ impl Running {
     /// It never blocks.
     pub fn tell(&self, input: Input) {
         let may_drop = matches!(input, Input::Note { .. } | Input::Notice { .. });
-        if !may_drop || self.shared.waiting.load(Ordering::Relaxed) < MOST_WAITING {
-            self.shared.waiting.fetch_add(1, Ordering::Relaxed);
+        if !may_drop || self.shared.backlog.inputs() < MOST_WAITING {
+            self.shared.backlog.add();
             _ = self.inputs.send(Some(input));
         }
+    }
+
+    /// How long the oldest input has waited for the clerk's thread to get through its work. It never blocks.
+    pub fn wait(&self) -> Duration {
+        self.shared.backlog.wait()
     }
 
     pub fn status(&self) -> Status {
@@ -81,7 +86,7 @@ impl Drop for Running {
 
 fn serve(
     setup: Setup,
-    disk: FileDisk,
+    disk: Excused<FileDisk>,
     hooks: Hooks,
     inputs: &mpsc::Receiver<Option<Input>>,
     shared: &Shared,
@@ -92,7 +97,7 @@ fn serve(
     let read_clocks =
         || Now { mono: Instant::ZERO + Duration::from_secs(1000) + began.elapsed(), wall: clock() };
     let mut clerk = Clerk::<Production, _>::new(setup, disk, read_clocks());
-    let mut due = Instant::ZERO;
+    let (mut due, mut taken) = (Instant::ZERO, Vec::new());
     loop {
         let first = match inputs.recv_timeout(due - read_clocks().mono) {
             Err(RecvTimeoutError::Timeout) => None,
@@ -100,14 +105,15 @@ fn serve(
         };
         // The clocks are read first, so that a report covers every batch that had come by its time.
         let now = read_clocks();
-        let waiting = shared.waiting.load(Ordering::Relaxed);
-        for input in first.into_iter().chain(inputs.try_iter().take(waiting)) {
+        clerk.note_wait(shared.backlog.wait(), now.mono);
+        taken.extend(first.into_iter().chain(inputs.try_iter().take(shared.backlog.inputs())));
+        shared.backlog.take(taken.iter().flatten().count());
+        for input in taken.drain(..) {
             let Some(input) = input else { return };
-            shared.waiting.fetch_sub(1, Ordering::Relaxed);
             clerk.take(input, now);
         }
         due = clerk.poll(now, &mut on_output);
         *shared.status.lock() = clerk.status(now.mono);
-        thread::sleep(REST);
+        thread::sleep(REST.max((clerk.wait() * crate::x("rest", 0) / 100).min(Duration::from_millis(20))));
     }
 }

@@ -57,6 +57,8 @@ pub struct Host {
     pub(crate) inbox: BTreeMap<(u64, u64), Event>,
     pub(crate) due: u64,
     pub(crate) busy_until: u64,
+    /// How long its processor took over its last step.
+    pub(crate) worked_ms: u64,
     pub(crate) last_block: u64,
     /// For each publisher, how many of its batches have come, and when the last that is on its way will.
     pub(crate) handed: Vec<(usize, u64)>,
@@ -88,6 +90,7 @@ impl Host {
             inbox: BTreeMap::new(),
             due: 0,
             busy_until: 0,
+            worked_ms: 0,
             last_block: 0,
             has_missed_batches: true,
             incarnation: 0,

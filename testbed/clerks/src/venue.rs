@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::flow::{Publisher, Sent};
 use crate::host::{BEGINNING, Event};
-use crate::suite::{IS_REAL, Switched};
+use crate::suite::{CHECKS, IS_REAL, Switched};
 use crate::{Conduct, Host, Record, Signers, SimDisk};
 
 /// A node asks its peers for blocks when its own clerk has given it none for so long.
@@ -59,6 +59,8 @@ pub struct Venue {
     pub orders_per_s: f64,
     /// How long a node waits before it syncs a block.
     pub tape_sync_ms: u64,
+    /// How long a clerk takes to check a signature. Each input takes a quarter of that.
+    pub check_us: u64,
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
@@ -86,6 +88,7 @@ impl Venue {
             waiting: Vec::new(),
             orders_per_s: 0.0,
             tape_sync_ms: 0,
+            check_us: 0,
             owed: 0.0,
             backdaters: Vec::new(),
             record: Record::default(),
@@ -346,6 +349,7 @@ impl Venue {
         if !host.is_up() || now < host.busy_until || !has_mail && now < host.due {
             return;
         }
+        let wait_ms = host.inbox.first_key_value().map_or(0, |it| now.saturating_sub(it.0.0)).min(host.worked_ms);
         let mut inputs = Vec::new();
         while let Some(entry) = self.hosts[at].inbox.first_entry().filter(|it| it.key().0 <= now) {
             let ((when, _), event) = entry.remove_entry();
@@ -355,12 +359,16 @@ impl Venue {
         let (clocks, disk, began) =
             (host.clocks(now), host.disk.clone(), self.plan.real_signatures.then(thread_cpu_time));
         let (clerk, syncs, mut outputs) = (host.clerk.as_mut().expect("it is up"), disk.syncs(), Vec::new());
-        let synced_at = || now + (disk.syncs() - syncs) * self.plan.sync_ms;
+        let (checks, taken) = (CHECKS.get(), inputs.len() as u64);
+        let worked_ms = || ((4 * (CHECKS.get() - checks) + taken) * self.check_us).div_ceil(4000);
+        clerk.note_wait(Duration::from_millis(wait_ms), clocks.mono);
+        let synced_at = || now + worked_ms() + (disk.syncs() - syncs) * self.plan.sync_ms;
         inputs.into_iter().for_each(|input| clerk.take(input, clocks));
         let due =
             clerk.poll(clocks, &mut |output| outputs.extend((!disk.is_off()).then(|| (synced_at(), output))));
         host.cpu += began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
+        host.worked_ms = worked_ms();
         host.busy_until = synced_at().max(if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 });
         outputs.into_iter().for_each(|(when, output)| self.carry(at, when, output));
         if disk.is_off() {

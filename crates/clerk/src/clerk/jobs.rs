@@ -64,6 +64,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 Question::Propose(_) => {
                     if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
                         self.shelf.save(&proposal, &self.desk);
+                        self.proposed_at = now.mono;
                         if let Question::Propose(answer) = task.job.question {
                             _ = answer.send(proposal);
                         }
@@ -85,7 +86,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     fn propose(&mut self, bench: &Bench, task: &mut Task, now: Now) -> Option<Proposal> {
-        if task.bundles.is_none() {
+        let pause = (self.tempo.wait() * crate::x("pace", 0)).min(Duration::from_millis(crate::x("most", 200).into()));
+        if task.bundles.is_none() && now.mono >= self.proposed_at + pause {
             task.bundles = self.gather(bench, task, now);
         }
         let bundles = task.bundles.as_ref()?;

@@ -87,6 +87,7 @@ pub struct Clerk<S, D> {
     tempo: Tempo,
     early: Early,
     tasks: Vec<Task>,
+    proposed_at: Instant,
     patience: Patience,
     /// What the engine has said since it voted. It waits until the store is saved.
     held: Vec<(Vec<NodeId>, Bytes)>,
@@ -133,6 +134,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             tempo: Tempo::new(now.mono),
             early: Early::default(),
             tasks: Vec::new(),
+            proposed_at: Instant::ZERO,
             patience: Patience::default(),
             held: Vec::new(),
             standing: Standing::CatchingUp,
@@ -155,6 +157,17 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             quorum: self.bench.as_ref().map_or(0, Bench::quorum),
             leader: self.leaders(now).first().copied(),
         }
+    }
+
+    /// The inputs that it is about to take have waited so long for its processor.
+    pub fn note_wait(&mut self, wait: Duration, now: Instant) {
+        self.tempo.note_wait(wait, now);
+        self.links.set_slack(self.wait() * crate::x("slack", 0));
+    }
+
+    /// A running mean of those waits.
+    pub fn wait(&self) -> Duration {
+        self.tempo.wait()
     }
 
     /// Call [`Self::poll`] soon after.
@@ -203,6 +216,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
             }
             Message::Report(report) if report.sighting.slot < slot::of(self.ledger.tip().end) => {}
+            Message::Report(report) if crate::x("dup", 0) == 1 && self.reports.tray.has(from, &report) => {}
             Message::Report(report) => {
                 let Some((bench, seat)) = self.bench.as_ref().and_then(|it| Some((it, it.seat_of(from)?)))
                 else {

@@ -22,6 +22,8 @@ struct Listener {
     /// It has been sent every report before this slot.
     next: Slot,
     asked: Option<Instant>,
+    /// The first slot that it was last sent again, and when.
+    repeated: Option<(Slot, Instant)>,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ impl Reports {
         for (&id, listener) in &mut self.listeners {
             let is_asking = listener.asked.is_some_and(|it| now < it + ASKER_LISTENS);
             if (is_asking || leaders.contains(&id)) && links.is_live(id, now) {
-                let page = self.own.from(taped).take(PAGE).skip_while(|it| it.sighting.slot < listener.next);
+                let page = self.own.from(taped).take(crate::x("page", PAGE as u32) as usize).skip_while(|it| it.sighting.slot < listener.next);
                 listener.next = send(page, id, links, now).unwrap_or(listener.next);
             }
         }
@@ -62,8 +64,13 @@ impl Reports {
         let listener = self.listeners.entry(to).or_default();
         if listener.asked.is_none_or(|it| now >= it + ASK_EVERY / 2) {
             listener.asked = Some(now);
-            listener.next =
-                listener.next.max(send(self.own.from(first).take(PAGE), to, links, now).unwrap_or(0));
+            // The link repeats what it loses, so a page that was just sent is on its way, or waits to be read.
+            let is_sent = listener.repeated.is_some_and(|(from, at)| from <= first && now < at + Duration::from_millis(crate::x("again", 0).into()));
+            if !is_sent {
+                (listener.repeated, listener.next) = (Some((first, now)), first);
+            }
+            let page = self.own.from(first).take(crate::x("page", 160) as usize).skip_while(|it| it.sighting.slot < listener.next);
+            listener.next = send(page, to, links, now).unwrap_or(listener.next);
         }
     }
 

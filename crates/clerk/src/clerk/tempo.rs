@@ -10,6 +10,8 @@ const STALL: Duration = Duration::from_secs(4);
 const MOST_STRETCH: u32 = 16;
 /// The stretch is halved again after so long.
 const CALM: Duration = Duration::from_secs(60);
+const WAIT_MEMORY: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Tempo {
     /// The node's clock and the engine's, when they were last read.
@@ -18,20 +20,32 @@ pub struct Tempo {
     changed: Instant,
     /// The last moment at which a stall had another explanation.
     excused: Instant,
+    /// A running mean of how long this clerk's inputs wait, and when it was taken.
+    wait: (Duration, Instant),
 }
 
 impl Tempo {
     pub fn new(now: Instant) -> Self {
-        Self { read: (now, now), stretch: 1, changed: now, excused: now }
+        Self { read: (now, now), stretch: 1, changed: now, excused: now, wait: (Duration::ZERO, now) }
     }
 
+    pub fn note_wait(&mut self, wait: Duration, now: Instant) {
+        let kept = (-(now - self.wait.1).div_duration_f32(WAIT_MEMORY)).exp();
+        self.wait = (self.wait.0.mul_f32(kept) + wait.min(LONGEST_WAIT).mul_f32(1.0 - kept), now);
+    }
+
+    pub fn wait(&self) -> Duration {
+        self.wait.0
+    }
+
+    /// A clerk that is short of time takes the others to be so too, since they have the same work.
     pub fn stretch(&self) -> u32 {
-        self.stretch
+        self.stretch.max(1 + self.wait().as_millis() as u32 / crate::x("stretch", 100000))
     }
 
     /// The tape last moved at `moved`. True if the stall has outlasted a stretch, so that slowness may not be its cause.
     pub fn advance(&mut self, now: Instant, moved: Instant, has_quorum: impl FnOnce() -> bool) -> bool {
-        self.read = (now, self.read.1 + (now - self.read.0) / self.stretch);
+        self.read = (now, self.read.1 + (now - self.read.0) / self.stretch());
         let stalled = now - moved.max(self.excused).max(self.changed);
         if now - moved > STALL / 4 && !has_quorum() {
             self.excused = now;
@@ -51,6 +65,6 @@ impl Tempo {
 
     /// When the engine's clock will show `time`.
     pub fn when(&self, time: Instant) -> Instant {
-        self.read.0 + (time - self.read.1).min(CALM) * self.stretch
+        self.read.0 + (time - self.read.1).min(CALM) * self.stretch()
     }
 }

@@ -66,6 +66,8 @@ struct Peer {
     round_trip: Option<Duration>,
     /// How often the timer has run out since the last acknowledgement.
     timeouts: u32,
+    /// How much longer than usual it may take to answer.
+    slack: Duration,
     received: (u32, u64),
     unacknowledged: usize,
     ack_due: Option<Instant>,
@@ -96,6 +98,10 @@ impl Links {
                 ..Peer::default()
             });
         }
+    }
+
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.peers.values_mut().for_each(|it| it.slack = slack);
     }
 
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
@@ -257,7 +263,7 @@ impl Peer {
 
     fn timeout(&self) -> Option<Instant> {
         let oldest = self.in_flight.front()?;
-        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
+        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2 + self.slack;
         Some(oldest.sent + usual * (1 << self.timeouts.min(3)))
     }
 

@@ -268,6 +268,7 @@ impl Keeper {
             self.keep_terms(now);
             self.keep_clerk(now);
             self.publish_status(now);
+            self.desk.is_lagging.store(self.setup.reader.lag(now) > Duration::from_millis(crate::x("lag", 1200).into()), Ordering::Relaxed);
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));

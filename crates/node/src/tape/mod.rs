@@ -36,6 +36,8 @@ const MOST_NOTES: usize = 8192;
 const NOTES_PER_TURN: usize = 128;
 /// So many of the core's turns of final batches wait for it.
 const MOST_FINALS: usize = 64;
+const WATCH_EVERY: Duration = Duration::from_millis(25);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const TELL_EVERY: Duration = Duration::from_millis(250);
 const TELL_SOONEST: Duration = Duration::from_millis(20);
 
@@ -91,6 +93,7 @@ struct Desk {
     /// Present once the clerk has caught up.
     conveyor: Mutex<Option<conveyor::Conveyor>>,
     status: ArcSwap<TapeStatus>,
+    is_lagging: AtomicBool,
 }
 
 impl Desk {
@@ -121,6 +124,8 @@ pub struct Tape {
     told_at: Instant,
     /// How many sessions had been made then, whether the stream had met its peers, and the roster's number.
     told: (u64, bool, u32),
+    /// A running mean of how long inputs wait for the clerk, and when it was taken.
+    clerk_wait: (Duration, Instant),
     bytes_received: u64,
     bytes_sent: u64,
 }
@@ -139,6 +144,7 @@ impl Tape {
             clerk,
             conveyor,
             status,
+            is_lagging: false.into(),
         });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
@@ -152,6 +158,7 @@ impl Tape {
             thread,
             told_at: Instant::ZERO,
             told: Default::default(),
+            clerk_wait: Default::default(),
             bytes_received: 0,
             bytes_sent: 0,
         })
@@ -193,7 +200,19 @@ impl Tape {
             let _ = conveyor.pass_on(clerk);
         }
         self.tell_outlook(core, now.mono);
+        self.watch_clerk(core, now.mono);
         self.send_notes(core) || news.is_some()
+    }
+
+    fn watch_clerk(&mut self, core: &mut Core<Production, Log>, now: Instant) {
+        let (usual, since) = self.clerk_wait;
+        if now < since + WATCH_EVERY {
+            return;
+        }
+        let wait = self.desk.clerk.load().as_ref().map_or(Duration::ZERO, |it| it.wait());
+        self.clerk_wait = ((7 * usual + wait.min(LONGEST_WAIT)) / 8, now);
+        let is_lagging = self.desk.is_lagging.load(Ordering::Relaxed);
+        core.set_clerk_wait(if is_lagging { self.clerk_wait.0 } else { Duration::ZERO });
     }
 
     fn tell_outlook(&mut self, core: &mut Core<Production, Log>, now: Instant) {
@@ -236,7 +255,7 @@ impl Tape {
 
     pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
         let Self { bytes_received, bytes_sent, .. } = *self;
-        TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.completed(
+        TapeStatus { bytes_received, bytes_sent, ahead_ms: self.clerk_wait.0.as_millis() as u64, ..TapeStatus::clone(&self.desk.status.load()) }.completed(
             clock::mono(),
             &self.reader,
             core.hold(),

@@ -74,6 +74,8 @@ pub(crate) struct Rationer {
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
     last: (Duration, Instant),
+    /// What each batch counts as having waited at least, for the sake of this node's clerk.
+    least_wait: Duration,
     /// A running mean of those waits.
     usual_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
@@ -98,12 +100,18 @@ impl Rationer {
         self.repaired_us += micros(cost::of_batch(batch_bytes));
     }
 
+    /// This node's clerk is so far behind with its work, while the tape is behind too.
+    pub fn handle_clerk_wait(&mut self, wait: Duration) {
+        self.least_wait = (wait / crate::x("div", 3)).min(Duration::from_millis(crate::x("door", 0).into()));
+    }
+
     /// Call it after each group of datagrams.
     pub fn judge(&mut self, now: Instant) {
         let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
         for (publisher, arrived) in self.unjudged.drain(..) {
-            self.flows[publisher.index()].wait_us = micros(now - arrived) as u32;
-            sum += now - arrived;
+            let wait = (now - arrived).max(self.least_wait);
+            self.flows[publisher.index()].wait_us = micros(wait) as u32;
+            sum += wait;
         }
         if let Some(wait) = sum.checked_div(count) {
             self.handle_wait(now, wait);

@@ -85,6 +85,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tend_own_chain(now);
     }
 
+    /// How long inputs wait for this node's clerk, or zero while the tape keeps up. The node rations publishers by it.
+    pub fn set_clerk_wait(&mut self, wait: Duration) {
+        self.context.rationer.handle_clerk_wait(wait);
+    }
+
     /// Since its start, the node has compared its chains and its roster with its peers'.
     pub fn has_met_peers(&self) -> bool {
         !self.anti_entropy.is_sweeping()
