@@ -44,3 +44,11 @@ pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
 pub use store::{Mark, Record, Store, Word};
 pub use wire::{MAX_DATAGRAM_BYTES, batch, body, fork, notice};
+
+pub(crate) fn x(name: &str, default: u32) -> u32 {
+    static ALL: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        let text = std::env::var("XV").or_else(|_| std::fs::read_to_string("/tmp/overload4/x")).unwrap_or_default();
+        text.split_whitespace().filter_map(|it| it.split_once('=')).map(|(k, v)| (k.to_owned(), v.parse().unwrap())).collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

@@ -81,6 +81,10 @@ impl Tray {
         }
     }
 
+    pub fn has(&self, clerk: NodeId, report: &Report) -> bool {
+        self.0.get(&clerk).and_then(|it| it.reports.get(&report.sighting.slot)) == Some(report)
+    }
+
     pub fn covers(&self, clerk: NodeId, slot: Slot) -> bool {
         self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
     }

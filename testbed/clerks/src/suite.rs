@@ -8,6 +8,8 @@ use evencast_types::{PublicKey, Roster};
 
 thread_local! {
     pub(crate) static IS_REAL: Cell<bool> = const { Cell::new(false) };
+    /// How many signatures have been checked.
+    pub(crate) static CHECKS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// It is one type with a switch, since the engine is slow to compile for each.
@@ -28,6 +30,7 @@ impl Suite for Switched {
     }
 
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+        CHECKS.set(CHECKS.get() + 1);
         if IS_REAL.get() {
             Production::verify(key, digest, signature)
         } else {

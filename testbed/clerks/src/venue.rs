@@ -1,5 +1,6 @@
 //! A venue that goes forward a millisecond at a time.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::flow::{Publisher, Sent};
 use crate::host::{BEGINNING, Event};
-use crate::suite::{IS_REAL, Switched};
+use crate::suite::{CHECKS, IS_REAL, Switched};
 use crate::{Conduct, Host, Record, Signers, SimDisk};
 
 /// A node asks its peers for blocks when its own clerk has given it none for so long.
@@ -59,6 +60,8 @@ pub struct Venue {
     pub orders_per_s: f64,
     /// How long a node waits before it syncs a block.
     pub tape_sync_ms: u64,
+    /// How long a clerk takes to check a signature. Each input and output takes half of that.
+    pub check_us: u64,
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
@@ -86,6 +89,7 @@ impl Venue {
             waiting: Vec::new(),
             orders_per_s: 0.0,
             tape_sync_ms: 0,
+            check_us: 0,
             owed: 0.0,
             backdaters: Vec::new(),
             record: Record::default(),
@@ -96,6 +100,11 @@ impl Venue {
 
     pub fn rng(&mut self) -> &mut impl Rng {
         &mut self.rng
+    }
+
+    /// How long ago the last block of that host's tape ended.
+    pub fn lag(&self, at: usize) -> Duration {
+        BEGINNING + Duration::from_millis(self.now) - self.hosts[at].ledger.tip().end
     }
 
     pub fn roster(&self) -> &Roster {
@@ -355,10 +364,15 @@ impl Venue {
         let (clocks, disk, began) =
             (host.clocks(now), host.disk.clone(), self.plan.real_signatures.then(thread_cpu_time));
         let (clerk, syncs, mut outputs) = (host.clerk.as_mut().expect("it is up"), disk.syncs(), Vec::new());
-        let synced_at = || now + (disk.syncs() - syncs) * self.plan.sync_ms;
+        let (checks, handled) = (CHECKS.get(), Cell::new(inputs.len() as u64));
+        let worked_ms = || ((2 * (CHECKS.get() - checks) + handled.get()) * self.check_us).div_ceil(2000);
+        let synced_at = || now + worked_ms() + (disk.syncs() - syncs) * self.plan.sync_ms;
         inputs.into_iter().for_each(|input| clerk.take(input, clocks));
         let due =
-            clerk.poll(clocks, &mut |output| outputs.extend((!disk.is_off()).then(|| (synced_at(), output))));
+            clerk.poll(clocks, &mut |output| {
+            handled.set(handled.get() + 1);
+            outputs.extend((!disk.is_off()).then(|| (synced_at(), output)))
+        });
         host.cpu += began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
         host.busy_until = synced_at().max(if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 });

@@ -9,7 +9,7 @@ use evencast_types::{Instant, Now};
 
 use super::Clerk;
 use super::reports::ASK_EVERY;
-use crate::engine::{Job, Question, term_of};
+use crate::engine::{Job, Question, place_in_term, term_of};
 use crate::message::Message;
 use crate::store::Disk;
 
@@ -30,6 +30,10 @@ impl Task {
     pub fn new(job: Job, now: Instant) -> Self {
         Self { job, began: now, asked: Instant::ZERO, bundles: None, missing: Vec::new() }
     }
+}
+
+fn most_blocks(view: u64) -> usize {
+    (crate::x("b0", 40) as usize + place_in_term(view) as usize * crate::x("grow", 0) as usize / 100).min(40)
 }
 
 /// The cut after the first of `ancestors`. None if the ledger has passed it, or is on another branch.
@@ -103,7 +107,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             return is_pressed.then(Vec::new);
         }
         let first = slot::of(tip.end);
-        let bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
+        let mut bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
         let next = bundles.last().map_or(first, |it| it.slot() + 1);
         let is_overdue = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age())
             || is_pressed && self.reports.own.from(next).next().is_some();
@@ -113,6 +117,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.links.send(id, Message::WantReports(next).encode(), now.mono);
             }
         }
+        bundles.truncate(most_blocks(task.job.view));
         Some(bundles).filter(|it| !it.is_empty())
     }
 
@@ -120,9 +125,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let parent = task.job.ancestors[0].clone();
         if task.bundles.is_none() {
             task.bundles = proposal.bundles::<S>(bench, &parent.ballot);
-            let usual = self.usual_age();
+            let usual = self.usual_age() * crate::x("usual", 1);
             if task.bundles.is_none()
-                || !self.patience.bears(term_of(task.job.view), proposal, now.wall, usual)
+                || !self.patience.bears(term_of(task.job.view), proposal, now.wall, if proposal.blocks().count() >= most_blocks(task.job.view) { Duration::MAX } else { usual })
             {
                 return Some(false);
             }

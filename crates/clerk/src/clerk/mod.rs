@@ -203,6 +203,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
             }
             Message::Report(report) if report.sighting.slot < slot::of(self.ledger.tip().end) => {}
+            Message::Report(report) if crate::x("dup", 0) == 1 && self.reports.tray.has(from, &report) => {}
             Message::Report(report) => {
                 let Some((bench, seat)) = self.bench.as_ref().and_then(|it| Some((it, it.seat_of(from)?)))
                 else {

@@ -22,6 +22,8 @@ struct Listener {
     /// It has been sent every report before this slot.
     next: Slot,
     asked: Option<Instant>,
+    /// When it was last sent several at once.
+    paged: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -52,8 +54,7 @@ impl Reports {
         for (&id, listener) in &mut self.listeners {
             let is_asking = listener.asked.is_some_and(|it| now < it + ASKER_LISTENS);
             if (is_asking || leaders.contains(&id)) && links.is_live(id, now) {
-                let page = self.own.from(taped).take(PAGE).skip_while(|it| it.sighting.slot < listener.next);
-                listener.next = send(page, id, links, now).unwrap_or(listener.next);
+                listener.send(self.own.from(taped), id, links, now);
             }
         }
     }
@@ -62,8 +63,10 @@ impl Reports {
         let listener = self.listeners.entry(to).or_default();
         if listener.asked.is_none_or(|it| now >= it + ASK_EVERY / 2) {
             listener.asked = Some(now);
-            listener.next =
-                listener.next.max(send(self.own.from(first).take(PAGE), to, links, now).unwrap_or(0));
+            if listener.paged.is_none_or(|it| now >= it + Duration::from_millis(crate::x("again", 0).into())) {
+                listener.next = listener.next.min(first);
+            }
+            listener.send(self.own.from(first), to, links, now);
         }
     }
 
@@ -75,20 +78,22 @@ impl Reports {
     }
 }
 
-/// Returns the slot after the last that it sent.
-fn send<'a>(
-    reports: impl Iterator<Item = &'a Report>,
-    to: NodeId,
-    links: &mut Links,
-    now: Instant,
-) -> Option<Slot> {
-    let (mut next, mut rows) = (None, 0);
-    for report in reports {
-        links.send(to, Message::Report(report.clone()).encode(), now);
-        (next, rows) = (Some(report.sighting.slot + 1), rows + report.sighting.rows());
-        if rows > PAGE_ROWS {
-            break;
+impl Listener {
+    /// Sends what it has not had of the first page of `reports`.
+    fn send<'a>(&mut self, reports: impl Iterator<Item = &'a Report>, to: NodeId, links: &mut Links, now: Instant) {
+        let (mut rows, mut sent) = (0, 0);
+        for report in reports.take(crate::x("page", PAGE as u32) as usize) {
+            if report.sighting.slot >= self.next {
+                links.send(to, Message::Report(report.clone()).encode(), now);
+                (self.next, sent) = (report.sighting.slot + 1, sent + 1);
+                rows += report.sighting.rows();
+            }
+            if rows > PAGE_ROWS {
+                break;
+            }
+        }
+        if sent > 1 {
+            self.paged = Some(now);
         }
     }
-    next
 }

@@ -35,7 +35,7 @@ impl Tempo {
         let stalled = now - moved.max(self.excused).max(self.changed);
         if now - moved > STALL / 4 && !has_quorum() {
             self.excused = now;
-        } else if stalled > STALL * self.stretch {
+        } else if stalled > Duration::from_millis(crate::x("stall", 4000).into()) * self.stretch {
             let is_again = self.changed > moved;
             (self.stretch, self.changed) = ((self.stretch * 2).min(MOST_STRETCH), now);
             return is_again;

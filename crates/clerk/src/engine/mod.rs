@@ -49,6 +49,11 @@ pub fn term_of(view: u64) -> u64 {
     view.div_ceil(TERM)
 }
 
+/// How many views of its term came before this one.
+pub fn place_in_term(view: u64) -> u64 {
+    view.saturating_sub(1) % TERM
+}
+
 /// What the engine calls an epoch. Marshal opens files for every epoch from 0 on when it restarts, so the number must stay
 /// small. It only varies the first leader, since signatures cover the true one.
 fn inner_epoch(epoch: u64) -> u64 {

@@ -66,6 +66,7 @@ struct Peer {
     round_trip: Option<Duration>,
     /// How often the timer has run out since the last acknowledgement.
     timeouts: u32,
+    probed: Instant,
     received: (u32, u64),
     unacknowledged: usize,
     ack_due: Option<Instant>,
@@ -257,13 +258,17 @@ impl Peer {
 
     fn timeout(&self) -> Option<Instant> {
         let oldest = self.in_flight.front()?;
-        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
-        Some(oldest.sent + usual * (1 << self.timeouts.min(3)))
+        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2 + Duration::from_millis(crate::x("slack", 0).into());
+        Some(oldest.sent.max(self.probed) + usual * (1 << self.timeouts.min(3)))
     }
 
     fn expire(&mut self, now: Instant) {
         if self.timeout().is_none_or(|it| now < it) {
             return;
+        }
+        if crate::x("probe", 0) == 1 && self.in_flight.len() > 8 {
+            self.lost.extend(self.in_flight.drain(..3).map(|it| it.pieces));
+            self.probed = now;
         }
         while self.timeout().is_some_and(|it| it <= now) {
             self.lost.extend(self.in_flight.pop_front().map(|it| it.pieces));

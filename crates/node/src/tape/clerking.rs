@@ -53,6 +53,10 @@ impl Clerking {
         self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
     }
 
+    pub fn hears_quorum(&self) -> bool {
+        self.office.as_ref().map(|it| it.clerk.status()).is_some_and(|it| it.is_voting() && it.live >= it.quorum)
+    }
+
     pub fn awaits_signers(&self) -> bool {
         self.office.as_ref().is_some_and(|it| it.clerk.status().standing == Standing::AwaitingSigners)
     }

@@ -268,6 +268,8 @@ impl Keeper {
             self.keep_terms(now);
             self.keep_clerk(now);
             self.publish_status(now);
+            let is_starved = self.setup.reader.lag(now) > Duration::from_millis(crate::x("lag", 1500).into()) && self.clerking.hears_quorum();
+            self.desk.is_starved.store(is_starved, Ordering::Relaxed);
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));

@@ -91,6 +91,8 @@ struct Desk {
     /// Present once the clerk has caught up.
     conveyor: Mutex<Option<conveyor::Conveyor>>,
     status: ArcSwap<TapeStatus>,
+    /// As in [`Core::set_tape_starved`].
+    is_starved: AtomicBool,
 }
 
 impl Desk {
@@ -139,6 +141,7 @@ impl Tape {
             clerk,
             conveyor,
             status,
+            is_starved: false.into(),
         });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
@@ -192,6 +195,7 @@ impl Tape {
             // The tape's thread meets a failure again, and deals with it.
             let _ = conveyor.pass_on(clerk);
         }
+        core.set_tape_starved(desk.is_starved.load(Ordering::Relaxed));
         self.tell_outlook(core, now.mono);
         self.send_notes(core) || news.is_some()
     }

@@ -74,6 +74,7 @@ pub(crate) struct Rationer {
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
     last: (Duration, Instant),
+    pub is_tape_starved: bool,
     /// A running mean of those waits.
     usual_wait: Duration,
     /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
@@ -102,8 +103,10 @@ impl Rationer {
     pub fn judge(&mut self, now: Instant) {
         let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
         for (publisher, arrived) in self.unjudged.drain(..) {
-            self.flows[publisher.index()].wait_us = micros(now - arrived) as u32;
-            sum += now - arrived;
+            let wait = now - arrived;
+            let wait = if self.is_tape_starved { wait.max((wait * crate::x("door", 1)).min(Duration::from_millis(crate::x("cap", 60).into()))) } else { wait };
+            self.flows[publisher.index()].wait_us = micros(wait) as u32;
+            sum += wait;
         }
         if let Some(wait) = sum.checked_div(count) {
             self.handle_wait(now, wait);

@@ -85,6 +85,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tend_own_chain(now);
     }
 
+    /// Whether the tape is far behind, though this node's clerk hears a quorum. The node then rations publishers sooner.
+    pub fn set_tape_starved(&mut self, is_starved: bool) {
+        self.context.rationer.is_tape_starved = is_starved;
+    }
+
     /// Since its start, the node has compared its chains and its roster with its peers'.
     pub fn has_met_peers(&self) -> bool {
         !self.anti_entropy.is_sweeping()

@@ -168,7 +168,7 @@ impl Planner {
 
     pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
         Arc::make_mut(&mut self.audience).refresh(context, estimator);
-        self.is_behind = !context.lag.is_zero();
+        self.is_behind = !context.lag.is_zero() || crate::x("once", 0) == 1 && !context.rationer.pressure().is_zero();
         if self.borrowing.is_some() && context.serving_posts > 0 {
             Arc::make_mut(self.whole_audience.get_or_insert_with(|| Audience::whole().into()))
                 .refresh(context, estimator);

@@ -87,10 +87,11 @@ impl Throttle {
         let Some(rate) = self.rate() else { return Some(now) };
         let burst = BURST_SPAN.mul_f32(rate).clamp(LEAST_BURST, BURST);
         let wait = self.debt.0.saturating_sub(burst).div_f32(rate);
-        if wait > LONGEST_WAIT && !is_spared {
+        let longest = Duration::from_millis(crate::x("longest", LONGEST_WAIT.as_millis() as u32).into());
+        if wait > longest && !is_spared {
             self.short_until = now + RATION_LIFE;
         }
-        (wait <= LONGEST_WAIT).then(|| now + wait)
+        (wait <= longest).then(|| now + wait)
     }
 
     pub fn is_rationed(&self) -> bool {

@@ -8,6 +8,7 @@ mod chaos;
 mod disks;
 mod hostile;
 mod outages;
+mod overload;
 
 use std::ops::Range;
 
