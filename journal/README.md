@@ -23,4 +23,4 @@ The commits between 44c44f3 and **6bcc127** were joined into that one, so some i
 | Clients | [retries-and-refusals](retries-and-refusals.md), [saved-cursors](saved-cursors.md), [positions](positions.md), [steady-clocks](steady-clocks.md), [resuming-the-command](resuming-the-command.md), [clients-second-reading](clients-second-reading.md), [the-race](the-race.md), [order-book](order-book.md), [terms-of-an-order](terms-of-an-order.md), [stale-orders](stale-orders.md), [writers](writers.md), [orders-across-nodes](orders-across-nodes.md), [signals-in-python](signals-in-python.md) |
 | Operations | [tokens-and-tls](tokens-and-tls.md), [dashboard](dashboard.md), [archive](archive.md) |
 | The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [simulator-cost](simulator-cost.md), [lab](lab.md), [machines](machines.md), [machines-with-the-tape](machines-with-the-tape.md) |
-| The documents | [the-manual](the-manual.md) |
+| The documents | [the-manual](the-manual.md), [structure](structure.md) |
