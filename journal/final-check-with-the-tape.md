@@ -76,6 +76,7 @@ All were release builds, on six cores that other work shared. Every seed was new
 | 8735950b | FAR, for 1,500 s | 68003 | 441 | 221,454 | Held |
 | | WRITERS, for 200 s | 68004 | 64 | 18,112 | Held |
 | | Four nodes with auctions and every kind of client, for 200 s | 68005 | 60 | 58,959 | Held |
+| f33efab1, the last | WRITERS | 68103 | 166 | 49,619 | Held |
 
 A drawn fault counts even if its conditions made it do nothing. The rig now records such a cut as a breach, and goes on.
 
@@ -98,3 +99,5 @@ Both campaigns of power cuts held, on ext4 and on a layer that keeps only what w
 The two scripts on overload could not reach a calm start: [68.3](bugs/68.3-fifty-daemons-no-longer-fit-one-core.md).
 In the simulated crowded city, where colluders are most of one town and withhold bodies, the worst head start was 281 us.
 One script needs QEMU, which we did not install, and one needs a patched build of an old commit. Neither was run.
+
+**On the last build, f33efab1, 167 of 169 passed**, counting the two campaigns. The restart took 2.1 s. One script showed [68.4](bugs/68.4-route-two-hops-shorter-is-seen-late.md). The other showed nothing, because a disk that it meant to fill did not fill. The crowded city and the overload scripts were not run again.
