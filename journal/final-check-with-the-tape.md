@@ -77,6 +77,9 @@ All were release builds, on six cores that other work shared. Every seed was new
 | | WRITERS, for 200 s | 68004 | 64 | 18,112 | Held |
 | | Four nodes with auctions and every kind of client, for 200 s | 68005 | 60 | 58,959 | Held |
 | f33efab1, the last | WRITERS | 68103 | 166 | 49,619 | Held |
+| | FAR | 68101 | 523 | 300,791 | Held |
+| | WRAPPED | 68102 | 552 | 356,756 | Held |
+| | The four nodes with auctions | 68104 | 55 | 46,061 | Held |
 
 A drawn fault counts even if its conditions made it do nothing. The rig now records such a cut as a breach, and goes on.
 
