@@ -36,3 +36,5 @@ What was left was one hump of a quarter of a second, while all 600 spent their f
 ## What it leaves
 - Junk in the lanes of batches is not charged, so the same colluders can put a node 100 ms behind with that.
 - A flood of the tape's notes costs a node some of its feed's datagrams, which it must ask for again.
+- A second reader, a model, noted that a datagram is charged before it is checked for a replay. So whoever can capture a member's datagrams could spend its share. That was not reproduced.
+- On three new seeds the added delay was 5.3, 21.3 and 16.9 ms, so two runs still do not count.

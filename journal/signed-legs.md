@@ -27,7 +27,7 @@ These are the late side at p99 in ms, on true delays, for 4,000 `routed` members
 | **Try 127, and keep the best 80** | 0.8-0.9 | 0.7-0.8 | 0.7-0.9 |
 | An oracle | 0.8 | 0.8 | 0.7 |
 
-So `posts plan` now names the posts to give up, and `--tried-posts` follows it. At 1,000 members it is not needed. No run of 4,000 nodes has confirmed it.
+So `posts plan` now names the posts to give up, and `--tried-posts` follows it. At 1,000 members it is not needed.
 
 ## Where it stands
 Simulated at 6c5da0d2: 1,000 `routed` nodes, 2,000 orders/s, 80 posts in each of five fleets, one traitor, seeds 5101 to 5103, after at most 70 s. All are at p99.
@@ -49,6 +49,20 @@ The first three rows ran for 8 s. "Settled" leaves out a new queue's first secon
 The other two are on the late side, and I did not trace them. The 46 ms is a queue at the publisher: without queues that run's added delay is below zero.
 
 The storm of probes was the senders' and not the posts': it went with the watchers, before any of this.
+
+## At full size
+This is one simulated run of f33efab1, on a new seed. It took 3,700 core-seconds and 46 GB, and not every node was ready when it began to measure.
+
+    evencast sim run --nodes 4000 --rate 20000 --seconds 1 --seed 5201 --vouch all --pin-subnets --profile routed --posts 80 --tried-posts 127 --borrow --traitors 1 --attack host-only --no-twin --cipher stand-in --warm-up-limit 125
+
+| | p50 | p99 | Target at p99 |
+|---|---|---|---|
+| Head start | 31 ms | **556 ms** | 2.5 ms |
+| Without the peers behind a queue | 2.4 ms | 556 ms | |
+| Of the five owners' orders alone | 31 ms | 185 ms | |
+| Added delay | Below zero | **295 ms** | 30 ms |
+
+It refused 2,743 orders, and one router got 964 probes a second. No copy was missing. **That is ten times worse than at 1,000 nodes and a tenth of the flow, and nothing was tried against it.** Only 82% of the orders were timely, so the first thing to look for is a link or a host that is full.
 
 ## The search stays
 A dense fleet with signed legs credits the same whichever post serves, so it needs no search for rivals. But a sparse or unlisted fleet does, or a peer could choose a lopsided leg, and the plan needs every post's timing of every site.
