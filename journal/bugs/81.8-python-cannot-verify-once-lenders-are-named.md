@@ -4,8 +4,8 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **The promise.** Anyone who has the venue file can check who signed an order, and `verify_batch` does that in Python.
 
-**How it shows.** After `evencast venue lenders` in a running venue, `verify_batch` raises `NoEvidence` for a true batch, and says that the venue file is not valid. `evencast verify` takes the same proof with the same file. A venue file keeps all its rosters, so that lasts for good.
+**How it shows.** After `evencast venue lenders` in a running venue, `verify_batch` raises `NoEvidence` for a true batch, and says that the venue file is not valid. `evencast verify` takes the same proof with the same file. A venue file keeps all its rosters, so that lasts for good. If the founding names the lenders, Python says instead that roster 1 lacks signatures.
 
-**Cause.** `_FIELDS` in `_roster.py` is a second copy of the enum `Change`, and lacks `set_lenders`. By reading, it also lacks `restart_tape` and `set_wire`, so a restart of the tape or a switch of the wire would do the same.
+**Cause.** `_FIELDS` in `_roster.py` is a second copy of the enum `Change`, and lacks `set_lenders`. `_founding_digest` leaves the lenders out too. By reading, it also lacks `restart_tape` and `set_wire`, so a restart of the tape or a switch of the wire would do the same.
 
 **Test.** `tests/open_bugs/client_finds/python-cannot-verify-once-lenders-are-named.py` shows it, and passes with `CONTROL=1`.

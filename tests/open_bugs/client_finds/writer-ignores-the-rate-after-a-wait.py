@@ -14,7 +14,7 @@ from traders import Link, command, rig, taped, thread, venue
 
 
 def fail_for_a_while():
-    time.sleep(1)
+    rig.until(lambda: rig.shows(1, b"buy 0"), 30)
     link.nodes = ()
     link.cut()
     time.sleep(4)
