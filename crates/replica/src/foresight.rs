@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::Ledger;
+use evencast_tape::{Evidence, Ledger};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::Outbox;
@@ -55,8 +55,8 @@ impl Foresight {
         }
     }
 
-    pub fn take<S: Suite>(&mut self, roster: &Roster) -> Option<Ledger> {
+    pub fn take<S: Suite>(&mut self, ledger: &Ledger, roster: &Roster) -> Option<Ledger> {
         let bytes = self.transfer.take_if(|it| it.checkpoint().is_some())?.checkpoint()?;
-        Ledger::decode(&bytes).filter(|it| it.is_genuine::<S>(roster))
+        Ledger::decode(&bytes).filter(|it| ledger.admit::<S>(Evidence::Checkpoint(it), roster).is_ok())
     }
 }

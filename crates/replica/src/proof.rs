@@ -2,7 +2,7 @@
 
 use evencast_proto::Suite;
 use evencast_proto::batch::Batch;
-use evencast_tape::{Block, Certified, Placed, decode, encode};
+use evencast_tape::{Block, Certified, Placed, Rejection, decode, encode};
 use evencast_types::Roster;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ pub enum ProofError {
     RosterBehind(u32),
     #[error("a quorum of this venue's clerks has not signed it")]
     Uncertified,
+    #[error("the signers have restarted the tape without it")]
+    GivenUp,
     #[error("its orders are not those that the clerks signed for")]
     OtherOrders,
 }
@@ -34,8 +36,8 @@ pub struct Proven {
     /// The number of the roster that named the clerks.
     pub committee: u32,
     pub signatures: usize,
-    /// False if those are a quorum only because clerks left after the committee was replaced.
-    pub was_a_quorum: bool,
+    /// False if only later blocks can show that it is final.
+    pub is_conclusive: bool,
 }
 
 impl Proof {
@@ -54,14 +56,15 @@ impl Proof {
     pub fn check<S: Suite>(bytes: &[u8], roster: &Roster) -> Result<Proven, ProofError> {
         let Self { certified, batches } = decode(bytes).ok_or(ProofError::Malformed)?;
         let (committee, signatures) = (certified.tip().committee, certified.certificate.signatures.len());
-        if committee > roster.number() {
-            return Err(ProofError::RosterBehind(committee));
+        certified.check::<S>(roster).map_err(|why| match why {
+            Rejection::RosterBehind => ProofError::RosterBehind(committee),
+            Rejection::GivenUp => ProofError::GivenUp,
+            _ => ProofError::Uncertified,
+        })?;
+        if certified.tip().disputed_from(roster).is_some() {
+            return Err(ProofError::GivenUp);
         }
-        // The last clerks of a replaced committee could forge this, but so could its old keys. `verify` warns of both.
-        if !certified.is_plausible::<S>(roster) {
-            return Err(ProofError::Uncertified);
-        }
-        let was_a_quorum = certified.is_genuine::<S>(roster);
+        let is_conclusive = certified.certificate.is_conclusive(roster);
         let block = certified.blocks.into_iter().next().ok_or(ProofError::Malformed)?;
         let batches = block.arrange(batches.into_iter().filter_map(|bytes| Batch::decode(bytes.into())));
         Ok(Proven {
@@ -69,7 +72,7 @@ impl Proof {
             block,
             committee,
             signatures,
-            was_a_quorum,
+            is_conclusive,
         })
     }
 }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_proto::Suite;
 use evencast_proto::batch::Batch;
-use evencast_tape::{Certified, Ledger, Rejection};
+use evencast_tape::{Certified, Evidence, Ledger, Rejection};
 use evencast_types::{Instant, NodeId, Roster, Sequence};
 
 use crate::archive::{Archive, Reader, Resumed};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
-use crate::note::{Form, Note};
+use crate::note::{Form, Note, PRESENT};
 use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
 use crate::second_copy::SecondCopy;
@@ -31,8 +31,6 @@ const DISK_REST: Duration = Duration::from_secs(1);
 /// Retired blocks never come back, so none is given up for a disk that is full only for a moment.
 const FULL_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
-/// In place of a checkpoint's number: the last that the peer has.
-const LATEST: u64 = u64::MAX;
 const OTHERS_CALLED: usize = 8;
 const ENTRIES_PER_TURN: usize = 64;
 
@@ -64,6 +62,17 @@ pub enum Trouble {
     GivenUp,
 }
 
+impl Trouble {
+    fn of(why: Rejection, wanted: u64) -> Option<Self> {
+        match why {
+            Rejection::Fork => Some(Self::Fork(wanted)),
+            Rejection::RosterBehind => Some(Self::RosterBehind),
+            Rejection::Astray => Some(Self::GivenUp),
+            _ => None,
+        }
+    }
+}
+
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
 struct Jump {
     number: u64,
@@ -75,6 +84,7 @@ struct Jump {
 }
 
 pub struct Replica<S> {
+    me: NodeId,
     roster: Arc<Roster>,
     ledger: Ledger,
     archive: Archive,
@@ -89,6 +99,8 @@ pub struct Replica<S> {
     jump: Option<Jump>,
     repairs: Repairs,
     is_caught_up: bool,
+    /// It has asked for checkpoints since the tape last grew.
+    has_tried_offers: bool,
     grown_at: Instant,
     is_fed_here: bool,
     has_jumped: bool,
@@ -123,6 +135,7 @@ impl<S: Suite> Replica<S> {
         let mut replica = Self {
             follower: Follower::new(now, ledger.blocks(), seed),
             second_copy: SecondCopy::new(me, ledger.blocks()),
+            me,
             roster,
             ledger,
             archive,
@@ -134,6 +147,7 @@ impl<S: Suite> Replica<S> {
             jump: None,
             repairs: Repairs::default(),
             is_caught_up: false,
+            has_tried_offers: false,
             grown_at: now,
             is_fed_here: false,
             has_jumped: false,
@@ -262,9 +276,9 @@ impl<S: Suite> Replica<S> {
             }
             Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from),
             Note::TooOld { first } => {
-                if let Some(jump) = jump.filter(|it| it.number < first && it.number != LATEST) {
-                    jump.number = LATEST;
-                    jump.transfer.ask(now, LATEST, Form::Start, false, out);
+                if let Some(jump) = jump.filter(|it| it.number < first && it.number != PRESENT) {
+                    jump.number = PRESENT;
+                    jump.transfer.ask(now, PRESENT, Form::Start, false, out);
                 }
                 self.follower.drop_source(from);
                 if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
@@ -303,7 +317,7 @@ impl<S: Suite> Replica<S> {
         let tape = (&mut self.archive, &self.ledger, &*self.roster);
         let _ = self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
         self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
-        match self.foresight.take::<S>(&self.roster) {
+        match self.foresight.take::<S>(&self.ledger, &self.roster) {
             Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
                 self.leap(now, end)
             }
@@ -424,9 +438,8 @@ impl<S: Suite> Replica<S> {
                     }
                 }
             }
-            Err(Rejection::Fork) => Some(Trouble::Fork(first)),
-            Err(Rejection::RosterBehind) => Some(Trouble::RosterBehind),
-            Ok([]) | Err(Rejection::Gap | Rejection::Uncertified) => None,
+            Ok([]) => None,
+            Err(why) => Trouble::of(why, first),
         };
         match source {
             Some(peer) if trouble == Some(Trouble::RosterBehind) => self.follower.drop_source(peer),
@@ -452,7 +465,7 @@ impl<S: Suite> Replica<S> {
 
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
         self.follower.advance(now, ledger.blocks(), source, patience);
-        (self.ledger, self.grown_at, self.kept_brief) = (ledger, now, None);
+        (self.ledger, self.grown_at, self.kept_brief, self.has_tried_offers) = (ledger, now, None, false);
         (self.trouble, self.lacking_since, self.jump, self.full_since) = (None, None, None, None);
     }
 
@@ -473,14 +486,19 @@ impl<S: Suite> Replica<S> {
             && self.jump.is_none()
             && stream.has_started()
         {
-            self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
+            let peers = self.follower.sample(OTHERS_CALLED);
+            self.is_caught_up |= self.roster.ids() == [self.me];
+            self.roll_call = (!peers.is_empty()).then(|| RollCall::new(now, peers));
         }
         let Some(roll_call) = &mut self.roll_call else { return };
         let wanted = self.ledger.blocks();
         roll_call.handle_timeout(now, wanted, &mut self.out);
         let is_stuck = match is_refused {
             true => roll_call.is_kept(wanted) || roll_call.offers(wanted).is_empty(),
-            false => self.lacking_since.is_some() || self.trouble.is_some(),
+            false => {
+                self.lacking_since.is_some()
+                    || self.trouble.as_ref().is_some_and(|it| *it != Trouble::RosterBehind)
+            }
         };
         if roll_call.has_no_more(wanted)
             || (roll_call.is_old(now) && self.is_level_with_feed && now < self.grown_at + IDLE_PATIENCE)
@@ -488,8 +506,13 @@ impl<S: Suite> Replica<S> {
             (self.is_caught_up, self.roll_call) = (true, None);
         } else if roll_call.is_overdue(now, self.grown_at) && !is_stuck {
             let offers = roll_call.offers(wanted);
-            // A lone clerk that has lost its disk would otherwise begin the tape again.
-            self.is_caught_up |= offers.is_empty() && roll_call.has_most_answers();
+            let bench = self.ledger.bench(&self.roster);
+            let is_level = bench.is_some_and(|it| roll_call.has_level_quorum(&it, self.me, wanted));
+            // An offer that came to nothing may have been true. Only the clerks' word outweighs it.
+            self.is_caught_up |= match offers.is_empty() {
+                true => is_level || roll_call.has_most_answers(),
+                false => std::mem::replace(&mut self.has_tried_offers, true) && is_level,
+            };
             self.roll_call = None;
             self.try_offer(now, offers.last().map_or(0, |it| it.0), offers);
         } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
@@ -511,7 +534,6 @@ impl<S: Suite> Replica<S> {
         let Some(mut jump) = self.jump.take() else { return };
         let Some(bytes) = jump.transfer.checkpoint() else {
             if now >= jump.give_up_at {
-                self.is_caught_up |= jump.offers.is_empty();
                 return self.try_offer(now, jump.earliest, jump.offers);
             }
             if now >= jump.transfer.asked_at + jump.transfer.round_trip + BUSY_PATIENCE {
@@ -519,22 +541,26 @@ impl<S: Suite> Replica<S> {
             }
             return self.jump = Some(jump);
         };
-        let is_good = |it: &Ledger| it.blocks() > self.ledger.blocks() && it.is_genuine::<S>(&self.roster);
-        match Ledger::decode(&bytes).filter(is_good) {
+        let admitted = Ledger::decode(&bytes)
+            .ok_or(Rejection::Uncertified)
+            .and_then(|it| self.ledger.admit::<S>(Evidence::Checkpoint(&it), &self.roster).map(|()| it));
+        match admitted {
             // Peers keep blocks from before it.
-            Some(ledger) if ledger.blocks() > jump.earliest && self.trouble().is_none() => {
+            Ok(ledger) if ledger.blocks() > jump.earliest && self.trouble().is_none() => {
                 self.leap(now, ledger)
             }
-            Some(ledger) => {
+            Ok(ledger) => {
                 let begun = self.archive.begin_again(ledger.blocks(), &bytes);
                 self.land(now, ledger, begun);
             }
-            None => {
-                // It may be of clerks who are no longer believed. The peer's latest is not.
+            Err(why) => {
+                self.trouble = Trouble::of(why, self.ledger.blocks())
+                    .filter(|it| *it != Trouble::RosterBehind)
+                    .or(self.trouble.take());
+                // It may be of clerks who are no longer believed. The end of the peer's tape is not.
                 let peer =
                     Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
-                jump.offers.splice(..0, (jump.number != LATEST).then_some((LATEST, peer)));
-                self.is_caught_up |= jump.offers.is_empty();
+                jump.offers.splice(..0, (jump.number != PRESENT).then_some((PRESENT, peer)));
                 self.try_offer(now, jump.earliest, jump.offers);
             }
         }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use evencast_tape::Bench;
 use evencast_types::{Instant, NodeId};
 
 use crate::Outbox;
@@ -54,11 +55,19 @@ impl RollCall {
         Some(*peer)
     }
 
-    /// Whether everyone has answered, and nobody has block `wanted` or any later.
+    /// Whether somebody was called, and all have answered that they have no block `wanted`, nor any later.
     pub fn has_no_more(&self, wanted: u64) -> bool {
-        self.called
-            .values()
-            .all(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next <= wanted))
+        !self.called.is_empty() && self.called.keys().all(|&id| self.ends_before(id, wanted))
+    }
+
+    /// Whether enough other clerks have answered so to make a quorum with this node.
+    pub fn has_level_quorum(&self, bench: &Bench, me: NodeId, wanted: u64) -> bool {
+        let level = bench.ids().filter(|&id| self.ends_before(id, wanted)).count();
+        level > 0 && level + usize::from(bench.ids().any(|id| id == me)) >= bench.quorum()
+    }
+
+    fn ends_before(&self, id: NodeId, wanted: u64) -> bool {
+        matches!(self.called.get(&id), Some((_, Some(Answer::EndsAt(next)))) if *next <= wanted)
     }
 
     /// Whether anybody still has block `wanted`.

@@ -35,7 +35,7 @@ impl StepBack {
     pub fn advance<S: Suite>(&mut self, now: Instant, roster: &Roster, out: &mut Outbox) -> Option<Step> {
         if let Some((peer, bytes)) = self.sources.present().and_then(|it| Some((it.peer, it.checkpoint()?))) {
             let is_sound =
-                |it: &Ledger| it.blocks() == 0 || it.blocks() < self.end && it.is_plausible::<S>(roster);
+                |it: &Ledger| it.blocks() == 0 || it.blocks() < self.end && it.check::<S>(roster).is_ok();
             if let Some(ledger) = Ledger::decode(&bytes).filter(is_sound) {
                 return Some(Step::From(Box::new(ledger)));
             }

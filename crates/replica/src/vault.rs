@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use evencast_proto::Production;
-use evencast_tape::{Ledger, Rejection, decode, encode};
+use evencast_tape::{Evidence, Ledger, Rejection, decode, encode};
 use evencast_types::{Instant, Roster};
 
 use crate::Entry;
@@ -77,9 +77,7 @@ impl Vault {
     }
 
     pub fn believes(&self, checkpoint: &Ledger, roster: &Roster) -> bool {
-        checkpoint.blocks() > self.ledger.blocks()
-            && !self.ledger.tip().is_given_up(roster)
-            && checkpoint.is_genuine::<Production>(roster)
+        self.ledger.admit::<Production>(Evidence::Checkpoint(checkpoint), roster).is_ok()
     }
 
     /// Goes on from a checkpoint that it [believes](Self::believes). An empty vault begins there, and lacks nothing.
@@ -202,7 +200,10 @@ fn extend(
     // Otherwise a source could seem alive by repeating itself.
     let added =
         after.append::<Production>(&entry.certified, roster).and_then(|it| it.first().ok_or(Rejection::Gap));
-    added.map_err(|why| VaultError::Rejected(first, why))?;
+    added.map_err(|why| match why {
+        Rejection::Astray => VaultError::GivenUp,
+        _ => VaultError::Rejected(first, why),
+    })?;
     entry.start_at(first);
     let (bytes, bare_bytes) = entry.encode_after(ledger);
     archive.append(first..after.blocks(), bare_bytes, &bytes)?;

@@ -53,18 +53,6 @@ impl Bench {
         roster.committees().iter().find(|it| it.from == committee).map(|it| Self::new(roster, it))
     }
 
-    /// The same, but clerks count as having left only if the roster that replaced the committee removed them. Otherwise
-    /// the last of a committee that was replaced long ago could sign for it alone.
-    pub(crate) fn when_replaced(roster: &Roster, committee: u32) -> Option<Self> {
-        let mut bench = Self::of(roster, committee)?;
-        let replaced =
-            roster.committees().iter().map(|it| it.from).find(|&it| it > committee).unwrap_or(u32::MAX);
-        for seat in &mut bench.seats {
-            seat.left_at.take_if(|it| *it > replaced);
-        }
-        Some(bench)
-    }
-
     fn new(roster: &Roster, committee: &Committee) -> Self {
         let seats = committee.clerks.iter().map(|clerk| {
             let spans = roster.key_spans(clerk.id);

@@ -6,7 +6,7 @@ use evencast_types::{Roster, TapeEnd, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode, hash_of};
-use crate::{Bench, Block, RosterMark, Signature};
+use crate::{Bench, Block, Rejection, RosterMark, Signature};
 
 /// Ends an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +53,23 @@ impl Tip {
 
     /// Whether the signers have since restarted the tape without this block.
     pub fn is_given_up(&self, roster: &Roster) -> bool {
-        let last = restarts(roster, self.committee).next();
-        last.is_some_and(|(_, end)| self.blocks >= end.next && self.place() != end)
+        restarts(roster, self.committee).next().is_some_and(|(_, end)| self.is_beyond(end))
+    }
+
+    /// Whether the signers have restarted the tape just after this block.
+    pub(crate) fn is_named(&self, roster: &Roster) -> bool {
+        restarts(roster, self.committee).any(|(_, end)| end == self.place())
+    }
+
+    /// The first of its blocks that some restart has left out. A later restart may have taken them back, which only the
+    /// hashes that lead to the block that it names can show.
+    pub fn disputed_from(&self, roster: &Roster) -> Option<u64> {
+        let passed = restarts(roster, self.committee).take_while(|(_, end)| *end != self.place());
+        passed.filter(|(_, end)| self.is_beyond(*end)).map(|(_, end)| end.next).min()
+    }
+
+    fn is_beyond(&self, end: TapeEnd) -> bool {
+        self.blocks >= end.next && self.place() != end
     }
 
     /// Whether `blocks` are linked by their hashes, and end here.
@@ -126,22 +141,21 @@ impl Certificate {
         &self.ballot.tip
     }
 
-    /// Whether a quorum of the committee that it names has signed it. A roster that is too old to know them says no.
-    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        !self.tip().is_given_up(roster)
-            && Bench::when_replaced(roster, self.tip().committee)
-                .is_some_and(|it| self.is_signed_by::<S>(&it))
+    /// Whether the committee that it names has signed it, and the signers have not given its block up.
+    pub fn check<S: Suite>(&self, roster: &Roster) -> Result<(), Rejection> {
+        if self.tip().committee > roster.number() {
+            return Err(Rejection::RosterBehind);
+        }
+        let bench = Bench::of(roster, self.tip().committee).ok_or(Rejection::Uncertified)?;
+        if !bench.is_certified::<S>(&self.digest(&bench), &self.signatures) {
+            return Err(Rejection::Uncertified);
+        }
+        if self.tip().is_given_up(roster) { Err(Rejection::GivenUp) } else { Ok(()) }
     }
 
-    /// Whether a node that follows the tape would take it. That asks less than [`Self::is_genuine`] of a committee that has
-    /// been replaced, since clerks can leave between that roster and the handover.
-    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
-        !self.tip().is_given_up(roster)
-            && Bench::of(roster, self.tip().committee).is_some_and(|it| self.is_signed_by::<S>(&it))
-    }
-
-    pub(crate) fn is_signed_by<S: Suite>(&self, bench: &Bench) -> bool {
-        bench.is_certified::<S>(&self.digest(bench), &self.signatures)
+    /// Whether it proves its block by itself, once it has passed [`Self::check`]. Otherwise only later blocks can.
+    pub fn is_conclusive(&self, roster: &Roster) -> bool {
+        self.tip().disputed_from(roster).is_none()
     }
 
     /// Whether a third of its committee signed it with keys that `roster` still lists.
@@ -174,12 +188,12 @@ impl Certified {
         self.certificate.tip()
     }
 
-    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        self.tip().ends(&self.blocks) && self.certificate.is_genuine::<S>(roster)
-    }
-
-    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
-        self.tip().ends(&self.blocks) && self.certificate.is_plausible::<S>(roster)
+    /// [`Certificate::check`], and whether these are the blocks that were signed.
+    pub fn check<S: Suite>(&self, roster: &Roster) -> Result<(), Rejection> {
+        if !self.tip().ends(&self.blocks) {
+            return Err(Rejection::Uncertified);
+        }
+        self.certificate.check::<S>(roster)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -96,6 +96,16 @@ impl Cut {
         self.seams.iter()
     }
 
+    /// False if no blocks can lead from here to `later`. A chain only grows, and each opening builds on its head. A tape
+    /// that was begun again fails this, since its publishers open their chains on nothing.
+    pub(crate) fn may_lead_to(&self, later: &Self) -> bool {
+        let reaches = |head: Place, later: Place| later.end > head.end || later == head;
+        self.heads().all(|(id, head)| later.head(id).is_some_and(|it| reaches(head, it)))
+            && later.seams().all(|(id, seam)| {
+                self.head(id).is_none_or(|head| seam.next <= head.end || reaches(head, seam.last))
+            })
+    }
+
     pub fn hash(&self) -> Hash {
         let mut bytes = crate::encode(&(&self.inherited, &self.closed, self.seams.hash(), &self.writers));
         bytes.reserve(self.heads.len() * 42);

@@ -9,7 +9,7 @@ use crate::certificate::restarts;
 use crate::codec::{decode, encode};
 use crate::{Bench, Block, Certificate, Certified, Cut, RosterMark, Tip};
 
-/// Why a stretch of blocks was not appended.
+/// Why evidence did not move the tip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("blocks before these are missing")]
@@ -20,6 +20,23 @@ pub enum Rejection {
     Uncertified,
     #[error("they are certified, but do not follow this node's last block")]
     Fork,
+    #[error("the tape has passed them, or their clerks")]
+    Stale,
+    #[error("nothing shows yet that they are part of the tape")]
+    Unproven,
+    #[error("the signers have restarted the tape without them")]
+    GivenUp,
+    #[error("the signers have restarted the tape without this node's last blocks")]
+    Astray,
+}
+
+/// What can move the tip of a tape.
+#[derive(Clone, Copy)]
+pub enum Evidence<'a> {
+    /// The blocks that come next.
+    Blocks(&'a Certified),
+    /// A later ledger, without the blocks that lead to it.
+    Checkpoint(&'a Ledger),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,30 +101,49 @@ impl Ledger {
         }
     }
 
-    /// Checks the stretch and appends it. Returns the blocks that were new.
+    /// Whether the tip may move there. Nodes and archives move it on nothing else.
+    pub fn admit<S: Suite>(&self, evidence: Evidence<'_>, roster: &Roster) -> Result<(), Rejection> {
+        let certificate = match evidence {
+            Evidence::Blocks(it) => it.check::<S>(roster).map(|()| &it.certificate),
+            Evidence::Checkpoint(it) => it.check::<S>(roster),
+        }?;
+        let (own, tip) = (&self.tip, certificate.tip());
+        if own.is_given_up(roster) {
+            return Err(Rejection::Astray);
+        }
+        // Clerks keep their keys when they hand over, and can sign anything with them.
+        if tip.blocks <= own.blocks || tip.epoch < own.term().0 || tip.committee < own.term().1 {
+            return Err(Rejection::Stale);
+        }
+        let is_restart = restarts(roster, own.committee).any(|it| it == (tip.committee, own.place()));
+        let may_be_astray = tip.committee > own.committee && own.disputed_from(roster).is_some();
+        let (follows, is_proven) = match evidence {
+            Evidence::Blocks(it) => (
+                self.unseen(it)?[0].parent == own.hash,
+                (tip.committee == own.term().1 || is_restart) && tip.epoch == own.epoch_of(tip.committee),
+            ),
+            // Keys that have ended may be in anybody's hands.
+            Evidence::Checkpoint(it) => (
+                !may_be_astray && self.cut.may_lead_to(&it.cut),
+                certificate.is_conclusive(roster)
+                    && (tip.is_named(roster) || certificate.is_signed_by_present_keys::<S>(roster)),
+            ),
+        };
+        match (follows, is_proven, evidence) {
+            (true, true, _) => Ok(()),
+            (true, false, _) | (_, false, Evidence::Checkpoint(_)) => Err(Rejection::Unproven),
+            _ => Err(if may_be_astray { Rejection::Astray } else { Rejection::Fork }),
+        }
+    }
+
+    /// Appends the stretch, if it is [admitted](Self::admit). Returns the blocks that were new.
     pub fn append<'a, S: Suite>(
         &mut self,
         certified: &'a Certified,
         roster: &Roster,
     ) -> Result<&'a [Block], Rejection> {
-        if self.unseen(certified)?.is_empty() {
-            return Ok(&[]);
-        }
-        let tip = certified.tip();
-        if tip.committee > roster.number() {
-            return Err(Rejection::RosterBehind);
-        }
-        let is_in_office = tip.committee == self.tip.term().1
-            || restarts(roster, self.tip.committee).any(|it| it == (tip.committee, self.tip.place()));
-        let bench = Bench::of(roster, tip.committee).filter(|_| {
-            is_in_office && tip.epoch == self.tip.epoch_of(tip.committee) && !tip.is_given_up(roster)
-        });
-        if !tip.ends(&certified.blocks)
-            || !bench.is_some_and(|it| certified.certificate.is_signed_by::<S>(&it))
-        {
-            let is_other =
-                self.unseen(certified)?[0].parent != self.tip.hash && certified.is_genuine::<S>(roster);
-            return Err(if is_other { Rejection::Fork } else { Rejection::Uncertified });
+        if !self.unseen(certified)?.is_empty() {
+            self.admit::<S>(Evidence::Blocks(certified), roster)?;
         }
         self.replay(certified)
     }
@@ -131,25 +167,12 @@ impl Ledger {
         Ok(&certified.blocks[first as usize..])
     }
 
-    /// Whether a node with no tape may start from this checkpoint. The roster's present clerks are believed, and those who
-    /// hand over to them. Of earlier ones a third must have signed with keys that still hold, since the rest may be in
-    /// anybody's hands by now.
-    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
-        let is_recent = roster.committees().iter().rev().take(2).any(|it| it.from == self.tip.committee);
-        let is_believed = |it: &Certificate| {
-            it.is_genuine::<S>(roster) && (is_recent || it.is_signed_by_present_keys::<S>(roster))
-        };
-        self.own_certificate().is_some_and(is_believed)
-    }
-
-    /// See [`Certificate::is_plausible`].
-    pub fn is_plausible<S: Suite>(&self, roster: &Roster) -> bool {
-        self.own_certificate().is_some_and(|it| it.is_plausible::<S>(roster))
-    }
-
-    /// Its certificate, if that is of this very tip and cut.
-    fn own_certificate(&self) -> Option<&Certificate> {
-        self.certificate().filter(|it| *it.tip() == self.tip && self.cut.hash() == self.tip.cut)
+    /// Its certificate, if that is of this very tip and cut, and passes [`Certificate::check`]. Its clerks may be long
+    /// gone, so that is enough only where hashes lead from here to a block that is believed.
+    pub fn check<S: Suite>(&self, roster: &Roster) -> Result<&Certificate, Rejection> {
+        let is_own = |it: &&Certificate| *it.tip() == self.tip && self.cut.hash() == self.tip.cut;
+        let certificate = self.certificate().filter(is_own).ok_or(Rejection::Uncertified)?;
+        certificate.check::<S>(roster).map(|()| certificate)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -34,7 +34,7 @@ pub use codec::{Signature, decode, encode};
 pub use cut::Cut;
 pub use desk::Desk;
 pub use evencast_proto::crypto::Hash;
-pub use ledger::{Ledger, Rejection};
+pub use ledger::{Evidence, Ledger, Rejection};
 pub use patience::Patience;
 pub use proposal::{MOST_BLOCKS, MOST_PROPOSAL_BYTES, Parent, Proposal};
 pub use report::{Report, Row, Sighting, Stance, Wish, most_rows};

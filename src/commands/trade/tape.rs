@@ -140,7 +140,7 @@ pub fn verify(text: &str, roster: &Roster, as_of: u32, is_json: bool) -> anyhow:
     anyhow::ensure!(proven.committee <= as_of, "its clerks came only with roster {}", proven.committee);
     let block = evencast_api::client_block(&proven.block, &proven.batches);
     let successor = roster.committees().iter().map(|it| it.from).find(|&from| from > proven.committee);
-    let holds = proven.was_a_quorum && successor.is_none_or(|from| from > as_of);
+    let holds = proven.is_conclusive && successor.is_none_or(|from| from > as_of);
     if is_json {
         let mut object = serde_json::to_value(TapeMessage::Block(block))?;
         object["holds"] = holds.into();

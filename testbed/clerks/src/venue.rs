@@ -415,13 +415,11 @@ impl Venue {
     fn append(&mut self, at: usize, when: u64, certified: Arc<Certified>) {
         let host = &mut self.hosts[at];
         let blocks = match host.ledger.append::<Switched>(&certified, &host.roster) {
-            Ok([]) | Err(Rejection::Gap | Rejection::RosterBehind) => return,
-            Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
-            Err(Rejection::Uncertified)
-                if [certified.tip(), host.ledger.tip()].iter().any(|it| it.is_given_up(&host.roster)) =>
-            {
+            Ok([])
+            | Err(Rejection::Gap | Rejection::RosterBehind | Rejection::GivenUp | Rejection::Astray) => {
                 return;
             }
+            Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
             appended => appended.unwrap_or_else(|why| panic!("host {at} refused blocks: {why}")),
         };
         if host.conduct == Conduct::Honest {

@@ -267,13 +267,13 @@ impl Recall {
         // A quorum may have signed a block that none of these clerks remembers. Any member could hold it, and so could
         // a clerk that has left, whom nobody can ask. With no other clerk, only a member can show that this disk is old.
         let has_voted = certificate.is_some() || self.own.health != Health::Fresh;
-        if has_voted && office.committee == ledger.tip().term().1 {
-            let are_few = witnesses + usize::from(self.own.health == Health::Whole) < bench.third();
-            if are_few && bench.seats().iter().any(|it| it.has_left()) {
-                return Err(Wait::Signers);
-            } else if (are_few || answers.is_empty()) && !hears_every_member {
-                return Err(Wait::Members);
-            }
+        let are_few = has_voted
+            && office.committee == ledger.tip().term().1
+            && witnesses + usize::from(self.own.health == Health::Whole) < bench.third();
+        if are_few && bench.seats().iter().any(|it| it.has_left()) {
+            return Err(Wait::Signers);
+        } else if (are_few || answers.is_empty()) && !hears_every_member {
+            return Err(Wait::Members);
         }
         self.assure();
         Ok(())

@@ -1,12 +1,37 @@
 //! What a member checks.
 
-use evencast_types::{Committee, Ending, KeyEnd, KeySpan};
+use evencast_tape::Evidence;
+use evencast_types::{Committee, Ending, KeyEnd, KeySpan, TapeEnd};
 
 use super::*;
 
 fn one_block(tape: &Tape) -> Proposal {
     let batch = first(50, 5);
     tape.propose(tape.unanimous(&[&batch], &[]), &Held::of([&batch])).unwrap()
+}
+
+fn leap(from: &Ledger, to: &Ledger, roster: &Roster) -> Result<(), Rejection> {
+    from.admit::<Production>(Evidence::Checkpoint(to), roster)
+}
+
+fn join(checkpoint: &Ledger, roster: &Roster) -> Result<(), Rejection> {
+    leap(&Ledger::genesis(roster), checkpoint, roster)
+}
+
+fn after_blocks(tape: &Tape, certified: &Certified) -> Ledger {
+    let mut ledger = tape.ledger.clone();
+    ledger.replay(certified).unwrap();
+    ledger
+}
+
+/// Only the first founder is left. Each roster has named a committee, and some have restarted the tape.
+fn restarted(tape: &Tape, restarts: &[Option<TapeEnd>]) -> Roster {
+    let first = &tape.roster.committees()[0];
+    let later = (1..).zip(restarts).map(|(from, &restart)| Committee { from, restart, ..first.clone() });
+    roster("venue", 1)
+        .with_history(restarts.len() as u32, Vec::new())
+        .with_committees([first.clone()].into_iter().chain(later).collect())
+        .with_digests(vec![tape.roster.digest(); restarts.len() + 1])
 }
 
 #[test]
@@ -21,7 +46,7 @@ fn a_certificate_needs_a_quorum_of_this_venues_clerks() {
     for seats in [&[0, 2][..], &[0, 2, 2], &[0, 2, 4], &[]] {
         assert_eq!(append(seats), Err(Rejection::Uncertified));
     }
-    assert!(!tape.certify(&proposal, 0..4).is_genuine::<Production>(&roster("another venue", 4)));
+    assert!(tape.certify(&proposal, 0..4).check::<Production>(&roster("another venue", 4)).is_err());
 }
 
 #[test]
@@ -35,9 +60,9 @@ fn a_stretch_or_a_checkpoint_with_any_byte_changed_is_refused() {
     for forged in changed(certified.encode()).filter_map(|it| Certified::decode(&it)) {
         assert!(!genesis.clone().append::<Production>(&forged, &tape.roster).is_ok_and(|it| !it.is_empty()));
     }
-    assert!(Ledger::decode(&tape.ledger.encode()).unwrap().is_genuine::<Production>(&tape.roster));
+    assert_eq!(join(&Ledger::decode(&tape.ledger.encode()).unwrap(), &tape.roster), Ok(()));
     for forged in changed(tape.ledger.encode()).filter_map(|it| Ledger::decode(&it)) {
-        assert!(!forged.is_genuine::<Production>(&tape.roster));
+        assert!(join(&forged, &tape.roster).is_err());
     }
 }
 
@@ -93,12 +118,12 @@ fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
     let now =
         roster("venue", 1).with_history(3, (0..4).map(span).collect()).with_committees(committees.collect());
     let now = now.with_digests(vec![tape.roster.digest(); 4]);
-    assert!(tape.certify(&one_block(&tape), 0..3).is_genuine::<Production>(&now));
+    assert_eq!(tape.certify(&one_block(&tape), 0..3).check::<Production>(&now), Ok(()));
     let append = |seats: &[usize]| {
         let certified = tape.certify(&one_block(&tape), seats.iter().copied());
-        assert!(!certified.is_genuine::<Production>(&now));
+        assert!(join(&after_blocks(&tape, &certified), &now).is_err());
         let is_taken = tape.ledger.clone().append::<Production>(&certified, &now).is_ok();
-        assert_eq!(certified.is_plausible::<Production>(&now), is_taken);
+        assert_eq!(certified.check::<Production>(&now).is_ok(), is_taken);
         is_taken
     };
     // The two that roster 2 left are in every quorum of the four.
@@ -114,7 +139,45 @@ fn a_checkpoint_of_clerks_who_have_yet_to_hand_over_is_believed_while_their_keys
         let now = roster("venue", members)
             .with_history(3, Vec::new())
             .with_committees(committees.clone().collect());
-        tape.ledger.is_genuine::<Production>(&now.with_digests(vec![tape.roster.digest(); 4]))
+        join(&tape.ledger, &now.with_digests(vec![tape.roster.digest(); 4])).is_ok()
     };
     assert_eq!([2, 1].map(is_believed), [true, false]);
+}
+
+#[test]
+fn the_checkpoint_that_a_restart_names_is_believed_whatever_became_of_its_clerks() {
+    let mut tape = Tape::new(4);
+    let [early, last] = [(); 2].map(|()| (tape.decide(&[], &[], &Held::default()), tape.ledger.clone()).1);
+    let now = restarted(&tape, &[None, None, Some(last.tip().place())]);
+    assert_eq!([&early, &last].map(|it| join(it, &now)), [Err(Rejection::Unproven), Ok(())]);
+}
+
+#[test]
+fn a_second_restart_does_not_make_a_block_final_that_the_first_gave_up() {
+    let mut tape = Tape::new(1);
+    let [kept, lost] = [(); 2].map(|()| (tape.decide(&[], &[], &Held::default()), tape.ledger.clone()).1);
+    let first = Some(kept.tip().place());
+    assert_eq!(join(&lost, &restarted(&tape, &[first])), Err(Rejection::GivenUp));
+    let twice = restarted(&tape, &[first, Some(TapeEnd { next: 90, parent: [9; 32] })]);
+    assert_eq!([&kept, &lost].map(|it| join(it, &twice)), [Ok(()), Err(Rejection::Unproven)]);
+    // Unless it names that very block.
+    assert_eq!(join(&lost, &restarted(&tape, &[first, Some(lost.tip().place())])), Ok(()));
+}
+
+#[test]
+fn no_ledger_leaps_onto_a_tape_that_was_begun_again() {
+    let open = |tape: &mut Tape, next: u64| {
+        let (publisher, first) = (NodeId(50), evencast_types::Sequence(next));
+        let previous = tape.ledger.cut().head(publisher).unwrap_or_default();
+        let header = Header { publisher, previous, first, count: 0, instant: at(5) };
+        let opening = Draft::default().sign::<Production>(header, &key(50), "venue");
+        tape.decide(&[], &[&opening], &Held::of([&opening]));
+        assert_eq!(tape.ledger.cut().end(publisher), first);
+        tape.ledger.clone()
+    };
+    let (mut old, mut new) = (Tape::new(1), Tape::new(1));
+    let held = open(&mut old, 1 << 20);
+    new.decide(&[], &[], &Held::default());
+    assert_eq!(leap(&held, &open(&mut old, 2 << 20), &new.roster), Ok(()));
+    assert_eq!(leap(&held, &open(&mut new, 2 << 20), &old.roster), Err(Rejection::Fork));
 }

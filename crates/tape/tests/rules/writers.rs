@@ -42,7 +42,7 @@ impl Venue {
     /// Puts each order in a batch of its own, in this order.
     fn block(&mut self, orders: &[(u16, Conditions)]) -> Vec<Option<Void>> {
         let before = Ledger::decode(&self.tape.ledger.encode()).unwrap();
-        assert!(before.blocks() == 0 || before.is_genuine::<Production>(&self.tape.roster));
+        assert!(before.blocks() == 0 || before.check::<Production>(&self.tape.roster).is_ok());
         let (mut heads, mut batches) = (HashMap::<_, _>::from_iter(before.cut().heads()), Vec::new());
         for (micros, (publisher, conditions)) in (1..).zip(orders) {
             let (mut draft, previous) = (Draft::default(), heads.entry(NodeId(*publisher)).or_default());

@@ -209,3 +209,17 @@ fn a_lone_clerk_waits_for_the_member_that_may_hold_its_last_blocks() {
         assert_live(&mut venue, 6000);
     }
 }
+
+#[test]
+fn a_founder_with_a_new_disk_that_is_cut_off_begins_no_second_tape() {
+    let mut venue = running(17, 1, 4);
+    venue.signers.set_clerks(0..4);
+    venue.sign_roster();
+    let since = spoil(&mut venue, 0..1, 0..1, Loss::Wiped);
+    venue.hosts[0].side = 1;
+    venue.start(0);
+    venue.run(20_000);
+    assert!(venue.hosts[0].ledger.blocks() == 0 && venue.record.last_vote[&NodeId(0)] < since);
+    venue.hosts[0].side = 0;
+    assert_live(&mut venue, 6000);
+}
