@@ -83,3 +83,5 @@ def test_an_order_whose_place_is_after_its_expiry_is_void_in_every_interface(slo
             publisher.publish(b"stale", retry_of=receipts[0].id, expires_in_s=600)
         with pytest.raises(Expired):
             publisher.publish(b"stale", retry_of=receipts[0].id)
+        with pytest.raises(Expired):
+            publisher.publish(b"stale", id=receipts[0].id)

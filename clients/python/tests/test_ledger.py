@@ -7,7 +7,7 @@ import pytest
 from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
 from evencast._ledger import Ledger
 from evencast._publisher import _age_s, new_id
-from evencast._wire import Refusing, Time, ask_time
+from evencast._wire import Acknowledgement, Refusing, Time, Unknown, ask_time
 
 NODE_NS = 7 * 10**12
 
@@ -97,6 +97,24 @@ def test_a_retry_that_the_node_may_have_forgotten_only_asks() -> None:
     desk.refuse(id, Refusal.EXPIRED)
     with pytest.raises(OutcomeUnknown, match="expired"):
         late.confirmed()
+
+
+@pytest.mark.parametrize(("lead_s", "only_asks"), [(0, False), (30, True)])
+def test_a_host_whose_clock_is_ahead_only_asks_after_90_s(lead_s: int, only_asks: bool) -> None:
+    ledger, wall = Desk().ledger, NODE_NS / 1e9 + lead_s
+    ledger.add(Pending(new_id(), b"buy", is_retry=True, now=0, timeout_s=1, age_s=100, wall=wall))
+    assert (struct.unpack_from("<5xQ", ledger.take_frames(0, wall)) == (0,)) == only_asks
+
+
+def test_an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() -> None:
+    desk = Desk()
+    order = desk.add(0)
+    desk.sent()
+    desk.ledger.handle(0, Acknowledgement(0, 7, False))
+    desk.ledger.handle(0, Unknown(0))
+    assert order.done()
+    with pytest.raises(OutcomeUnknown):
+        order.confirmed()
 
 
 def test_a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not() -> None:

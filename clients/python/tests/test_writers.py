@@ -1,6 +1,7 @@
 """Writers and several endpoints, in Python, on the WebSocket and by the commands, against real nodes."""
 
 import json
+import os
 import signal
 import subprocess
 import time
@@ -188,3 +189,14 @@ def test_columns_say_all_that_a_blocks_orders_do(venue):
             orders, told = hear(rows, "block")["orders"], hear(columns, "columns")
             plain = [{name: told[name][at] for name in names} for at in range(len(told["text"]))]
             assert [told["whole"].get(str(at), it) for at, it in enumerate(plain)] == orders
+
+
+def test_no_node_takes_a_writers_order_after_its_timeout(venue):
+    with Writer("maker", venue.unix(0), silence_limit_s=PATIENCE_S, **LONG) as writer:
+        venue.processes[0].send_signal(signal.SIGSTOP)
+        os.waitpid(venue.processes[0].pid, os.WUNTRACED)
+        with pytest.raises((evencast.OutcomeUnknown, evencast.NotSent)):
+            writer.publish(b"late", timeout_s=0.3)
+        venue.processes[0].send_signal(signal.SIGCONT)
+        writer.publish(b"next", timeout_s=60)
+    assert [order.data for order in standing(blocks_until(venue, 2, b"next"))] == [b"next"]

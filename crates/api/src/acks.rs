@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use evencast_client::{Message, Terms};
-use evencast_types::{Conditions, OrderId};
+use evencast_client::Message;
+use evencast_types::OrderId;
 
-use crate::expiries::Expiries;
+use crate::outcomes::{Outcome, Outcomes, Search, Wait};
 
 /// Every own sequence number below these is accepted, and confirmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,69 +14,77 @@ pub struct Watermarks {
     pub confirmed: u64,
 }
 
-/// What a client is told once its order is final.
-#[derive(Clone, Copy)]
-pub enum Ending {
-    Confirmed,
-    ConfirmedOrExpired,
-    /// One of those two, as the log's copy of the first attempt says.
-    AsFirstAttempt,
-    /// Nothing. A writer reads its outcomes in the blocks, since another node's copy may be the one that stands.
-    InBlocks,
-}
-
-impl Ending {
-    pub fn of(terms: &Terms) -> Self {
-        match terms.conditions {
-            Conditions { writer: Some(_), .. } => Self::InBlocks,
-            Conditions { expires: Some(_), .. } => Self::ConfirmedOrExpired,
-            _ if terms.is_retry => Self::AsFirstAttempt,
-            _ => Self::Confirmed,
-        }
-    }
-}
-
 #[derive(Clone, Copy)]
 pub struct Awaited {
     pub sequence: u64,
     pub id: OrderId,
-    pub ending: Ending,
+    /// This attempt has published it.
+    pub is_new: bool,
+    /// A writer reads its outcomes in the blocks, since another node's copy may be the one that stands.
+    pub is_a_writers: bool,
 }
 
-/// Both queues are sorted by sequence number.
+/// Orders that are final, and whose outcomes have yet to be told.
+#[derive(Default)]
+struct Finals {
+    orders: VecDeque<Awaited>,
+    search: Search,
+}
+
+/// The first two queues are sorted by sequence number.
 #[derive(Default)]
 pub struct Acks {
     /// Submissions that the core has yet to answer.
     pub unanswered: usize,
     unaccepted: VecDeque<Awaited>,
     unconfirmed: VecDeque<Awaited>,
-    pub expiries: Expiries,
+    /// Retries and new orders, apart, so that a long search holds up no new order.
+    finals: [Finals; 2],
 }
 
 impl Acks {
     pub fn open_orders(&self) -> usize {
-        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + self.expiries.waiting()
+        let finals: usize = self.finals.iter().map(|it| it.orders.len()).sum();
+        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + finals
     }
 
     pub fn expect(&mut self, order: Awaited) {
         insert(&mut self.unaccepted, order);
     }
 
-    pub fn release(&mut self, marks: Watermarks, mut emit: impl FnMut(Message)) {
+    /// True if there is more to do at once.
+    pub fn release(
+        &mut self,
+        marks: Watermarks,
+        outcomes: &mut Outcomes,
+        mut emit: impl FnMut(Message),
+    ) -> bool {
         while let Some(order) = self.unaccepted.pop_front_if(|it| it.sequence < marks.accepted) {
             emit(Message::Accepted { id: order.id, sequence: order.sequence });
             insert(&mut self.unconfirmed, order);
         }
-        while let Some(Awaited { sequence, id, ending }) =
-            self.unconfirmed.pop_front_if(|it| it.sequence < marks.confirmed)
-        {
-            match ending {
-                Ending::Confirmed => emit(Message::Confirmed { id, sequence }),
-                Ending::ConfirmedOrExpired => self.expiries.add(id, sequence),
-                Ending::AsFirstAttempt => self.expiries.retries.push_back((id, sequence)),
-                Ending::InBlocks => {}
+        while let Some(order) = self.unconfirmed.pop_front_if(|it| it.sequence < marks.confirmed) {
+            if !order.is_a_writers {
+                self.finals[usize::from(order.is_new)].orders.push_back(order);
             }
         }
+        self.finals.each_mut().map(|it| it.tell(outcomes, &mut emit)).contains(&Err(Wait::Turn))
+    }
+}
+
+impl Finals {
+    fn tell(&mut self, outcomes: &mut Outcomes, mut emit: impl FnMut(Message)) -> Result<(), Wait> {
+        while let Some(&Awaited { id, sequence, .. }) = self.orders.front() {
+            emit(match outcomes.of(sequence, &mut self.search)? {
+                Outcome::Confirmed => Message::Confirmed { id, sequence },
+                Outcome::Expired => Message::Expired { id, sequence },
+                Outcome::Unknown => Message::Unknown { id, sequence },
+            });
+            self.orders.pop_front();
+        }
+        // What it could not read may have been mended by the next time.
+        self.search = Search::default();
+        Ok(())
     }
 }
 

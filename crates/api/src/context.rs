@@ -16,6 +16,7 @@ use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::mail::{Question, Submission};
 use crate::old_orders::OldOrders;
+use crate::outcomes::Outcomes;
 use crate::silence::Listener;
 use crate::steps::Steps;
 
@@ -28,6 +29,7 @@ pub struct Context {
     pub tape: evencast_replica::Reader,
     pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,
+    pub outcomes: Outcomes,
     pub silences: Listener,
     pub roster: Arc<ArcSwap<Roster>>,
     /// Subscriptions then wait until the node has caught up.

@@ -6,11 +6,11 @@
 
 mod access;
 mod acks;
+mod blocks;
 mod connection;
 mod context;
 mod counters;
 mod encoded;
-mod expiries;
 mod feed;
 mod history;
 mod holders;
@@ -18,6 +18,7 @@ mod http;
 mod link;
 mod mail;
 mod old_orders;
+mod outcomes;
 mod pages;
 mod restarts;
 mod room;
@@ -77,10 +78,10 @@ fn serve(
             "clients of {endpoint} send their credentials in the clear; listen on tls:{endpoint} instead"
         );
     }
-    let clock = Arc::clone(&settings.tape.clock);
+    let (me, clock) = (settings.node, Arc::clone(&settings.tape.clock));
     let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;
-    Ok(Link::new(shared, log, clock, endpoints, thread, writers))
+    Ok(Link::new(me, shared, log, clock, endpoints, thread, writers))
 }

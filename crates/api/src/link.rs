@@ -8,9 +8,9 @@ use evencast_client::{Endpoint, Fairness, Health, tells_its_age};
 use evencast_distance::Readiness;
 use evencast_store::Reader;
 use evencast_sys::host::clock;
-use evencast_types::{OrderId, Refusal, Roster};
+use evencast_types::{NodeId, OrderId, Refusal, Roster};
 
-use crate::acks::{Ending, Watermarks};
+use crate::acks::Watermarks;
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
@@ -35,13 +35,34 @@ pub struct Link {
     taken: Vec<Submission>,
     answers: Vec<Answer>,
     marks: Watermarks,
+    numbering: Numbering,
     /// The server has something to tell a client.
     has_news: bool,
     is_moved: bool,
 }
 
+/// Tells a new order's number from an earlier attempt's.
+struct Numbering {
+    me: NodeId,
+    /// After the last new order's.
+    next: Option<u64>,
+}
+
+impl Numbering {
+    /// New numbers follow one another, but for the first of an epoch. That is past all that the log has.
+    fn is_new(&mut self, sequence: u64, log: &Reader) -> bool {
+        let is_past_log = || log.last(self.me).is_none_or(|it| it.header().end().0 <= sequence);
+        let is_new = Some(sequence) == self.next || Some(sequence) > self.next && is_past_log();
+        if is_new {
+            self.next = Some(sequence + 1);
+        }
+        is_new
+    }
+}
+
 impl Link {
     pub(crate) fn new(
+        me: NodeId,
         shared: Arc<Shared>,
         log: Reader,
         clock: VenueClock,
@@ -61,6 +82,7 @@ impl Link {
             taken,
             answers,
             marks,
+            numbering: Numbering { me, next: None },
             has_news: false,
             is_moved: false,
         }
@@ -118,7 +140,7 @@ impl Link {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
                 || expires.is_some_and(|moment| moment < clock::mono())
                 // A writer's order must take its turn all the same.
-|| terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
+                || terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
@@ -138,13 +160,15 @@ impl Link {
                     (Err(Refusal::Expired), Finding::Pending) => Err(Refusal::CatchingUp),
                     (Err(Refusal::Expired), Finding::Published(sequence)) => Ok(sequence.0),
                     (Err(Refusal::Expired), Finding::Writers) => Err(Refusal::OldId),
+                    (Err(Refusal::Expired), Finding::Unsure) if !is_expired => Err(Refusal::OldId),
                     (outcome, _) => outcome,
                 }
             };
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            self.answers.push(Answer { connection, id, outcome, ending: Ending::of(&terms) });
+            let is_new = outcome.is_ok_and(|sequence| self.numbering.is_new(sequence, &self.log));
+            self.answers.push(Answer { connection, id, outcome, is_new, conditions: terms.conditions });
         }
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use evencast_client::Terms;
 use evencast_types::{Conditions, Instant, OrderId, Refusal};
 
-use crate::acks::Ending;
 use crate::old_orders::Finding;
 
 /// The most submissions that the core takes between two looks at the network. It is also how many
@@ -62,5 +61,7 @@ pub(crate) struct Answer {
     pub connection: usize,
     pub id: OrderId,
     pub outcome: Result<u64, Refusal>,
-    pub ending: Ending,
+    /// This attempt has published it, with these conditions.
+    pub is_new: bool,
+    pub conditions: Conditions,
 }

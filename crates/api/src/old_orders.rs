@@ -6,8 +6,10 @@
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
+use evencast_client::made_at;
+use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_store::Reader;
-use evencast_types::{NodeId, OrderId, Refusal, Sequence};
+use evencast_types::{NodeId, OrderId, Refusal, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::mail::Answer;
@@ -18,6 +20,8 @@ const FINDING_LIFE: Duration = Duration::from_secs(100);
 const MAX_RETRIES: usize = 1 << 17;
 /// About a millisecond of work, between the turns of the clients.
 const BYTES_PER_TURN: usize = 64 * 1024;
+/// The libraries see to a client's clock that is further ahead than this.
+const CLOCK_LEAD: Duration = Duration::from_secs(1);
 
 /// What the log says of an order that the core does not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +31,8 @@ pub enum Finding {
     /// A writer has used its id.
     Writers,
     Absent,
+    /// It is not in the log, but it may have been in a part that is gone.
+    Unsure,
 }
 
 struct Retry {
@@ -34,37 +40,56 @@ struct Retry {
     /// When it came, and later when its search ended.
     since: Instant,
     finding: Finding,
+    /// When its id was made, if that is so long ago that the core may never have known it, or may have forgotten it.
+    made: Option<WallTime>,
 }
 
 struct Search {
     /// It goes backwards, and has read all that follows this.
     end: Sequence,
     sought: FxHashMap<OrderId, blake3::Hash>,
+    /// It has read every batch from this instant on.
+    whole_since: WallTime,
+    has_met_a_gap: bool,
+}
+
+impl Search {
+    fn new(sought: FxHashMap<OrderId, blake3::Hash>) -> Self {
+        Self { end: Sequence::MAX, sought, whole_since: WallTime::ZERO, has_met_a_gap: false }
+    }
 }
 
 pub struct OldOrders {
     log: Reader,
     me: NodeId,
     retries: FxHashMap<OrderId, Retry>,
+    /// Until the node has opened its epoch, its chain may still be fetched or cut back.
+    opened: Option<Instant>,
     is_search_wanted: bool,
     search: Option<Search>,
 }
 
 impl OldOrders {
     pub fn new(log: Reader, me: NodeId) -> Self {
-        Self { log, me, retries: FxHashMap::default(), is_search_wanted: false, search: None }
+        Self { log, me, retries: FxHashMap::default(), opened: None, is_search_wanted: false, search: None }
     }
 
-    /// Until the node `has_opened` its epoch, its chain may still be fetched or cut back.
-    pub fn look_up(&mut self, now: Instant, has_opened: bool, id: OrderId, order: &[u8]) -> Finding {
-        if !has_opened {
+    pub fn handle_open(&mut self, now: Instant) {
+        self.opened.get_or_insert(now);
+    }
+
+    pub fn look_up(&mut self, now: Instant, wall: WallTime, id: OrderId, order: &[u8]) -> Finding {
+        let Some(opened) = self.opened else {
             return if self.log.has_chain(self.me) { Finding::Pending } else { Finding::Absent };
-        }
+        };
         let bytes = blake3::hash(order);
+        // As it opened, the core learnt the ids in the log, which may have had no more than its least.
+        let memory = RETRY_MEMORY.min(ID_MEMORY + (now - opened));
+        let made = made_at(id).map(|it| it - CLOCK_LEAD).filter(|&it| it + memory < wall);
         match self.retries.get(&id) {
             Some(retry) if retry.bytes == bytes => return retry.finding,
             None if self.retries.len() >= MAX_RETRIES => {}
-            _ => drop(self.retries.insert(id, Retry { bytes, since: now, finding: Finding::Pending })),
+            _ => drop(self.retries.insert(id, Retry { bytes, since: now, finding: Finding::Pending, made })),
         }
         Finding::Pending
     }
@@ -72,7 +97,7 @@ impl OldOrders {
     pub fn handle_answer(&mut self, &Answer { id, outcome, .. }: &Answer) {
         match (self.retries.get(&id).map(|it| it.finding), outcome) {
             // A search does not see what is published after its start, and the core may forget that before it ends.
-            (Some(Finding::Pending | Finding::Absent), Ok(_)) => {
+            (Some(Finding::Pending | Finding::Absent | Finding::Unsure), Ok(_)) => {
                 self.retries.remove(&id);
                 if let Some(search) = &mut self.search {
                     search.sought.remove(&id);
@@ -93,12 +118,12 @@ impl OldOrders {
         if self.search.is_none() && std::mem::take(&mut self.is_search_wanted) {
             let pending = self.retries.iter().filter(|(_, retry)| retry.finding == Finding::Pending);
             let sought = pending.map(|(&id, retry)| (id, retry.bytes)).collect();
-            self.search = Some(Search { end: Sequence::MAX, sought });
+            self.search = Some(Search::new(sought));
         }
-        let Some(Search { end, sought }) = &mut self.search else { return false };
-        let mut tell = |id, bytes, finding| {
+        let Some(Search { end, sought, whole_since, has_met_a_gap }) = &mut self.search else { return false };
+        let mut tell = |id, bytes, finding: &dyn Fn(&Retry) -> Finding| {
             if let Some(retry) = self.retries.get_mut(&id).filter(|retry| retry.bytes == bytes) {
-                (retry.since, retry.finding) = (now, finding);
+                (retry.since, retry.finding) = (now, finding(retry));
             }
         };
         let (mut read_bytes, mut has_more) = (0, false);
@@ -111,15 +136,19 @@ impl OldOrders {
                     .get(&order.id)
                     .filter(|it| is_writers || **it == blake3::hash(order.bytes) && stands())
                 {
-                    tell(
-                        order.id,
-                        bytes,
-                        if is_writers { Finding::Writers } else { Finding::Published(order.sequence) },
-                    );
+                    tell(order.id, bytes, &|_| {
+                        if is_writers { Finding::Writers } else { Finding::Published(order.sequence) }
+                    });
                     sought.remove(&order.id);
                 }
             }
-            (*end, read_bytes) = (batch.header().previous.end, read_bytes + batch.bytes().len());
+            let header = batch.header();
+            *has_met_a_gap |= ![Sequence::MAX, header.end()].contains(end);
+            if !*has_met_a_gap {
+                *whole_since =
+                    if header.previous.end == Sequence::ZERO { WallTime::ZERO } else { header.instant };
+            }
+            (*end, read_bytes) = (header.previous.end, read_bytes + batch.bytes().len());
             // A gap ends a visit too, so the log's start is known only by a visit that shows nothing.
             has_more = *end > Sequence::ZERO;
             if read_bytes >= BYTES_PER_TURN { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -128,7 +157,10 @@ impl OldOrders {
         if !sought.is_empty() && (has_more || read.is_err()) {
             return has_more && read.is_ok();
         }
-        sought.iter().for_each(|(&id, &bytes)| tell(id, bytes, Finding::Absent));
+        let finding = |retry: &Retry| {
+            if retry.made.is_some_and(|made| made < *whole_since) { Finding::Unsure } else { Finding::Absent }
+        };
+        sought.iter().for_each(|(&id, &bytes)| tell(id, bytes, &finding));
         self.search = None;
         self.is_search_wanted
     }
@@ -140,9 +172,50 @@ mod tests {
     use evencast_proto::jumps::Jump;
     use evencast_proto::{Production, Record, SecretKey, Store, Word};
     use evencast_store::{Log, Options};
-    use evencast_types::{Arrival, WallTime};
+    use evencast_types::Arrival;
 
     use super::*;
+
+    #[test]
+    fn a_retry_is_absent_only_if_the_log_or_the_core_covers_all_the_time_since_its_id_was_made() {
+        let (me, opened, seconds) = (NodeId(0), Instant::now(), Duration::from_secs);
+        let id = evencast_client::Submission::new("").id();
+        let made = made_at(id).unwrap();
+        // Of a batch every 10 s, the id is as old as number 5. A case has the batches that are kept, the id's age as
+        // the node opens, and its age at the retry.
+        for (kept, at_opening, at_retry, expected) in [
+            (&[8, 9][..], 115, 116, Finding::Unsure),
+            (&[0, 1, 8, 9], 115, 116, Finding::Unsure),
+            (&[4, 5, 6, 7, 8, 9], 115, 116, Finding::Absent),
+            (&[8, 9], 80, 140, Finding::Absent),
+            (&[8, 9], 0, 170, Finding::Unsure),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            let options =
+                Options { dir: dir.path().into(), venue: "venue".into(), node: me, retention_bytes: 1 << 30 };
+            let mut log = Log::open(options, |_| ()).unwrap();
+            for &number in kept {
+                let (mut draft, first) = (Draft::default(), Sequence(number));
+                draft.push(OrderId(number.into()), b"other");
+                let (previous, instant) =
+                    (Place { end: first, ..Place::default() }, made + seconds(10 * number));
+                let header =
+                    Header { publisher: me, previous, first, count: 0, instant: instant - seconds(50) };
+                let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "venue");
+                log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
+            }
+            let (mut old, now) = (OldOrders::new(log.reader(), me), opened + seconds(at_retry - at_opening));
+            old.handle_open(opened);
+            old.look_up(now, made + seconds(at_retry), id, b"buy");
+            old.is_search_wanted = true;
+            while old.take_turn(now) {}
+            assert_eq!(
+                old.look_up(now, made + seconds(at_retry), id, b"buy"),
+                expected,
+                "{kept:?} {at_retry}"
+            );
+        }
+    }
 
     #[test]
     fn a_search_goes_on_past_a_gap_and_takes_no_abandoned_order_for_published() {
@@ -163,7 +236,9 @@ mod tests {
             log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
         }
         let mut old = OldOrders::new(log.reader(), me);
-        let look_up = |old: &mut OldOrders| [0, 1, 7].map(|id| old.look_up(now, true, OrderId(id), b"order"));
+        old.handle_open(now);
+        let look_up =
+            |old: &mut OldOrders| [0, 1, 7].map(|id| old.look_up(now, WallTime::ZERO, OrderId(id), b"order"));
         look_up(&mut old);
         old.is_search_wanted = true;
         while old.take_turn(now) {}
@@ -171,19 +246,21 @@ mod tests {
 
         // A search that takes long still counts, but not for an order that was published meanwhile.
         let later = now + 10 * FINDING_LIFE;
-        let look_up =
-            |old: &mut OldOrders, now| [8, 9].map(|id| old.look_up(now, true, OrderId(id), b"order"));
+        let look_up = |old: &mut OldOrders, now| {
+            [8, 9].map(|id| old.look_up(now, WallTime::ZERO, OrderId(id), b"order"))
+        };
         look_up(&mut old, now);
         let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
-        old.search = Some(Search { end: Sequence::MAX, sought });
+        old.search = Some(Search::new(sought));
         old.handle_answer(&Answer {
-            ending: crate::acks::Ending::Confirmed,
+            is_new: true,
+            conditions: Default::default(),
             connection: 0,
             id: OrderId(9),
             outcome: Ok(101),
         });
         old.handle_tick(later);
-        old.look_up(later, true, OrderId(9), b"order");
+        old.look_up(later, WallTime::ZERO, OrderId(9), b"order");
         while old.take_turn(later) {}
         old.handle_tick(later);
         assert_eq!(look_up(&mut old, later), [Finding::Absent, Finding::Pending]);

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::holders::is_roster_behind_log;
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
+use crate::outcomes::Outcomes;
 use crate::room;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
@@ -69,6 +70,7 @@ impl Server {
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             old_orders: OldOrders::new(log.clone(), settings.node),
+            outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone()),
             silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
@@ -167,6 +169,7 @@ impl Server {
             context.silences.listen(context.now, true);
             context.old_orders.handle_tick(context.now);
         }
+        is_busy |= context.outcomes.take_turn(context.marks.confirmed);
         let mut streams = 0;
         self.connections.retain(|_, connection| {
             let mut connection = lock(connection);
@@ -209,7 +212,17 @@ impl Server {
             }
         }
         self.context.unanswered -= answers.len();
-        answers.iter().for_each(|answer| self.context.old_orders.handle_answer(answer));
+        if self.context.marks.accepted > 0 {
+            self.context.old_orders.handle_open(self.context.now);
+        }
+        for answer in &answers {
+            self.context.old_orders.handle_answer(answer);
+            if let Ok(sequence) = answer.outcome
+                && answer.is_new
+            {
+                self.context.outcomes.handle_new(sequence, &answer.conditions);
+            }
+        }
         for run in answers.chunk_by(|a, b| a.connection == b.connection) {
             if let Some(connection) = self.connections.get(&run[0].connection) {
                 lock(connection).handle_answers(run, &self.context);

@@ -39,6 +39,7 @@ mod kind {
     pub const REFUSED: u8 = 0x22;
     pub const EXPIRED: u8 = 0x23;
     pub const FIRM: u8 = 0x24;
+    pub const UNKNOWN: u8 = 0x25;
     pub const SUBSCRIBED: u8 = 0x30;
     pub const ORDER: u8 = 0x31;
     pub const LIVE: u8 = 0x32;
@@ -222,6 +223,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         Message::Accepted { id, sequence } => acknowledgement(out, kind::ACCEPTED, id, sequence),
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
         Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
+        Message::Unknown { id, sequence } => acknowledgement(out, kind::UNKNOWN, id, sequence),
         Message::Conditions { expired, firm, conditions } => {
             encode_conditions(*expired, *firm, conditions, out)
         }
@@ -328,6 +330,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::ACCEPTED => Message::Accepted { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONFIRMED => Message::Confirmed { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::EXPIRED => Message::Expired { id: get_id(body)?, sequence: body.try_get_u64_le()? },
+        kind::UNKNOWN => Message::Unknown { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONDITIONS => {
             let (expired, conditions) = (get_code(body, &FLAGS)?, get_conditions(body)?);
             let firm = conditions.writer.map(|_| get_node(body)).transpose()?;

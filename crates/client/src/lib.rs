@@ -54,7 +54,7 @@ pub use message::{
 };
 pub use publisher::{
     Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, is_a_writers,
-    tells_its_age,
+    made_at, tells_its_age,
 };
 pub use subscriber::{Start, Subscriber};
 pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted};

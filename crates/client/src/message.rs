@@ -102,6 +102,12 @@ pub enum Message {
         id: OrderId,
         sequence: u64,
     },
+    /// In place of either: the order is on the tape, but the node cannot read its block to see whether it expired.
+    Unknown {
+        #[serde(serialize_with = "hex_id")]
+        id: OrderId,
+        sequence: u64,
+    },
     /// This attempt published nothing. An earlier attempt with the same id may have.
     Refused {
         #[serde(serialize_with = "hex_id")]

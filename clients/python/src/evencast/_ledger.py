@@ -13,10 +13,14 @@ from . import _conditions, _wire
 from ._deadlines import Deadlines
 from ._errors import EvencastError, Expired, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
-from ._pending import Pending, State
+from ._pending import ID_TAG, Pending, State
 
-# A node surely knows an id for this long. An older order is only asked after, and never published.
+# A running node knows an id for this long. An older order is only asked after, and never published.
 SAFE_RETRY_AGE_S = 150.0
+# One that has just started may know an id for only this long. It tells that by the time in the id, and allows
+# for a clock that is so far ahead.
+_LEAST_ID_MEMORY_S = 90.0
+_CLOCK_LEAD_S = 1.0
 _DOUBTS_KEPT_S = 300.0
 NO_NODE_YET = -1
 # No attempt can have published an order that is refused so.
@@ -73,6 +77,7 @@ class Ledger:
         self._deadlines: Deadlines | None = None
         # How far the venue's clock is ahead of the one that deadlines go by.
         self._skew_ns = 0
+        self._safe_age_s = SAFE_RETRY_AGE_S
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
 
     def follow(self, node: int) -> bool:
@@ -115,6 +120,7 @@ class Ledger:
                     OutcomeUnknown(order.id, None) if is_same else Refused(Refusal.ID_REUSED)
                 )
             order._is_in_doubt |= is_same
+            order._is_retry |= is_same and order.id % 2**32 == ID_TAG
             order._age_s = max(order._age_s, order._submitted - doubt.submitted)
             self.must_reconnect |= not is_same and doubt.connection == self._connection
         self._turns = order._turn = self._turns + 1
@@ -130,11 +136,13 @@ class Ledger:
             return b"".join(frames)
         if run.ended_by:
             run = self._run = _Run()
+        is_ahead = wall > (self._deadlines.at_node_ns(now) + self._skew_ns) / 1e9 + _CLOCK_LEAD_S
+        self._safe_age_s = _LEAST_ID_MEMORY_S if is_ahead else SAFE_RETRY_AGE_S
         while self._waiting:
             _, order = heapq.heappop(self._waiting)
             order._count_sleep(now, wall)
             if order._state is State.WAITING and now < order._give_up_at():
-                take_by = _take_by(order)
+                take_by = self._take_by(order)
                 deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0
                 conditions = b""
                 if order._expires_in_s < math.inf:
@@ -169,6 +177,8 @@ class Ledger:
                 self._run.ended_by = message.reason
             if order:
                 self._handle_refusal(now, order, message.reason, self._run.ended_by)
+        elif isinstance(message, _wire.Unknown) and (order := self.open.get(message.id)):
+            self._finish(now, order, order._failure())
         elif isinstance(message, Heartbeat):
             self._deadlines = self._deadlines or Deadlines(now, message.time_ns)
             self._deadlines.handle_heartbeat(now, message.time_ns)
@@ -194,7 +204,7 @@ class Ledger:
         is_final = reason is Refusal.OLD_ID or not order._is_in_doubt
         if reason in _FINAL:
             self._finish(now, order, Refused(reason))
-        elif _take_by(order) <= now if reason is Refusal.EXPIRED else is_final:
+        elif self._take_by(order) <= now if reason is Refusal.EXPIRED else is_final:
             self._finish(now, order, order._failure())
         else:
             self._run.is_resting = True
@@ -228,7 +238,6 @@ class Ledger:
         while next(iter(doubts.values())).noted < now - _DOUBTS_KEPT_S:
             doubts.popitem(last=False)
 
-
-def _take_by(order: Pending) -> float:
-    """Until when the node may publish it."""
-    return min(order._deadline, order._submitted + min(order._expires_in_s, SAFE_RETRY_AGE_S - order._age_s))
+    def _take_by(self, order: Pending) -> float:
+        """Until when the node may publish it."""
+        return min(order._stale_at(), order._submitted + self._safe_age_s - order._age_s)

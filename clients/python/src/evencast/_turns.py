@@ -120,9 +120,10 @@ class Turns:
             return b""
         frames, at_node_ns = [_wire.ask_time(0)] if link.deadlines.ask(now) else [], link.deadlines.at_node_ns
 
-        def send(id: int, data: bytes, expires_ns: int | None, tag: Turn | Opening) -> None:
+        def send(id: int, order: Pending | None, expires_ns: int | None, tag: Turn | Opening) -> None:
+            data, deadline_ns = (order._data, at_node_ns(order._deadline)) if order else (b"", 2**64 - 1)
             conditions = _conditions.encode(expires_ns, tag)
-            frames.append(_wire.publish(id, data, 2**64 - 1, link.follows, False, conditions))
+            frames.append(_wire.publish(id, data, deadline_ns, link.follows, False, conditions))
             link.follows, link.unanswered = True, link.unanswered + 1
 
         while link.unanswered < link.window and now >= link.rest_until:
@@ -131,10 +132,12 @@ class Turns:
                 if link.follows and now < self._beat_at:
                     break
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
-                send(self._opening_id, b"", at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening)
+                send(
+                    self._opening_id, None, at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening
+                )
             elif turn := self._turns.get(next_turn):
-                data = turn.order._data if turn.order and now < turn.order._stale_at() else b""
-                send(turn.id, data, turn.expires_ns, Turn(name, self.number, next_turn))
+                fresh = turn.order if turn.order and now < turn.order._stale_at() else None
+                send(turn.id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
                 turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
@@ -166,9 +169,11 @@ class Turns:
                 # The node refuses all that follows it as out of turn.
                 refused = next((number for number, turn in self._turns.items() if turn.id == id), 1)
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
-                link.follows, link.rest_until = False, now + _REST_S
-                link.window = _WINDOW_AFTER_A_REFUSAL
-                link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
+                link.follows, link.window = False, _WINDOW_AFTER_A_REFUSAL
+                # An order that came after its timeout has its turn sent again at once, empty.
+                if reason is not Refusal.EXPIRED:
+                    link.rest_until = now + _REST_S
+                    link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
             case Part():
                 self._handle_part(now, message)
             case Taping(next_block):

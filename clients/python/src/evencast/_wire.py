@@ -32,7 +32,7 @@ _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
-_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM = range(0x20, 0x25)
+_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN = range(0x20, 0x26)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD, _CONDITIONS = range(0x39, 0x3C)
 _WRITER, _TAPE = 0x09, 0x0F
@@ -82,6 +82,13 @@ class Refusing:
 
 
 @dataclass(frozen=True)
+class Unknown:
+    """The order is on the tape, but the node cannot read its block to see whether it expired."""
+
+    id: int
+
+
+@dataclass(frozen=True)
 class Subscribed:
     cursor: dict[int, int]
 
@@ -117,6 +124,7 @@ Message: TypeAlias = (
     | Welcome
     | Acknowledgement
     | Refusing
+    | Unknown
     | Subscribed
     | Firm
     | Time
@@ -242,6 +250,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         raise ValueError("an order is cut short")
     if kind == _REFUSED:
         return Refusing(int.from_bytes(body[:16]), _REFUSALS[body[16] - 1])
+    if kind == _UNKNOWN:
+        return Unknown(int.from_bytes(body[:16]))
     if kind == _WELCOME:
         return Welcome(struct.unpack_from("<2xH", body)[0], body[4:].decode())
     if kind == _HEALTH:

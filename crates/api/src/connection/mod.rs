@@ -175,10 +175,7 @@ impl Connection {
         let mut has_more = self.take_input(context)?;
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
-            self.acks.release(context.marks, |message| self.wire.send(&message));
-            let me = context.welcome.node;
-            has_more |= self.acks.expiries.sort_retries(me, &context.log, |message| self.wire.send(&message));
-            has_more |= self.acks.expiries.take_turn(me, &context.tape, |message| self.wire.send(&message));
+            has_more |= self.tell_outcomes(context);
             if self.is_tape_due()
                 && let Some(tape) = &mut self.tape
             {
@@ -205,6 +202,11 @@ impl Connection {
             self.enter(Phase::Over, context.now);
         }
         Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+    }
+
+    /// True if there is more to do at once.
+    fn tell_outcomes(&mut self, context: &mut Context) -> bool {
+        self.acks.release(context.marks, &mut context.outcomes, |message| self.wire.send(&message))
     }
 
     fn is_tape_due(&self) -> bool {
@@ -262,17 +264,18 @@ impl Connection {
             && self.is_streaming()
             && Some(context.now) < self.stale_until
         {
-            self.acks.release(context.marks, |message| self.wire.send(&message));
+            self.tell_outcomes(context);
             self.stop_streaming(context);
         }
     }
 
     pub fn handle_answers(&mut self, answers: &[Answer], context: &Context) {
         self.acks.unanswered -= answers.len();
-        for answer in answers {
-            match answer.outcome {
-                Ok(sequence) => self.acks.expect(Awaited { sequence, id: answer.id, ending: answer.ending }),
-                Err(reason) => self.refuse(answer.id, reason, context),
+        for &Answer { id, outcome, is_new, ref conditions, .. } in answers {
+            let is_a_writers = conditions.writer.is_some();
+            match outcome {
+                Ok(sequence) => self.acks.expect(Awaited { sequence, id, is_new, is_a_writers }),
+                Err(reason) => self.refuse(id, reason, context),
             }
         }
     }
@@ -344,7 +347,7 @@ impl Connection {
             tracing::warn!("cut off a client that read too slowly");
             context.tally.slow_readers_cut.add(1);
         }
-        self.acks.release(context.marks, |message| self.wire.send(&message));
+        self.tell_outcomes(context);
         self.wire.close(reason);
         self.stop_streaming(context);
     }

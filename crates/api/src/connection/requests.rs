@@ -312,7 +312,7 @@ impl Connection {
         let (terms, was_refused) = (std::mem::take(&mut self.terms), Arc::clone(&self.was_refused));
         let finding = match &order {
             Ok(order) if terms.is_retry => {
-                context.old_orders.look_up(context.now, context.marks.accepted > 0, id, order)
+                context.old_orders.look_up(context.now, context.clocks.wall, id, order)
             }
             _ => Finding::Absent,
         };

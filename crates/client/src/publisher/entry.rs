@@ -9,8 +9,10 @@ use tokio::time::Instant;
 use super::ids::tells_its_age;
 use super::submission::{Outcome, PublishError, Published, Submission};
 
-/// A node surely knows an id for this long. An older order is only asked after, and never published.
+/// A running node knows an id for this long. An older order is only asked after, and never published.
 pub const SAFE_RETRY_AGE: Duration = Duration::from_secs(150);
+/// One that has just started may know an id for only this long. It tells that by the time in the id.
+const LEAST_ID_MEMORY: Duration = Duration::from_secs(90);
 /// The time that a spaced order must have left for its answer. A backlog of them would otherwise all leave at the very
 /// end of their timeouts, and end unknown.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
@@ -97,11 +99,10 @@ impl Entry {
         if self.is_unsent() { self.before_expiry(self.deadline()) } else { self.deadline() }
     }
 
-    /// Until when the node may publish it.
-    pub fn take_by(&self) -> Instant {
-        self.before_expiry(
-            self.submitted + self.submission.timeout.min(SAFE_RETRY_AGE.saturating_sub(self.age)),
-        )
+    /// Until when the node may publish it. If this host's clock `is_ahead`, the node takes the id for younger than it is.
+    pub fn take_by(&self, is_ahead: bool) -> Instant {
+        let safe_age = if is_ahead { LEAST_ID_MEMORY } else { SAFE_RETRY_AGE };
+        self.before_expiry(self.submitted + self.submission.timeout.min(safe_age.saturating_sub(self.age)))
     }
 
     /// Why it ends, if it is given up now.

@@ -27,6 +27,11 @@ pub fn tells_its_age(id: OrderId) -> bool {
     id.0 as u32 == TAG
 }
 
+/// The start of the second in which a library made the id, by its host's clock.
+pub fn made_at(id: OrderId) -> Option<WallTime> {
+    tells_its_age(id).then(|| WallTime::ZERO + Duration::from_secs(((id.0 >> 32) as u32).into()))
+}
+
 /// Zero for an id that does not tell.
 pub fn age(id: OrderId, now: WallTime) -> Duration {
     let age_s = seconds(now).saturating_sub((id.0 >> 32) as u32);

@@ -11,12 +11,15 @@ use super::Account;
 use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, State};
+use super::ids::tells_its_age;
 use super::submission::{Outcome, PublishError, Published, Submission};
 use super::window::Window;
 use crate::{Message, Request, Terms};
 
 /// Timers are coarse, so spaced orders make up so much lost time.
 const SPACING_SLACK: Duration = Duration::from_millis(10);
+/// A node allows for so much in the time that an id tells.
+const CLOCK_LEAD: Duration = Duration::from_secs(1);
 
 /// The orders that have been sent on one connection, each on the terms that the one before it is taken.
 #[derive(Default)]
@@ -50,6 +53,8 @@ pub struct Ledger {
     node: Option<NodeId>,
     connection: u64,
     time: NodeTime,
+    /// This host's clock is ahead of the venue's.
+    is_ahead: bool,
     run: Run,
     /// How many attempts under each id the connection has yet to accept or refuse. A retry has its first attempt's id.
     unanswered: FxHashMap<OrderId, usize>,
@@ -97,7 +102,7 @@ impl Ledger {
             // No attempt can have published it.
             TooLarge | IdReused => return self.finish(id, Err(PublishError::Refused(reason))),
             OldId => true,
-            Expired => entry.take_by() <= now,
+            Expired => entry.take_by(self.is_ahead) <= now,
             CatchingUp | Surveying | CutOff | Overloaded if self.is_patient => false,
             // Spaced orders bunch in the socket while the node or the link stalls.
             OverRate if self.is_patient && !entry.submission.spacing.is_zero() => false,
@@ -202,6 +207,7 @@ impl Account for Ledger {
                 }));
             }
             entry.is_in_doubt |= is_same;
+            entry.submission.is_retry |= is_same && tells_its_age(id);
             entry.age = entry.age.max(entry.submitted - doubt.submitted);
             self.must_reconnect |= !is_same && doubt.connection == self.connection;
         }
@@ -220,6 +226,7 @@ impl Account for Ledger {
         mut send: impl FnMut(Request),
     ) -> Option<Instant> {
         let (clock, run) = (self.time.read(wall, now, &mut send)?, &mut self.run);
+        self.is_ahead = wall > clock.at_venue(now) + CLOCK_LEAD;
         if run.ended_by.is_some() {
             if run.last.is_some_and(|last| self.unanswered.contains_key(&last)) || run.is_resting {
                 return None;
@@ -245,7 +252,7 @@ impl Account for Ledger {
             entry.submission.is_retry |= entry.is_in_doubt && entry.expires().is_some();
             let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
             self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
-            let take_by = entry.take_by();
+            let take_by = entry.take_by(self.is_ahead);
             let deadline = Some(if now < take_by { clock.at_node(take_by) } else { WallTime::ZERO });
             let conditions =
                 Conditions { expires: entry.expires().map(|at| clock.at_venue(at)), writer: None };
@@ -280,6 +287,11 @@ impl Account for Ledger {
             }
             Message::Confirmed { id, sequence } => self.finish(id, Ok(Published { id, publisher, sequence })),
             Message::Expired { id, sequence } => self.finish(id, Err(PublishError::Expired { sequence })),
+            Message::Unknown { id, .. } => {
+                if let Some(&turn) = self.turns.get(&id) {
+                    self.give_up(now, turn);
+                }
+            }
             Message::Refused { id, reason } => self.handle_refusal(now, id, reason),
             _ => {}
         }

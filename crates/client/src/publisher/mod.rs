@@ -25,7 +25,7 @@ use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
 use entry::{Entry, Waiter};
 pub(crate) use ids::RENEWAL;
-pub use ids::{is_a_writers, tells_its_age};
+pub use ids::{is_a_writers, made_at, tells_its_age};
 use inquiries::Inquiries;
 use ledger::Ledger;
 use submission::Outcome;

@@ -145,14 +145,14 @@ impl Turns {
     fn send(
         &mut self,
         id: OrderId,
-        order: Bytes,
+        (order, deadline): (Bytes, Option<WallTime>),
         expires: Option<WallTime>,
         act: Act,
         send: &mut impl FnMut(Request),
     ) {
         let conditions = Conditions { expires, writer: Some(WriterTag { name: self.name, act }) };
         let follows = std::mem::replace(&mut self.link.follows, true);
-        send(Request::Terms(Terms { follows, conditions, ..Terms::default() }));
+        send(Request::Terms(Terms { deadline, follows, conditions, is_retry: false }));
         send(Request::Publish { id, order });
         self.link.unanswered += 1;
     }
@@ -229,6 +229,10 @@ impl Turns {
         let refused = self.open.iter().position(|it| it.id == id).unwrap_or(0);
         (self.link.sent, self.link.follows) = (self.link.sent.min(refused), false);
         self.link.window = Window::NARROW;
+        // It came after its timeout, so its turn is sent again, empty.
+        if reason == Refusal::Expired {
+            return;
+        }
         (self.link.rest_until, self.held_by) = (Some(now + REST), Some(reason));
         if !matches!(reason, Refusal::Overloaded | Refusal::OverRate) {
             self.link.is_unfit = true;
@@ -308,7 +312,7 @@ impl Account for Turns {
                     let expires = Some(clock.at_venue(now + OPENING_EXPIRY));
                     self.send(
                         self.opening,
-                        Bytes::new(),
+                        (Bytes::new(), None),
                         expires,
                         Act::Open { since, lease_ms, standby },
                         &mut send,
@@ -318,7 +322,9 @@ impl Account for Turns {
                 (Standing::Opening, _) => break,
                 (Standing::Open(number), Some(Turn { id, expires, entry })) => {
                     let fresh = entry.as_ref().filter(|it| now < it.before_expiry(it.deadline()));
-                    let order = fresh.map(|it| it.submission.bytes.clone()).unwrap_or_default();
+                    let with_deadline =
+                        |it: &Entry| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
+                    let order = fresh.map(with_deadline).unwrap_or_default();
                     self.link.sent += 1;
                     let act = Act::Write { number, turn: self.settled + self.link.sent as u64 };
                     self.send(*id, order, *expires, act, &mut send);

@@ -1,0 +1,81 @@
+//! The tape, for the parts of the server that look things up in it.
+
+use evencast_replica::{Entry, ReadError, Reader};
+
+pub trait Blocks {
+    /// The first block that cannot be read yet.
+    fn end(&self) -> u64;
+    fn entry(&self, number: u64) -> Result<Entry, ReadError>;
+}
+
+impl Blocks for Reader {
+    fn end(&self) -> u64 {
+        self.shown_end()
+    }
+
+    fn entry(&self, number: u64) -> Result<Entry, ReadError> {
+        self.entry(number)
+    }
+}
+
+#[cfg(test)]
+pub mod stand_in {
+    use std::cell::{Cell, RefCell};
+
+    use evencast_proto::batch::Batch;
+    use evencast_tape::{Ballot, Block, Certificate, Certified, Ledger, RosterMark};
+    use evencast_types::{Roster, Rules, WallTime};
+
+    use super::*;
+
+    /// Each entry is one block, and nobody has signed it.
+    #[derive(Default)]
+    pub struct Tape {
+        entries: RefCell<Vec<Entry>>,
+        /// Earlier blocks are retired.
+        pub first: Cell<u64>,
+    }
+
+    pub fn roster() -> Roster {
+        Roster::new("test".into(), [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap()
+    }
+
+    impl Tape {
+        pub fn push(&self, time: WallTime, roster_number: u32, batches: &[Batch]) {
+            let place = |it: &Batch| {
+                let (publisher, end, hash) = (it.header().publisher, it.header().end(), it.receipt().hash());
+                evencast_tape::Entry { publisher, end, hash, time }
+            };
+            let (parent, hold_us, inherited, closed, writers, digest) = Default::default();
+            let block = Block {
+                number: (&self).end(),
+                end: time,
+                roster: RosterMark { number: roster_number, digest },
+                entries: batches.iter().map(place).collect(),
+                parent,
+                hold_us,
+                inherited,
+                closed,
+                writers,
+            };
+            let ballot =
+                Ballot { height: 0, parent, grounds: digest, tip: Ledger::genesis(&roster()).tip().clone() };
+            let certificate = Certificate { ballot, view: 0, parent_view: 0, signatures: Vec::new() };
+            let entry = Entry::new(Certified { blocks: vec![block], certificate }, batches.to_vec());
+            self.entries.borrow_mut().extend(entry);
+        }
+    }
+
+    impl Blocks for &Tape {
+        fn end(&self) -> u64 {
+            self.entries.borrow().len() as u64
+        }
+
+        fn entry(&self, number: u64) -> Result<Entry, ReadError> {
+            match self.first.get() {
+                first if number < first => Err(ReadError::TooOld { first }),
+                _ => self.entries.borrow().get(number as usize).cloned().ok_or(ReadError::NotYet),
+            }
+        }
+    }
+}
