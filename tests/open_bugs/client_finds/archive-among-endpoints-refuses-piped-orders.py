@@ -4,8 +4,6 @@
 The endpoints are a node and an archive, as the manual suggests for readers. One connection to the healthy
 node is cut. The command then stays at the archive for a second, and every line of that second is refused.
 A writer with the same endpoints cannot open at all. CONTROL=1 does not start the archive.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import json

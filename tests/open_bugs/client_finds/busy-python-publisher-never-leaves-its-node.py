@@ -5,7 +5,7 @@ It has two endpoints, each at a round trip of 100 ms, and submits 200 orders a s
 off from the venue. Long after its unconfirmed orders have expired, every order is still refused there.
 CONTROL=1 submits 3 orders a second, which is less than one in each round trip.
 
-Not in CI: it has yet to hold in 20 runs.
+Not in CI: a stall of this script for one round trip lets the publisher move.
 """
 
 import time

@@ -4,8 +4,6 @@
 Seven nodes split into three and four, and the four are the clerks. A client has one endpoint on each side.
 The first node still reaches two peers, so publishers and subscribers never try the second.
 CONTROL=1 leaves the first node alone on its side.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

@@ -5,7 +5,7 @@ Any member's orders can cause it, if they have an expiry and bytes that JSON mus
 The reader then fails at that block each time. It needs the package `websockets`, with its default limit.
 CONTROL=1 reads the same blocks without `columns`.
 
-Not in CI: it has yet to hold in 20 runs.
+Not in CI: the Python that runs these scripts there has no extra packages.
 """
 
 import json

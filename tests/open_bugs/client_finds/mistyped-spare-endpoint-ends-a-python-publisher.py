@@ -4,8 +4,6 @@
 The publisher takes the list without a word, and works. After one lost connection, every order ends as
 `NotSent`, with the cause that the node could not be reached. To refuse the list at once would be right too.
 CONTROL=1 spells the second endpoint well, though nothing listens there.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

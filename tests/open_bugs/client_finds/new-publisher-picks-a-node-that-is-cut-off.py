@@ -4,8 +4,6 @@
 So a program that connects, publishes and ends, as the manual's first example does, fails each time while its
 second node is healthy. So does `evencast publish` with `--expires-in 0.5` or `--fail-fast`.
 CONTROL=1 kills the first node instead.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import evencast

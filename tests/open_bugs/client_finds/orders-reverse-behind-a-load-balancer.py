@@ -4,8 +4,6 @@
 The trader's proxy sends new connections to a second node when the first is down. The first node takes `buy`,
 and dies before any peer has it. The publisher sees that another node now answers, and sends `cancel` there.
 The first node comes back. CONTROL=1 gives the publisher both endpoints instead.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import evencast

@@ -4,7 +4,7 @@
 It says that the venue file is not valid, while `evencast verify` takes the same proof with the same file.
 It needs the library's extra `verify`. CONTROL=1 has the roster name a firm instead.
 
-Not in CI: it has yet to hold in 20 runs.
+Not in CI: the Python that runs these scripts there has no extra packages.
 """
 
 from pathlib import Path

@@ -4,8 +4,6 @@
 Its first node hangs with 1,000 quotes, and dies. The publisher moves to the second. From then on each
 `submit` waits while the library looks through all those quotes. The script compares the processor time of a
 `submit` before and after, which a busy machine hardly changes. CONTROL=1 leaves 5 quotes at the dead node.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

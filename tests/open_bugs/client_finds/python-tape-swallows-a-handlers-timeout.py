@@ -3,8 +3,6 @@
 
 A program that limits its wait with `signal.alarm` so reads on for ever. `Subscriber` passes that error on.
 CONTROL=1 raises a `RuntimeError` instead.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import signal

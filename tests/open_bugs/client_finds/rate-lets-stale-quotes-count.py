@@ -3,8 +3,6 @@
 
 A program writes 30 quotes at once into `publish --rate 5 --expires-in 1 --timeout 2`. Each line's time begins
 only when its turn comes, so the last counts 6 s after it was written. CONTROL=1 leaves out `--rate`.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 from traders import api, command, rig, taped, venue

@@ -5,8 +5,6 @@ The manual says of a writer: "If an order ends as unknown, look for its id on th
 fails for longer than an order's timeout, so no node ever gets the order. The writer then fills that turn with
 an empty order under the same id. So the trader finds the id, and takes the order for one that counts.
 CONTROL=1 lets the order through before the link fails, so that the same look gives the right answer.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

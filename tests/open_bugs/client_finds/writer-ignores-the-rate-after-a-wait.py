@@ -3,8 +3,6 @@
 
 The command sends a file at 10 lines a second, and its link is down for 4 s. It then sends 40 lines together.
 CONTROL=1 leaves out `--writer`.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

@@ -3,8 +3,6 @@
 
 While the clerks are paused, the order reaches a subscriber, and the command still ends as unknown.
 CONTROL=1 leaves out `--writer`.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import subprocess

@@ -4,8 +4,6 @@
 A venue of one loses its disk. The new tape voids each of the writer's orders as `fenced`, but the orders end
 as unknown, and `ended` stays None. So a loop such as that of examples/book/maker.py never opens the name
 again. CONTROL=1 keeps the disk.
-
-Not in CI: it has yet to hold in 20 runs.
 """
 
 import time

@@ -6,8 +6,6 @@ it gets blocks and still refuses orders. The writer sends that renewal again, re
 then told that it was refused. The block must come in that round trip, so the script tries up to eight times.
 COMMAND=1 uses `evencast publish` instead of Python. CONTROL=1 kills the node after an order, and not a
 renewal.
-
-Not in CI: it depends on a race, and has yet to hold in 20 runs.
 """
 
 import os
