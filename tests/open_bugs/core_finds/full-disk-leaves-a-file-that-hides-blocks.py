@@ -4,8 +4,6 @@
 Another program fills the last node's disk for a moment. The venue trades on, the node is restarted, and a
 reader asks it for the whole tape. NODES=1 makes a venue of one, where no peer gives the blocks back.
 CONTROL=1 leaves the disk alone.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 import os

@@ -3,8 +3,6 @@
 
 Node 4 has used half of the room that its tape is allowed. Another program fills its disk for at most 3 s.
 CONTROL=1 leaves the disk alone.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 import time

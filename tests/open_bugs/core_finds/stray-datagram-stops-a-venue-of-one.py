@@ -2,8 +2,6 @@
 """Bug 80.3: one datagram from anybody makes a running venue of one refuse orders for 30 s.
 
 The datagram has a header that names member 9, and then only zeros. With CONTROL=1 it is not sent.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 import socket

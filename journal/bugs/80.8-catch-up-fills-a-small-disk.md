@@ -1,0 +1,21 @@
+# 80.8: A node that keeps less history than its peers fills its disk as it catches up
+
+A tester of the core, a model, found it. It is open.
+
+## The promise
+
+The log takes `retention_mib`, "and up to twice that for a while after a catch-up". The manual offers a smaller retention to a host with a smaller disk.
+
+## How it shows
+
+A node is to keep 4 MiB, and gets a new disk of 20 MiB. Its peers hold 30 MB of orders, all over 90 s old, and the venue is idle. After 40 s its log takes 18 MiB, its disk is full, and it refuses orders as `disk`.
+
+In another run, with 16 MiB on a disk of 100 MiB and younger orders, it refused orders for about 100 s. It also gave up its first 1,662 blocks, most of which its peers had.
+
+## The cause
+
+A catch-up fetches all that peers hold, whatever this node's retention is. `Retention::plan` in crates/store/src/retention.rs spares every segment that this disk got in the last 90 s, however old its orders are. So the limit of twice the retention does not bind until then.
+
+## The script
+
+`tests/open_bugs/core_finds/catch-up-fills-a-small-disk.py` shows it, and passes with `CONTROL=1`.
