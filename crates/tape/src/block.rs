@@ -28,6 +28,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn row(&self) -> Row {
+        Row { publisher: self.publisher, end: self.end, hash: self.hash }
+    }
+
     pub fn place(&self) -> Place {
         Place { end: self.end, hash: self.hash }
     }
@@ -69,7 +73,7 @@ impl Block {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.entries.iter().map(|&Entry { publisher, end, hash, .. }| Row { publisher, end, hash })
+        self.entries.iter().map(Entry::row)
     }
 
     /// What the core is told of `blocks`. `batch_of` is asked for each entry in turn.

@@ -9,6 +9,9 @@ use crate::{Counted, Cut, Entry, Row};
 /// The most batches in one block that no counted row names. The publishers in the block share them equally.
 pub const MOST_CARRIED: usize = 16_384;
 
+/// The most that the batches of one block may take.
+pub const MOST_BLOCK_BYTES: usize = 32 << 20;
+
 /// The batches that a clerk holds.
 pub trait Links {
     fn batch(&self, row: &Row) -> Option<&Batch>;
@@ -87,7 +90,35 @@ pub(crate) fn entries(
         }
         keep_in_sequence(&mut entries[first..], end);
     }
-    if missing.is_empty() { Ok(entries) } else { Err(missing) }
+    if missing.is_empty() { Ok(cut_to_size(entries, links)) } else { Err(missing) }
+}
+
+pub(crate) fn bytes_of(entry: &Entry, links: &impl Links) -> usize {
+    links.batch(&entry.row()).expect("an entry has its batch").bytes().len()
+}
+
+/// Leaves what does not fit for a later block, at the cost of the publishers that have the most.
+fn cut_to_size(mut entries: Vec<Entry>, links: &impl Links) -> Vec<Entry> {
+    if entries.iter().map(|it| bytes_of(it, links)).sum::<usize>() <= MOST_BLOCK_BYTES {
+        return entries;
+    }
+    let mut ranked = Vec::new();
+    for own in entries.chunk_by(|a, b| a.publisher == b.publisher) {
+        let mut so_far = 0;
+        for entry in own {
+            so_far += bytes_of(entry, links);
+            ranked.push((so_far, *entry));
+        }
+    }
+    ranked.sort_unstable_by_key(|(so_far, entry)| (*so_far, entry.publisher));
+    let mut total = 0;
+    let fits = |entry: &Entry| {
+        total += bytes_of(entry, links);
+        total <= MOST_BLOCK_BYTES
+    };
+    entries = ranked.into_iter().map(|it| it.1).take_while(fits).collect();
+    entries.sort_unstable_by_key(|it| (it.publisher, it.end));
+    entries
 }
 
 /// Makes one publisher's times rise with its sequence.

@@ -119,9 +119,9 @@ impl Proposal {
         links: &impl Links,
     ) -> Result<Self, Vec<Row>> {
         let (bench, mut tip, mut cut) = (parent.bench, parent.ballot.tip.clone(), parent.cut.clone());
-        let (mut rounds, mut writers) = (Vec::new(), 0);
+        let (mut rounds, mut writers, mut bytes) = (Vec::new(), 0, 0);
         for (at, bundle) in bundles.iter().enumerate() {
-            if tip.next.is_some() || writers >= FULL_ROWS {
+            if tip.next.is_some() || writers >= FULL_ROWS || bytes >= chain::MOST_BLOCK_BYTES {
                 break;
             }
             let end = slot::end(bundle.slot());
@@ -134,6 +134,7 @@ impl Proposal {
                     .extend(later.filter(|it| it.end > cut.end(it.publisher) && links.header(it).is_none()));
                 missing
             })?;
+            bytes += entries.iter().map(|it| chain::bytes_of(it, links)).sum::<usize>();
             let mut block = Block {
                 number: tip.blocks,
                 end,

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use evencast_types::NodeId;
 
 use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
-use crate::slot::Slot;
-use crate::{Bench, Bundle, Report};
+use crate::slot::{STUCK, Slot};
+use crate::{Bench, Bundle, Report, Sighting};
 
 /// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
 const MOST_REPORTS: usize = 1024;
@@ -121,15 +121,14 @@ fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -
         return None;
     }
     reports.retain(|it| it.1.sighting.rows() <= usual.max(needed));
-    // An empty report for an early slot would only cut the block short, so it goes if the quorum can spare it.
+    // A report for an early slot only cuts the block short if it is empty, or if too few clerks speak of that time for any
+    // row to count. So it goes if the quorum can spare it.
     reports.sort_by_key(|it| std::cmp::Reverse(it.1.sighting.slot));
-    while reports.len() > bench.quorum() && reports.last().is_some_and(|it| is_brake(it.1, &reports)) {
+    let [latest, vouched] = [0, reports.len() - bench.third()].map(|at| reports[at].1.sighting.slot);
+    let is_brake = |it: &Sighting| it.rows() == 0 && it.slot < latest || it.slot + STUCK < vouched;
+    while reports.len() > bench.quorum() && reports.last().is_some_and(|it| is_brake(&it.1.sighting)) {
         reports.pop();
     }
     reports.sort_by_key(|it| it.0);
     Some(Bundle::of(&reports))
-}
-
-fn is_brake(report: &Report, latest_first: &[(usize, &Report)]) -> bool {
-    report.sighting.rows() == 0 && report.sighting.slot < latest_first[0].1.sighting.slot
 }

@@ -11,10 +11,14 @@ use evencast_types::{NodeId, Sequence, TapeRules, WallTime};
 
 use crate::slot::{self, GRACE, HEARTBEAT, STUCK, Slot};
 use crate::{Block, Ledger, Links, Row, Sighting};
-use pending::Pending;
+use pending::{Origin, Pending};
 
-/// A desk that holds so much takes no more from its node until the tape has moved on.
+/// The room that publishers share. See [`Desk::limit`].
 const MOST_BYTES: usize = 256 << 20;
+/// No publisher's own share is over this part of the room.
+const FEWEST_SHARES: usize = 4;
+/// Over twice the largest honest offer.
+const MOST_OFFERED_BYTES: usize = 1 << 20;
 /// It asks so often for what it has refused.
 const WANT_EVERY: Duration = Duration::from_millis(200);
 /// What the desk's own tables take for one batch.
@@ -34,6 +38,8 @@ pub struct Desk {
     room: usize,
     /// When to ask again for batches that were refused. None if there are none.
     next_want: Option<WallTime>,
+    /// There was no room for any of them when it last looked.
+    awaits_room: bool,
     /// The batches that came in time, by the slot of their instant. A slot with only a notice has an empty list.
     timely: BTreeMap<Slot, Vec<Row>>,
     rules: TapeRules,
@@ -61,6 +67,7 @@ impl Desk {
             bytes: 0,
             room: MOST_BYTES,
             next_want: None,
+            awaits_room: false,
             moved: 0,
             timely,
             rules,
@@ -100,26 +107,38 @@ impl Desk {
             && self.rules.next_auction(instant) == instant
     }
 
+    /// The room that each publisher has, whatever the others hold.
+    fn share(&self) -> usize {
+        self.room / self.publishers.len().saturating_sub(self.closed.len()).max(FEWEST_SHARES)
+    }
+
+    /// A publisher that holds more is refused until the tape has moved on. Beyond its share, it may hold only as much as
+    /// it leaves free.
+    fn limit(&self) -> usize {
+        self.share().max(self.room.saturating_sub(self.bytes))
+    }
+
     /// Takes a batch as the node hands it over, which is in its publisher's sequence.
     pub fn see(&mut self, batch: Batch, hash: Hash, seal: Hash, arrived: WallTime) {
         let Header { publisher, instant, .. } = *batch.header();
         let row = Row { publisher, end: batch.header().end(), hash };
-        let is_own_notice = self.is_ahead(instant, arrived);
+        let (is_own_notice, limit) = (self.is_ahead(instant, arrived), self.limit());
         let pending = self.publishers.entry(publisher).or_default();
         let was_noticed = pending.reveal(batch.header(), hash, seal, arrived);
-        if pending.refuses(batch.header(), self.bytes > self.room) {
+        if pending.refuses(batch.header(), limit) {
             self.next_want.get_or_insert(arrived);
             return;
         }
         let is_timely = (was_noticed || is_own_notice) && arrived <= instant + GRACE;
-        if self.keep(batch, hash, arrived, is_timely) && is_timely {
+        let origin = if is_timely { Origin::Timely } else { Origin::Late };
+        if self.keep(batch, hash, arrived, origin) && is_timely {
             self.timely.entry(slot::of(instant)).or_default().push(row);
         }
     }
 
     /// Takes a batch that was fetched, or read from the disk. It is not on time here.
     pub fn hold(&mut self, batch: Batch, hash: Hash, now: WallTime) {
-        self.keep(batch, hash, now, false);
+        self.keep(batch, hash, now, Origin::Late);
     }
 
     /// Takes a batch that its publisher has sent to the clerks alone.
@@ -130,25 +149,26 @@ impl Desk {
         {
             return;
         }
+        // Offers have a share of their own, since what fills the other may be waiting for this very batch.
+        let share = self.share().min(MOST_OFFERED_BYTES);
         let pending = self.publishers.entry(header.publisher).or_default();
-        // What fills the desk may be waiting for this very batch.
-        if self.bytes <= self.room + self.room / 4 {
+        if pending.takes_offer(&header, hash, share) {
             pending.offered = (header.end(), hash);
-            self.hold(batch, hash, now);
+            self.keep(batch, hash, now, Origin::Offer);
         }
     }
 
-    fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, is_timely: bool) -> bool {
+    fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, origin: Origin) -> bool {
         let Header { publisher, instant, .. } = *batch.header();
         if self.closed.contains(&publisher) {
             return false;
         }
         // A late batch takes the end of its block for its time, so that block must not end before the batch came.
-        let earliest = if is_timely { instant } else { self.soonest(arrived) };
+        let earliest = if origin == Origin::Timely { instant } else { self.soonest(arrived) };
         let due = slot::of(if instant > arrived + FARTHEST_AHEAD { earliest } else { earliest.max(instant) });
         let pending = self.publishers.entry(publisher).or_default();
         self.bytes -= pending.bytes();
-        let is_kept = pending.keep(batch, hash, due, is_timely);
+        let is_kept = pending.keep(batch, hash, due, origin);
         self.bytes += pending.bytes();
         is_kept
     }
@@ -182,13 +202,17 @@ impl Desk {
         self.publishers.get(&row.publisher).map_or(Sequence::ZERO, |it| it.held_before(row.end))
     }
 
-    /// Publishers whose batches were refused while the desk was full, and the end after which it wants them now.
+    /// Publishers whose batches were refused for want of room, and the end after which it wants them now.
     pub fn take_wants(&mut self, now: WallTime) -> Vec<(NodeId, Sequence)> {
-        if self.bytes > self.room / 2 || self.next_want.is_none_or(|it| now < it && it <= now + WANT_EVERY) {
+        if self.next_want.is_none_or(|it| now < it && it <= now + WANT_EVERY) {
             return Vec::new();
         }
-        let wants: Vec<_> = self.publishers.iter().filter_map(|(&id, it)| Some((id, it.gap()?))).collect();
-        self.next_want = (!wants.is_empty()).then_some(now + WANT_EVERY);
+        let gaps = self.publishers.iter().filter_map(|(&id, it)| Some((id, it.gap()?, it.bytes())));
+        let (gaps, limit) = (Vec::from_iter(gaps), self.limit());
+        self.next_want = (!gaps.is_empty()).then_some(now + WANT_EVERY);
+        let wants =
+            Vec::from_iter(gaps.iter().filter(|it| it.2 <= limit / 2).map(|&(id, after, _)| (id, after)));
+        self.awaits_room = wants.is_empty() && !gaps.is_empty();
         wants
     }
 
@@ -204,6 +228,9 @@ impl Desk {
             pending.give_up();
         }
         (self.taped, self.moved) = (slot::of(block.end), self.next);
+        if self.awaits_room {
+            self.next_want = Some(WallTime::ZERO);
+        }
         self.lost.retain(|_, it| it.1 + STUCK > self.taped);
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use evencast_proto::batch::{Batch, Header, Place};
+use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES, Place};
 use evencast_proto::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
 
@@ -27,11 +27,29 @@ const ASTRAY: u32 = 100;
 
 type Key = (Sequence, Hash);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Timely,
+    Late,
+    Offer,
+}
+
 struct Held {
     batch: Batch,
     /// The first slot in which it may be reported.
     due: Slot,
     is_timely: bool,
+    is_offer: bool,
+}
+
+impl Held {
+    fn bytes(&self) -> usize {
+        self.batch.bytes().len() + BYTES_PER_BATCH
+    }
+
+    fn offered_bytes(&self) -> usize {
+        if self.is_offer { self.bytes() } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -39,6 +57,8 @@ pub(super) struct Pending {
     head: Option<Place>,
     held: BTreeMap<Key, Held>,
     bytes: usize,
+    /// The part of that which came as offers.
+    offered_bytes: usize,
     /// Those of `held` that have an ancestor missing. They are not reported, since their row could not be decided.
     orphans: BTreeSet<Key>,
     /// Those of `held` that are openings.
@@ -82,12 +102,25 @@ impl Pending {
     }
 
     /// After one batch has been refused, later ones are too until it has come again, since they would only take its room.
-    pub fn refuses(&mut self, header: &Header, is_full: bool) -> bool {
-        let is_refused = is_full || self.gap().is_some_and(|it| it < header.previous.end);
+    pub fn refuses(&mut self, header: &Header, limit: usize) -> bool {
+        let is_refused = self.bytes > limit || self.gap().is_some_and(|it| it < header.previous.end);
         if is_refused {
             self.refused = self.refused.max(header.end());
         }
         is_refused
+    }
+
+    /// Orphans get only half of the `share`, so that they cannot keep out their own ancestors.
+    pub fn takes_offer(&self, header: &Header, hash: Hash, share: usize) -> bool {
+        self.held.contains_key(&(header.end(), hash))
+            || self.offered_bytes < share / 2
+            || self.has_ancestors(header) && self.offered_bytes < share + MAX_BATCH_BYTES
+    }
+
+    fn has_ancestors(&self, header: &Header) -> bool {
+        let parent = (header.previous.end, header.previous.hash);
+        is_last_needed(header, self.head.unwrap_or_default())
+            || self.held.contains_key(&parent) && !self.orphans.contains(&parent)
     }
 
     /// The end after which batches have been refused.
@@ -100,8 +133,8 @@ impl Pending {
     }
 
     /// False if the tape is past it.
-    pub fn keep(&mut self, batch: Batch, hash: Hash, due: Slot, is_timely: bool) -> bool {
-        let key = (batch.header().end(), hash);
+    pub fn keep(&mut self, batch: Batch, hash: Hash, due: Slot, origin: Origin) -> bool {
+        let (key, is_timely) = ((batch.header().end(), hash), origin == Origin::Timely);
         if key.0 <= self.head.unwrap_or_default().end {
             return false;
         }
@@ -109,9 +142,11 @@ impl Pending {
             held.is_timely |= is_timely;
             return true;
         }
-        self.bytes += batch.bytes().len() + BYTES_PER_BATCH;
         self.openings.extend(batch.header().is_opening().then_some(key));
-        self.held.insert(key, Held { batch, due, is_timely });
+        let held = Held { batch, due, is_timely, is_offer: origin == Origin::Offer };
+        self.bytes += held.bytes();
+        self.offered_bytes += held.offered_bytes();
+        self.held.insert(key, held);
         self.orphans.insert(key);
         self.adopt(key);
         true
@@ -123,11 +158,7 @@ impl Pending {
         let mut next = self.orphans.range(first..).next().copied();
         while let Some(key) = next.filter(|_| misses < 64) {
             next = self.orphans.range(key..).nth(1).copied();
-            let header = self.held[&key].batch.header();
-            let parent = (header.previous.end, header.previous.hash);
-            if is_last_needed(header, self.head.unwrap_or_default())
-                || self.held.contains_key(&parent) && !self.orphans.contains(&parent)
-            {
+            if self.has_ancestors(self.held[&key].batch.header()) {
                 self.orphans.remove(&key);
             } else {
                 misses += 1;
@@ -157,7 +188,10 @@ impl Pending {
     fn remove(&mut self, key: Key) {
         self.orphans.remove(&key);
         self.openings.remove(&key);
-        self.bytes -= self.held.remove(&key).map_or(0, |it| it.batch.bytes().len() + BYTES_PER_BATCH);
+        if let Some(held) = self.held.remove(&key) {
+            self.bytes -= held.bytes();
+            self.offered_bytes -= held.offered_bytes();
+        }
     }
 
     /// With the slot in which it is due.

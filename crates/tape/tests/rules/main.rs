@@ -1,5 +1,6 @@
 //! The tape's rules, with no engine: the test picks the reports, as a leader would.
 
+mod backlogs;
 mod certificates;
 mod chains;
 mod desks;
