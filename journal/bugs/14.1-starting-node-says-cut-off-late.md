@@ -19,10 +19,10 @@ Meanwhile it refuses orders as `catching_up`, so no order is at risk, but its tr
 
 ## The fix
 
-The wait is there so that a node which has reached only a few peers does not call itself cut off. Total silence needs no such allowance, so it now counts from the first ping. A new session breaks it, as an answer does.
+The wait is there so that a node which has reached only a few peers does not call itself cut off. Total silence needs no such allowance, so it now counts from the first ping.
 A node that starts with no peer in reach says `cut_off` within a second, and so may one whose first hellos are all lost.
 
-## What is left
+## A second form
 
-A handshake that is in flight at the cut still breaks the silence when it arrives. A node whose only peer in reach is far can then take a little over a second. It took 1,010 ms in seed 212 of `check sim --rosters`, on 8dbe794 too (simulated).
-No fix was tried. `a_node_that_is_cut_off_during_its_first_handshake_with_a_far_peer_says_so_within_a_second` in the same file shows it, and is expected to fail.
+At first a new session broke the silence, as an answer does. A handshake that was in flight at the cut then put the notice off, to 1,010 ms in one simulated seed. Now only the answer to a ping counts, since its stamp says when the node was heard.
+`a_node_that_is_cut_off_during_its_first_handshake_with_a_far_peer_says_so_within_a_second` in the same file failed until then.

@@ -138,6 +138,9 @@ impl Chores {
             }
             None => succession.trust_peers(),
         }
+        if let Some(&(age, roster)) = self.shared.last_block.load().as_deref() {
+            succession.handle_block(age, roster);
+        }
         succession.read_letters(now, &mut self.letters, &letters);
         while let Some((to, letter)) = self.letters.poll_letter() {
             self.shared.wire.socket.send([(to, &letter[..])]);

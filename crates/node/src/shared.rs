@@ -31,6 +31,8 @@ pub struct Shared {
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
     pub roster_passed_on: ArcSwapOption<u32>,
+    /// The age of the tape's last block, and the number of the roster that it names.
+    pub last_block: ArcSwapOption<(std::time::Duration, u32)>,
     /// Where the roster lists this node, if it was started elsewhere.
     pub moved_to: ArcSwapOption<SocketAddrV4>,
     /// Proof of a fork among signed rosters, or why they cannot be kept.
@@ -63,6 +65,7 @@ impl Shared {
             config_error: Default::default(),
             roster_number: Default::default(),
             roster_passed_on: Default::default(),
+            last_block: Default::default(),
             moved_to: Default::default(),
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),

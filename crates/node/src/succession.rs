@@ -43,6 +43,11 @@ impl Succession {
         self.gossip.trust_peers();
     }
 
+    /// See [`Gossip::handle_block`].
+    pub fn handle_block(&mut self, age: Duration, roster: u32) {
+        self.gossip.handle_block(age, roster);
+    }
+
     pub fn chain(&self) -> &Chain {
         self.gossip.chain()
     }

@@ -60,6 +60,10 @@ pub(crate) struct Context {
     pub release: Release,
     /// How many blocks the tape has, once it has said.
     pub final_blocks: Option<u64>,
+    /// The clerks in office, once the tape has said.
+    pub bench: Vec<NodeId>,
+    /// It has had time to reach its peers, so those that have no session are absent.
+    pub has_greeted: bool,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub admission: Admission,
@@ -92,6 +96,8 @@ impl Context {
             roster_print: RosterPrint::NONE,
             release: Release::THIS,
             final_blocks: None,
+            bench: Vec::new(),
+            has_greeted: false,
             secret: rng.random(),
             rng,
             counters: Counters::default(),
@@ -203,8 +209,28 @@ impl Context {
         drawn.copied().filter(|&id| id != self.me).take(count).collect()
     }
 
+    /// Up to `count` peers that have a session, however few of the members those are. While sessions are still being
+    /// made it gives fewer, or the first peers to be up would be asked for everything.
+    pub fn sample_up(&mut self, count: usize) -> Vec<NodeId> {
+        if !self.has_greeted {
+            return self.sample(count).into_iter().filter(|&id| self.is_up(id)).collect();
+        }
+        let up = Vec::from_iter(self.roster.ids().iter().copied().filter(|&id| self.is_up(id)));
+        up.choose_multiple(&mut self.rng, count).copied().collect()
+    }
+
     pub fn random_peer(&mut self) -> Option<NodeId> {
-        (0..16).find_map(|_| self.roster.ids().choose(&mut self.rng).copied().filter(|&id| self.is_up(id)))
+        (0..16)
+            .find_map(|_| self.roster.ids().choose(&mut self.rng).copied().filter(|&id| self.is_up(id)))
+            .or_else(|| self.has_greeted.then(|| self.sample_up(1))?.pop())
+    }
+
+    /// The other clerks in office, and how many of them make most of the clerks, with this node if it is one. They are the
+    /// only peers that a venue needs to have running.
+    pub fn most_clerks(&self) -> (Vec<NodeId>, usize) {
+        let bench = if self.bench.is_empty() { self.roster.clerks() } else { &self.bench };
+        let others = Vec::from_iter(bench.iter().copied().filter(|&id| id != self.me));
+        (others, bench.len() / 2 + usize::from(!bench.contains(&self.me)))
     }
 
     /// `peer` has shown that it receives at its address, and holds a new session's key.

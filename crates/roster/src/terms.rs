@@ -142,6 +142,10 @@ impl Terms {
         self.entries.values().map(|entry| &entry.member)
     }
 
+    pub(crate) fn clerk_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.clerks.committees().last().into_iter().flat_map(|it| &it.clerks).map(|it| it.id)
+    }
+
     pub(crate) fn ids(&self) -> impl Iterator<Item = NodeId> {
         self.entries.keys().copied()
     }

@@ -106,7 +106,7 @@ pub(super) fn run(
     };
     let roster = Arc::clone(&setup.roster);
     let mut keeper = Keeper {
-        terms: Terms { clerks: roster.clerks().to_vec(), reach: Duration::ZERO },
+        terms: Terms { clerks: roster.clerks().to_vec(), bench: Vec::new(), reach: Duration::ZERO },
         outlook: Outlook {
             roster,
             peers: Vec::new(),
@@ -354,10 +354,11 @@ impl Keeper {
     fn keep_terms(&mut self, now: Instant) {
         let Outlook { roster, own_reach, peers, .. } = &self.outlook;
         let mut clerks = roster.clerks().to_vec();
-        clerks.extend(self.replica.ledger().bench(roster).iter().flat_map(|it| it.ids()));
+        let bench = Vec::from_iter(self.replica.ledger().bench(roster).iter().flat_map(|it| it.ids()));
+        clerks.extend(&bench);
         clerks.sort_unstable();
         clerks.dedup();
-        let terms = Terms { clerks, reach: self.replica.reach().unwrap_or_default() };
+        let terms = Terms { clerks, bench, reach: self.replica.reach().unwrap_or_default() };
         let (claimed, claimed_at, peers_then) = self.claimed;
         let is_news = claimed.abs_diff(*own_reach) >= NEW_REACH
             || peers.len() != peers_then
@@ -393,6 +394,9 @@ impl Keeper {
     }
 
     fn publish_status(&mut self, now: Instant) {
+        let tip = Some(self.replica.ledger().tip()).filter(|it| it.blocks > 0);
+        let last_block = tip.map(|it| Arc::new((self.setup.clocks.read().wall - it.end, it.roster.number)));
+        self.desk.shared.last_block.store(last_block);
         let bench = self.replica.ledger().bench(&self.outlook.roster);
         let is_stranded = bench.as_ref().is_some_and(|it| it.is_stranded()) || self.clerking.awaits_signers();
         if !is_stranded || !self.replica.is_caught_up() || !self.unsynced.is_empty() {

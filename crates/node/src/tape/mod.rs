@@ -75,6 +75,8 @@ enum Voice {
 #[derive(Clone, PartialEq, Eq)]
 struct Terms {
     clerks: Vec<NodeId>,
+    /// Those of them who are in office.
+    bench: Vec<NodeId>,
     reach: Duration,
 }
 
@@ -164,8 +166,11 @@ impl Tape {
         let news = core.store().has_room().then(|| self.finals.try_recv().ok()).flatten();
         news.iter().for_each(|news| core.handle_final(now, news));
         let desk = &self.desk;
-        if let Some(Terms { clerks, reach }) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
+        if let Some(Terms { clerks, bench, reach }) =
+            crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone)
+        {
             core.set_tape_terms(clerks, reach);
+            core.set_bench(bench);
         }
         while let Some((arrived, news)) = core.poll_tape() {
             if let TapeNews::Note { note, .. } | TapeNews::ClerkNote { note, .. } = &news {

@@ -469,6 +469,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             refusal: self.refusal(),
             fairness: self.claim().in_health(),
             caught_up: self.has_started
+                && self.has_reached_the_tip()
+                && !self.lacks_roster()
                 && roster_agreed
                 && !(self.repair.is_lagging()
                     || self.repair.is_fetching_final()

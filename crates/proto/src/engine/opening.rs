@@ -40,6 +40,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         matches!(self.start, Start::Superseded)
     }
 
+    /// Its opening is final, so it has had a block that was made after its start. A barred node has no such proof.
+    pub(super) fn has_reached_the_tip(&self) -> bool {
+        !matches!(self.start, Start::Unsigned | Start::Offered(_))
+            || self.streams.is_barred(self.context.me) && self.offers.has_heard()
+    }
+
     /// For a simulation of a venue that has long been running. A node with no chain then opens with its first order.
     #[cfg(feature = "testbed")]
     pub fn skip_first_opening(&mut self) {
@@ -104,6 +110,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             &Start::Final(opening, at) if opening == head => {
                 if !self.repair.is_fetching_final()
+                    && !self.lacks_roster()
                     && self.publisher.read_past(now, me, &self.streams)
                     && self.publisher.rest_until(now.mono, at)
                 {

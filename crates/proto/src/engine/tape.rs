@@ -41,6 +41,8 @@ pub(super) struct Carried {
     /// The last that the tape has said of each chain, while that waits for a roster.
     deferred: BTreeMap<NodeId, Link>,
     closed: BTreeMap<NodeId, Closure>,
+    /// The number of the newest roster that a final block has named.
+    roster: u32,
 }
 
 impl Carried {
@@ -58,10 +60,20 @@ impl<S: Suite, L: Store> Core<S, L> {
         (self.publisher.hold.clerks, self.publisher.hold.venue_reach) = (clerks, Some(reach));
     }
 
+    /// Gives the clerks in office, who are the roster's only once those have taken over.
+    pub fn set_bench(&mut self, bench: Vec<NodeId>) {
+        self.context.bench = bench;
+    }
+
+    pub(super) fn lacks_roster(&self) -> bool {
+        self.tape.roster > self.context.roster.number()
+    }
+
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
         self.context.final_blocks = Some(news.blocks).filter(|&blocks| blocks > 0);
+        self.tape.roster = self.tape.roster.max(news.roster);
         // Subscribers are told of a new holder before its first order, and only the roster knows of one.
         let lacks_roster = news.roster > self.context.roster.number();
         while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
@@ -91,7 +103,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.rationer.tape.pace = pace;
     }
 
-    /// Since its start, the node has compared its chains and its roster with its peers'.
+    /// Since its start, some peer with its roster has answered, and the rest have had time to. It proves nothing.
     pub fn has_met_peers(&self) -> bool {
         !self.anti_entropy.is_sweeping()
     }

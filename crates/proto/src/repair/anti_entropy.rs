@@ -27,7 +27,8 @@ const CYCLE_PINGS: usize = 10;
 /// An answer that takes longer than so many pings is taken to be lost.
 const MOST_DRAWN: usize = 64;
 pub(crate) const NO_PAGE: u16 = u16::MAX - 1;
-/// A starting node compares each page with a quorum of this many peers, which must hold its roster.
+/// A starting node compares each page with two thirds of this many peers that hold its roster, or with as many as answer
+/// in time. That only tells it what to fetch. Its opening on the tape proves that it has caught up.
 const SWEEP_PEERS: usize = 12;
 /// How long it waits for their answers. That doubles up to the second, so that a crowded start does not feed itself.
 const SWEEP_PATIENCE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(3200)];
@@ -58,6 +59,8 @@ pub(crate) struct AntiEntropy {
     greets_until: Instant,
     /// Empty once every page has enough answers.
     sweep: Vec<Swept>,
+    /// From then on one answer is enough. None until the first has come.
+    sweeps_until: Option<Instant>,
     pub rosters: RosterCheck,
 }
 
@@ -70,7 +73,8 @@ impl AntiEntropy {
             member_pages: VecDeque::new(),
             drawn: VecDeque::new(),
             contact: Contact::default(),
-            greets_until: now + GREETING + GREETING_EACH * context.peer_count() as u32,
+            greets_until: now + greeting(context),
+            sweeps_until: None,
             sweep: vec![Swept::default(); pages(context).into()],
             rosters: RosterCheck::new(now, is_blank),
         }
@@ -102,11 +106,12 @@ impl AntiEntropy {
         let is_away = self.is_cut_off() || self.is_sweeping() || now > self.next_ping + PAUSE;
         streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
         self.rosters.review(now - unread, context);
+        context.has_greeted = now >= self.greets_until;
         let peer = context.random_peer();
         if context.peer_count() == 0 {
             self.contact = Contact::default();
-        } else if self.is_sweeping() && now < self.greets_until {
-            self.contact.judge_greeting(now - unread, context);
+        } else if self.is_sweeping() && !context.has_greeted {
+            self.contact.judge_greeting(now - unread);
             self.contact.handle_ping(now, peer.unwrap_or(context.me));
         } else {
             self.contact.judge(now, now - self.next_ping, unread, context);
@@ -138,7 +143,8 @@ impl AntiEntropy {
     }
 
     fn continue_sweep<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
-        let needed = quorum(context.peer_count().min(SWEEP_PEERS));
+        let is_over = self.sweeps_until.is_some_and(|it| now >= it + context.slowness());
+        let needed = quorum(context.peer_count().min(if is_over { 1 } else { SWEEP_PEERS }));
         if self.sweep.iter().all(|swept| swept.answered.len() >= needed)
             && self.is_sweeping()
             && self.rosters.passes(now, context)
@@ -148,8 +154,8 @@ impl AntiEntropy {
         let is_due =
             |swept: &Swept| swept.answered.len() < needed && (swept.outstanding == 0 || now >= swept.until);
         for (swept, page) in self.sweep.iter_mut().zip(0..).filter(|(swept, _)| is_due(swept)) {
-            let mut peers = context.sample(SWEEP_PEERS);
-            peers.retain(|peer| context.is_up(*peer) && !swept.answered.contains(peer));
+            let mut peers = context.sample_up(SWEEP_PEERS);
+            peers.retain(|peer| !swept.answered.contains(peer));
             peers.truncate(needed + 1 - swept.answered.len());
             let [least, most] = SWEEP_PATIENCE;
             swept.patience = if swept.outstanding == 0 { least } else { (swept.patience * 2).min(most) };
@@ -168,6 +174,7 @@ impl AntiEntropy {
         if !has_started && context.roster_print.members != before {
             (self.sweep, context.roster_print.is_sure) =
                 (vec![Swept::default(); pages(context).into()], false);
+            self.sweeps_until = None;
         }
     }
 
@@ -188,9 +195,15 @@ impl AntiEntropy {
             && roster.members == context.roster_print.members
         {
             swept.answered.push(peer);
+            self.sweeps_until.get_or_insert(now + greeting(context));
             swept.outstanding = swept.outstanding.saturating_sub(1);
         }
     }
+}
+
+/// How long a starting node may take to reach its peers.
+fn greeting(context: &Context) -> Duration {
+    GREETING + GREETING_EACH * context.peer_count() as u32
 }
 
 fn pages(context: &Context) -> u16 {

@@ -1,9 +1,9 @@
 //! Whether the venue hears this node.
 //!
-//! A ping that goes unanswered is a doubt, and a roll call that a third of those called answer settles it. A small draw
-//! can fall short by chance, so a wide one follows if any peer answers. The node is cut off once that has fallen short too.
-//! A slow venue is given longer, but only while some peer still
-//! hears this node. So total silence is told within a second, however slow the venue was.
+//! A ping that goes unanswered is a doubt. Answers from most of the clerks settle it. So do answers from a small draw of
+//! members, who are asked first to spare the clerks, but no member's silence counts against this node. It is cut off once
+//! the clerks have fallen short too. A slow venue is given longer, but only while some peer still hears this node. So
+//! total silence is told within a second, however slow the venue was.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,9 +21,8 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(375);
 /// Most doubts are of one lost or slow ping, which half of a few peers can settle. The full call follows with the next ping.
 const FIRST_CALL: usize = 6;
 const FULL_CALL: usize = 24;
-/// If that is not every peer, a fifth will do. A node that reaches a third then falls short once in 20,000 times.
-const WIDE_CALL: usize = 192;
-const WIDE_CALL_EVERY: Duration = Duration::from_secs(2);
+/// A node that stays cut off calls the clerks so often.
+const CLERKS_AGAIN_AFTER: Duration = Duration::from_millis(750);
 /// A late answer still counts, until its call is this many calls ago.
 const MOST_CALLS: usize = 4;
 const MOST_DOUBTS: usize = 64;
@@ -39,9 +38,9 @@ struct RollCall {
     absent: Vec<NodeId>,
     /// How many more must answer.
     needed: usize,
-    /// Of a full or wide call: when it was made, or last answered.
+    /// Of any call but the first: when it was made, or last answered.
     quiet_since: Option<Instant>,
-    /// It is too large to fall short by chance.
+    /// It went to the clerks.
     is_conclusive: bool,
 }
 
@@ -52,9 +51,9 @@ pub(crate) struct Contact {
     next_call: Instant,
     /// When it sent the last ping that was answered. An acknowledgement would not do, since orders also spread by repair.
     heard_at: Instant,
-    next_wide_call: Instant,
-    /// How many sessions had been made when it last looked, while the node greeted its peers.
-    sessions: u64,
+    /// Who answered it.
+    heard_by: Option<NodeId>,
+    next_clerks_call: Instant,
     pub cut_off: bool,
 }
 
@@ -67,7 +66,9 @@ impl Contact {
     pub fn handle_pong(&mut self, now: Instant, peer: NodeId, round_trip: Duration) {
         // A stamp is cut to whole microseconds.
         let sent = now - round_trip + Duration::from_micros(1);
-        self.heard_at = self.heard_at.max(sent);
+        if sent > self.heard_at {
+            (self.heard_at, self.heard_by) = (sent, Some(peer));
+        }
         self.doubts.retain(|doubt| doubt.peer != peer || doubt.sent > sent);
         for call in &mut self.calls {
             if call.absent.extract_if(.., |absent| *absent == peer).count() > 0 {
@@ -81,11 +82,10 @@ impl Contact {
         }
     }
 
-    /// In place of `judge` while a starting node may not have had time to reach most peers. Only total silence counts,
-    /// and a new session breaks it. All that arrived by `read` has been read.
-    pub fn judge_greeting(&mut self, read: Instant, context: &Context) {
-        let is_heard = std::mem::replace(&mut self.sessions, context.counters.sessions) != self.sessions;
-        self.doubts.retain(|doubt| !is_heard && doubt.sent > self.heard_at);
+    /// In place of `judge` while a starting node may not have had time to reach most peers. Only total silence counts.
+    /// All that arrived by `read` has been read.
+    pub fn judge_greeting(&mut self, read: Instant) {
+        self.doubts.retain(|doubt| doubt.sent > self.heard_at);
         self.cut_off = self.doubts.front().is_some_and(|doubt| read - doubt.since > LONGEST_SILENCE);
     }
 
@@ -113,38 +113,48 @@ impl Contact {
         }
         let failed = || self.calls.iter().filter(|call| call.quiet_since.is_some_and(is_overdue));
         self.cut_off |= failed().any(|call| call.is_conclusive) || silence > LONGEST_SILENCE;
-        let is_wide_due = if self.cut_off {
-            now >= self.next_wide_call
+        let is_silent = silence > PATIENCE;
+        // A small venue's full call goes to the clerks anyway.
+        let is_urgent = !self.calls.is_empty() && (is_silent || context.peer_count() <= FULL_CALL);
+        let are_clerks_due = if self.cut_off {
+            now >= self.next_clerks_call
         } else {
             !self.calls.iter().any(|it| it.is_conclusive)
         };
-        if is_wide_due && silence <= PATIENCE && failed().any(|call| !call.is_conclusive) {
-            self.call(now, context, WIDE_CALL);
-            self.next_wide_call = now + WIDE_CALL_EVERY;
-        } else if self.calls.is_empty() && !self.cut_off {
-            self.call(now, context, FIRST_CALL);
+        // Where few members run, every peer that was drawn may be absent.
+        self.heard_by.iter().filter(|_| is_silent).for_each(|&peer| time(now, context, peer));
+        if are_clerks_due && (is_urgent || failed().any(|call| !call.is_conclusive)) {
+            let (clerks, needed) = context.most_clerks();
+            self.call(
+                now,
+                context,
+                RollCall { absent: clerks, needed, quiet_since: Some(now), is_conclusive: true },
+            );
+            self.next_clerks_call = now + CLERKS_AGAIN_AFTER;
+        } else if let Some(call) = self.calls.iter().rfind(|it| it.is_conclusive && !self.cut_off) {
+            // A bare quorum has no answer to spare.
+            call.absent.iter().for_each(|&peer| time(now, context, peer));
+        }
+        if self.calls.is_empty() && !self.cut_off {
+            self.call_members(now, context, FIRST_CALL);
             self.next_call = now;
         } else if now >= self.next_call {
-            self.call(now, context, FULL_CALL);
-            self.next_call =
-                now + CALL_AGAIN_AFTER + if silence > PATIENCE { Duration::ZERO } else { slowness };
+            self.call_members(now, context, FULL_CALL);
+            self.next_call = now + CALL_AGAIN_AFTER + if is_silent { Duration::ZERO } else { slowness };
         }
     }
 
-    fn call(&mut self, now: Instant, context: &mut Context, size: usize) {
-        let (absent, is_full) = (context.sample(size), size >= FULL_CALL);
-        let is_everyone = absent.len() == context.peer_count();
-        absent.iter().for_each(|&peer| time(now, context, peer));
-        // A lucky draw must not end a cut either.
-        let parts = match size {
-            _ if is_full && is_everyone => 3,
-            WIDE_CALL => 5,
-            FULL_CALL if !self.cut_off => 3,
-            _ => 2,
-        };
-        let (needed, is_conclusive) =
-            (absent.len().div_ceil(parts), is_full && (is_everyone || size == WIDE_CALL));
+    fn call_members(&mut self, now: Instant, context: &mut Context, size: usize) {
+        let (absent, is_full) = (context.sample(size), size == FULL_CALL);
+        // A lucky draw must not end a cut.
+        let parts = if is_full && (absent.len() == context.peer_count() || !self.cut_off) { 3 } else { 2 };
+        let (needed, quiet_since) = (absent.len().div_ceil(parts), is_full.then_some(now));
+        self.call(now, context, RollCall { absent, needed, quiet_since, is_conclusive: false });
+    }
+
+    fn call(&mut self, now: Instant, context: &mut Context, call: RollCall) {
+        call.absent.iter().for_each(|&peer| time(now, context, peer));
         self.calls.drain(..self.calls.len().saturating_sub(MOST_CALLS - 1));
-        self.calls.push_back(RollCall { absent, needed, quiet_since: is_full.then_some(now), is_conclusive });
+        self.calls.push_back(call);
     }
 }

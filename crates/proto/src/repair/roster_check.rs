@@ -1,11 +1,11 @@
-//! Whether this node's roster is the venue's. Every quorum is counted on it, and a new or old disk may hold an old one.
+//! Whether this node's roster is the venue's. A new or old disk may hold an old one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster};
 
-use crate::context::{Context, quorum};
+use crate::context::Context;
 use crate::session::seal::first_word;
 use crate::wire::RosterPrint;
 
@@ -90,11 +90,9 @@ impl RosterCheck {
         self.stranger_at.is_some() && self.listens(context)
     }
 
-    /// Whether a starting node may count its quorums on this roster.
+    /// Whether a starting node has listened for long enough, and heard no stranger.
     pub fn passes(&self, now: Instant, context: &Context) -> bool {
-        let same = self.answers.iter().filter(|it| it.print.members == context.roster_print.members);
-        same.count() >= quorum(self.answers.len())
-            && !(self.listens(context) && (now < self.listens_until || self.stranger_at.is_some()))
+        !(self.listens(context) && (now < self.listens_until || self.stranger_at.is_some()))
     }
 
     /// Whether a third of its peers hold a roster that differs in any way.

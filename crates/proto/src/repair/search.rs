@@ -37,6 +37,10 @@ struct Asked {
 }
 
 impl Asked {
+    fn new(now: Instant, peer: NodeId) -> Self {
+        Self { peer, kept: None, lacks: Default::default(), since: now, tries: 0 }
+    }
+
     /// Whether it may hold what a hole with this end needs.
     fn holds(&self, end: Sequence) -> Option<bool> {
         self.kept.as_ref().map(|kept| {
@@ -60,6 +64,9 @@ struct Poll {
     /// The least end that the hole has had. A walk fills it from there.
     until: Sequence,
     asked: Vec<Asked>,
+    /// So many answers are enough, and so are those of most of these clerks, once they have been called in.
+    needed: usize,
+    clerks: Option<(Vec<NodeId>, usize)>,
     began: Instant,
     calls: u8,
     due: Instant,
@@ -127,11 +134,14 @@ impl Search {
             poll.asked.iter_mut().for_each(|it| (it.since, it.tries) = (now, 0));
         }
         if now >= poll.due {
+            let has_most = poll.are_most(|it| it.kept.is_some());
+            if !has_most && now >= poll.began + CALL_PATIENCE * CALLS.into() {
+                poll.call_in_clerks(now, context);
+            }
             let unsure = poll.asked.iter().filter(|it| it.holds(hole.end) != Some(false));
             let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0, gap_us: 0 };
             context.send_to_all(unsure.map(|it| it.peer), &Frame::Fetch { fetch });
             // Nobody's silence counts until most have answered, since the fault may be here.
-            let has_most = poll.count(|it| it.kept.is_some()) >= poll.needed();
             poll.calls = if has_most { poll.calls.saturating_add(1) } else { 1 };
             poll.due = now + if poll.calls <= CALLS { CALL_PATIENCE } else { LATER_CALLS_EVERY };
             if poll.calls > CALLS {
@@ -173,7 +183,7 @@ impl Search {
     /// Whether most peers have nothing past `head` either.
     pub fn do_most_lack(&self, head: Sequence) -> bool {
         let ends_by = |it: &Asked| it.kept.as_ref().is_some_and(|kept| kept.end <= head);
-        self.poll.as_ref().is_some_and(|it| it.question.after == head && it.count(ends_by) >= it.needed())
+        self.poll.as_ref().is_some_and(|it| it.question.after == head && it.are_most(ends_by))
     }
 
     /// A peer that holds some of `hole`, and is due another try.
@@ -199,7 +209,7 @@ impl Search {
         let (lacking, holding) =
             (|it: &Asked| it.holds(end) == Some(false), |it: &Asked| it.holds(end) != Some(false));
         poll.asked.iter().all(is_done)
-            && poll.count(lacking) >= poll.needed()
+            && poll.are_most(lacking)
             && (poll.count(|it| lacking(it) && has_passed(it)) > 0 || poll.count(holding) == 0)
     }
 
@@ -222,18 +232,29 @@ impl Poll {
         peers.extend((!peers.contains(&publisher)).then_some(publisher));
         // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
         peers.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
+        let needed = quorum(peers.len());
         let asked = peers.into_iter().map(|peer| Asked {
-            peer,
             kept: (Some(peer) == giver).then_some(question.after..Sequence::MAX),
-            lacks: Default::default(),
-            since: now,
-            tries: 0,
+            ..Asked::new(now, peer)
         });
-        Self { question, until: Sequence::MAX, asked: asked.collect(), began: now, calls: 0, due: now }
+        let asked = asked.collect();
+        Self { question, until: Sequence::MAX, asked, needed, clerks: None, began: now, calls: 0, due: now }
     }
 
-    fn needed(&self) -> usize {
-        quorum(self.asked.len())
+    /// Those that were asked may not be running, and need not be.
+    fn call_in_clerks(&mut self, now: Instant, context: &Context) {
+        for &clerk in &self.clerks.insert(context.most_clerks()).0 {
+            if self.asked.iter().all(|it| it.peer != clerk) {
+                self.asked.push(Asked::new(now, clerk));
+            }
+        }
+    }
+
+    fn are_most(&self, counts: impl Fn(&Asked) -> bool) -> bool {
+        let are_most_clerks = |(clerks, needed): &(Vec<NodeId>, usize)| {
+            self.count(|it| clerks.contains(&it.peer) && counts(it)) >= *needed && self.count(&counts) > 0
+        };
+        self.count(&counts) >= self.needed || self.clerks.as_ref().is_some_and(are_most_clerks)
     }
 
     fn count(&self, counts: impl Fn(&Asked) -> bool) -> usize {

@@ -51,7 +51,6 @@ fn a_node_that_is_cut_off_just_after_its_start_says_so_within_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 14.1")]
 fn a_node_that_is_cut_off_during_its_first_handshake_with_a_far_peer_says_so_within_a_second() {
     for (seed, cut_ms) in (0..20).flat_map(|seed| (150..200).step_by(20).map(move |it| (seed, it))) {
         let mut net = Net::new(5, seed);
@@ -63,7 +62,7 @@ fn a_node_that_is_cut_off_during_its_first_handshake_with_a_far_peer_says_so_wit
         net.run(ms(cut_ms));
         split(&mut net, &[&[1, 2, 3, 4]]);
         net.run(ms(1000));
-        assert!(net.core(0).health().cut_off, "open bug 14.1: cut after {cut_ms} ms");
+        assert!(net.core(0).health().cut_off, "cut after {cut_ms} ms");
     }
 }
 

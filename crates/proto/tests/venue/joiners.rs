@@ -385,7 +385,7 @@ fn signed_joiners_that_restart_with_a_first_part_still_ask_for_the_rest() {
 
 #[test]
 fn a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no_doubt() {
-    let (mut net, _) = grown_while_trading();
+    let (mut net, orders) = grown_while_trading();
     split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..10)]);
     net.publish(0, 1, 10, ms(500));
     net.kill(0);
@@ -393,7 +393,8 @@ fn a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no
     for node in 3..10 {
         replace_disk(&mut net, node);
         net.run(ms(8000));
-        assert!(net.core(node).health().caught_up);
+        assert_eq!(net.handed_over(node, 0), orders);
+        assert_eq!(net.core(node).health().caught_up, net.core(node).health().confirming);
     }
     heal(&mut net);
     net.run(ms(15_000));

@@ -2,7 +2,8 @@
 //! roster. A letter is a note that travels outside any session, tagged by a secret that its two keys agree on.
 //!
 //! A letter shows only which key wrote it, so anybody may bring rosters. They are taken once half of a sample of the
-//! members agree, each under a key that this node knows, or that the member's own signatures lead to from one.
+//! members agree, or half of the clerks, each under a key that this node knows,
+//! or that the member's own signatures lead to from one.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -94,14 +95,14 @@ impl Letters {
         let ended = self.recall.take_if(|recall| {
             let is_over = match &recall.step {
                 Step::Fetching(fetch) => now >= fetch.due && fetch.is_hopeless(),
-                Step::Polling(poll, _) => poll.result(now).is_some(),
+                Step::Polling(poll, _) => poll.is_over(now),
             };
             is_over || now >= recall.ends || gossip.has(recall.tip)
         });
         // False rosters could move every honest member out of earshot, so less than half of the others is never enough.
         if let Some(Recall { step: Step::Polling(poll, voters), .. }) = ended
-            && poll.result(now).is_some()
-            && poll.has_half(voters.iter().any(|it| it.1.key == key).into())
+            && poll.is_over(now)
+            && (poll.has_half(voters.iter().any(|it| it.1.key == key).into()) || poll.has_clerks())
         {
             return gossip.adopt(&poll.amendments);
         }
@@ -274,9 +275,10 @@ impl Recall {
             return Ok(Some(Self { offered: Some(offered), ..self }));
         }
         let sample = gossip.sample.members(now, &gossip.chain, &mut gossip.rng);
-        let voters = voters(&gossip.chain, &offered, &sample);
+        let asked = Vec::from_iter(gossip.chain.terms().clerk_ids().chain(sample.iter().copied()));
+        let voters = voters(&gossip.chain, &offered, &asked);
         let news = offered.amendments()[gossip.chain.number() as usize..].to_vec();
-        Ok(Some(Self { step: Step::Polling(Poll::new(now, news, sample), voters), ..self }))
+        Ok(Some(Self { step: Step::Polling(Poll::new(now, news, sample, &gossip.chain), voters), ..self }))
     }
 }
 

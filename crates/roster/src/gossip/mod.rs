@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -24,11 +24,16 @@ use crate::signature::Digest;
 
 /// With 15% silent, news then misses about one node in a million, who hears within a round or two.
 const FAN_OUT: usize = 16;
+/// Most members may be absent, so news also goes to so many clerks, and one round in so many goes to a clerk.
+const CLERKS_TOLD: usize = 3;
 const ROUND: Duration = Duration::from_secs(1);
 /// News that comes sooner after the last is told with the next.
 const NEWS_EVERY: Duration = Duration::from_millis(100);
 /// Longer than any round trip. A question that has no answer by then is asked again.
 const PATIENCE: Duration = Duration::from_millis(700);
+/// Signers who were in office so lately are believed, unless members say otherwise. A tape that has stopped leaves
+/// them this long to sign the roster that mends it.
+const RECENT: Duration = Duration::from_secs(24 * 3600);
 const MOST_LARGE_FETCHES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +86,7 @@ pub struct Gossip {
     /// The peer of this round. Only it may begin a large fetch, so peers cannot fill this node's memory at will.
     drawn: Option<NodeId>,
     trusts_peers: bool,
+    is_chain_recent: bool,
     passed_on: u32,
     next_round: Instant,
     told_news: Option<Instant>,
@@ -102,6 +108,7 @@ impl Gossip {
             sample: Sample::default(),
             drawn: None,
             trusts_peers: false,
+            is_chain_recent: false,
             passed_on: 0,
             next_round: now,
             told_news: None,
@@ -113,6 +120,11 @@ impl Gossip {
     /// For a post. It hears only from its owners, who have held the poll already.
     pub fn trust_peers(&mut self) {
         self.trusts_peers = true;
+    }
+
+    /// The last final block here is so old, and names the roster with this number.
+    pub fn handle_block(&mut self, age: Duration, roster: u32) {
+        self.is_chain_recent = age < RECENT && roster <= self.chain.number();
     }
 
     pub fn chain(&self) -> &Chain {
@@ -184,8 +196,14 @@ impl Gossip {
         let tells_news = self.has_news && self.told_news.is_none_or(|at| now >= at + NEWS_EVERY);
         if tells_news || now >= self.next_round {
             self.next_round = now + ROUND;
-            let count = if tells_news { FAN_OUT } else { 1 };
-            let drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, count).copied().collect();
+            let (members, clerks) = match tells_news {
+                true => (FAN_OUT, CLERKS_TOLD),
+                false if self.rng.random_ratio(1, CLERKS_TOLD as u32) => (0, 1),
+                false => (1, 0),
+            };
+            let mut drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, members).copied().collect();
+            let others = self.chain.terms().clerk_ids().filter(|it| !drawn.contains(it));
+            drawn.extend(others.choose_multiple(&mut self.rng, clerks));
             self.drawn = drawn.first().copied();
             drawn.into_iter().for_each(|peer| self.tell(peer, false));
         }
@@ -292,7 +310,8 @@ impl Gossip {
         if self.trusts_peers {
             return self.adopt_from(from, &amendments);
         }
-        let mut poll = Poll::new(now, amendments, self.sample.members(now, &self.chain, &mut self.rng));
+        let sample = self.sample.members(now, &self.chain, &mut self.rng);
+        let mut poll = Poll::new(now, amendments, sample, &self.chain);
         if self.polls.values().all(|other| other.tip() != poll.tip()) {
             self.notes.extend(poll.ask(now));
             self.polls.insert(from, poll);
@@ -301,10 +320,10 @@ impl Gossip {
     }
 
     fn close_polls(&mut self, now: Instant) -> Result<(), Refusal> {
-        let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.result(now).is_some()).collect();
-        let close = |(from, poll): (NodeId, Poll)| match poll.result(now) {
-            Some(true) => self.adopt_from(from, &poll.amendments),
-            _ => Err(Refusal::Unbacked { number: poll.tip().number }),
+        let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.is_over(now)).collect();
+        let close = |(from, poll): (NodeId, Poll)| match poll.is_won(self.is_chain_recent) {
+            true => self.adopt_from(from, &poll.amendments),
+            false => Err(Refusal::Unbacked { number: poll.tip().number }),
         };
         closed.into_iter().map(close).fold(Ok(()), Result::and)
     }

@@ -20,13 +20,25 @@ fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
 /// How long until all have `newer`. Each node starts with the chain that `start_of` gives it, or is silent. A node
 /// that starts with a rival of `newer` colludes, and is right beside node 1.
 fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Option<&'a Chain>) -> Duration {
+    settle_after_a_block(Duration::MAX, newer, nodes, seed, start_of).expect("some nodes never heard")
+}
+
+/// Each node's last block has this `age`. None if a minute is not enough.
+fn settle_after_a_block<'a>(
+    age: Duration,
+    newer: &Chain,
+    nodes: u16,
+    seed: u64,
+    start_of: impl Fn(u16) -> Option<&'a Chain>,
+) -> Option<Duration> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let start = Instant::ZERO + Duration::from_secs(1);
     let is_rival = |chain: &Chain| !newer.amendments().starts_with(chain.amendments());
     let mut all: Vec<_> = (0..nodes)
         .map(|id| {
             let began = start + Duration::from_millis(rng.random_range(0..1000));
-            let gossip = start_of(id).map(|chain| Gossip::new(began, chain.clone(), rng.random()));
+            let mut gossip = start_of(id).map(|chain| Gossip::new(began, chain.clone(), rng.random()));
+            gossip.iter_mut().for_each(|it| it.handle_block(age, 0));
             (gossip, rng.random_range(0..150_000u64), Instant::NEVER)
         })
         .collect();
@@ -49,7 +61,9 @@ fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Op
     let mut count = all.len();
     loop {
         let ((now, _), (node, note)) = events.pop_first().unwrap();
-        assert!(now - start < Duration::from_secs(60), "{lacking} nodes never heard");
+        if now - start >= Duration::from_secs(60) {
+            return None;
+        }
         let (Some(gossip), place_us, wake) = &mut all[node] else { continue };
         let had_it = has_it(gossip);
         note.iter().for_each(|(from, note)| drop(gossip.handle_note(now, *from, note)));
@@ -58,7 +72,7 @@ fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Op
         assert!(!is_captured, "node {node} took the rival rosters");
         lacking -= usize::from(has_it(gossip) && !had_it);
         if lacking == 0 {
-            return now - start;
+            return Some(now - start);
         }
         let mut add = |at, event| {
             count += 1;
@@ -68,7 +82,9 @@ fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Op
             add(*wake, (node, None));
         }
         let (place_us, notes) = (*place_us, std::iter::from_fn(|| gossip.poll_note()).collect::<Vec<_>>());
-        for (to, note) in notes.into_iter().filter(|(to, _)| to.0 < nodes && rng.random_bool(0.99)) {
+        for (to, note) in
+            notes.into_iter().filter(|(to, _)| to.0 < nodes && to.index() != node && rng.random_bool(0.99))
+        {
             assert!(note.len() <= 1200);
             let delay = Duration::from_micros(250 + place_us.abs_diff(all[to.index()].1));
             add(now + delay, (to.index(), Some((NodeId(node as u16), note))));
@@ -131,7 +147,11 @@ fn signers_who_have_been_replaced_cannot_capture_a_node_that_walks_the_chain_aga
                 &rival
             })
         };
-        assert!(settle(&venue, 100, seed, start_of) < Duration::from_secs(10));
+        for age in [Duration::ZERO, Duration::MAX] {
+            assert!(
+                settle_after_a_block(age, &venue, 100, seed, start_of).unwrap() < Duration::from_secs(10)
+            );
+        }
     }
 }
 
@@ -198,5 +218,31 @@ fn the_cost_of_a_want() {
             while gossip.poll_note().is_some() {}
         }
         println!("from offset {offset}: {:?} each", began.elapsed() / 10_000);
+    }
+}
+
+#[test]
+fn the_last_survivor_takes_a_removal_on_its_signatures_only_if_its_tape_is_recent() {
+    let older = with_four_clerks(7);
+    let mut newer = older.clone();
+    amend(&mut newer, (2..7).map(|id| Change::Remove { id }).collect());
+    let spreads =
+        |hours: u64| settle_after_a_block(Duration::from_secs(hours * 3600), &newer, 2, 1, |_| Some(&older));
+    assert!(spreads(1).is_some_and(|it| it < Duration::from_secs(10)) && spreads(25).is_none());
+}
+
+fn with_four_clerks(members: u16) -> Chain {
+    let mut chain = founded(members);
+    amend(&mut chain, vec![Change::SetClerks { ids: vec![0, 1, 2, 3] }]);
+    chain
+}
+
+#[test]
+fn a_roster_spreads_while_only_a_quorum_of_the_clerks_runs() {
+    for members in [16, 200] {
+        let older = with_four_clerks(members);
+        let mut newer = older.clone();
+        amend(&mut newer, vec![admit(members)]);
+        assert!(settle(&newer, 3, 1, |_| Some(&older)) < Duration::from_secs(10));
     }
 }
