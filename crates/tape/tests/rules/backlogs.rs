@@ -8,7 +8,7 @@ const MOST_BYTES: usize = 32 << 20;
 fn heavy_chain(publisher: u16, count: usize) -> Vec<Batch> {
     let next = |previous: Place| {
         let mut draft = Draft::default();
-        (0..7).for_each(|id| _ = draft.push(OrderId(id), &[0; 4000]));
+        (0..7).for_each(|id| draft.push(OrderId(id), &[0; 4000]));
         let first = previous.end + if previous == Place::default() { 100 } else { 0 };
         let header = Header { publisher: NodeId(publisher), previous, first, count: 0, instant: at(-900) };
         draft.sign::<Production>(header, &key(publisher.into()), "venue")
