@@ -78,7 +78,7 @@ fn serve(
             "clients of {endpoint} send their credentials in the clear; listen on tls:{endpoint} instead"
         );
     }
-    let (me, clock) = (settings.node, Arc::clone(&settings.tape.clock));
+    let (me, clock) = (settings.node, Arc::clone(&settings.tape.latest_clock));
     let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;

@@ -28,6 +28,8 @@ pub struct TapeView {
     /// The newest venue file, which an archive needs in order to check the blocks.
     pub rosters_file: PathBuf,
     pub clock: VenueClock,
+    /// The latest that it may be. Deadlines go by that.
+    pub latest_clock: VenueClock,
 }
 
 pub type VenueClock = Arc<dyn Fn() -> Now + Send + Sync>;
@@ -39,6 +41,7 @@ impl Default for TapeView {
             reader: Reader::new("".as_ref(), clock::mono()),
             rosters_file: PathBuf::new(),
             clock: Arc::new(clock::now),
+            latest_clock: Arc::new(clock::now),
         }
     }
 }

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
+use arc_swap::ArcSwapOption;
+use evencast_replica::ClockSetting;
 use evencast_sys::host::clock;
-use evencast_types::{Now, WallTime};
+use evencast_types::Now;
 
 #[derive(Clone, Default)]
 pub struct Clocks {
     /// The test network's, which stands for an error of the host's.
     step_ns: Option<Arc<AtomicI64>>,
-    venue_offset_ns: Arc<AtomicI64>,
+    setting: Arc<ArcSwapOption<ClockSetting>>,
 }
 
 impl Clocks {
@@ -22,25 +24,31 @@ impl Clocks {
         self.of_venue(clock::now())
     }
 
+    /// The latest that the venue's time may be. Deadlines go by it.
+    pub fn read_latest(&self) -> Now {
+        self.set(clock::now(), ClockSetting::latest_time)
+    }
+
     /// `reading` is the kernel's.
     pub fn of_venue(&self, reading: Now) -> Now {
-        shifted(self.of_host(reading), self.venue_offset_ns())
+        self.set(reading, ClockSetting::time)
+    }
+
+    fn set(&self, reading: Now, by: impl Fn(&ClockSetting, Now) -> Now) -> Now {
+        let host = self.of_host(reading);
+        self.setting.load().as_deref().map_or(host, |it| by(it, host))
     }
 
     pub fn of_host(&self, reading: Now) -> Now {
-        shifted(reading, self.step_ns.as_ref().map_or(0, |step_ns| step_ns.load(Ordering::Relaxed)))
+        reading.shifted(self.step_ns.as_ref().map_or(0, |step_ns| step_ns.load(Ordering::Relaxed)))
     }
 
     pub fn venue_offset_ns(&self) -> i64 {
-        self.venue_offset_ns.load(Ordering::Relaxed)
+        self.setting.load().as_ref().map_or(0, |it| it.offset_ns)
     }
 
-    /// Returns the last one.
-    pub fn set_venue_offset(&self, offset_ns: i64) -> i64 {
-        self.venue_offset_ns.swap(offset_ns, Ordering::Relaxed)
+    /// Returns the last offset.
+    pub fn replace_setting(&self, setting: ClockSetting) -> i64 {
+        self.setting.swap(Some(Arc::new(setting))).map_or(0, |it| it.offset_ns)
     }
-}
-
-fn shifted(now: Now, by_ns: i64) -> Now {
-    Now { wall: WallTime::from_nanos(now.wall.as_nanos().saturating_add_signed(by_ns)), ..now }
 }

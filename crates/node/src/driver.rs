@@ -133,6 +133,7 @@ impl Driver {
             let deadline = (!has_more).then(|| self.pieces.core.poll_timeout().min(stop_by));
             let [has_datagrams, has_icmp] = sleeper.wait(deadline)?;
             let is_stopping = shared.is_stopping.load(Ordering::Acquire);
+            self.read_host_clock();
 
             // What has come is read before any timer fires: after a stall, a copy that seems lost is here.
             if has_datagrams || self.pieces.core.has_queued() {
@@ -175,6 +176,13 @@ impl Driver {
 
     fn now(&self) -> Now {
         self.pieces.clocks.read()
+    }
+
+    fn read_host_clock(&mut self) {
+        let Pieces { core, clocks, time_source, .. } = &mut self.pieces;
+        let host = clocks.of_host(clock::now());
+        core.set_host_clock(host);
+        time_source.poll(host, |error| core.set_clock_error(error));
     }
 
     fn receive_datagrams(&mut self) {
@@ -230,7 +238,7 @@ impl Driver {
     /// What the log's writer, the senders and the chores have to say.
     fn take_news(&mut self, now: Now) -> std::io::Result<()> {
         self.take_durable();
-        let Pieces { core, link, shared, dispatch, time_source, .. } = &mut self.pieces;
+        let Pieces { core, link, shared, dispatch, .. } = &mut self.pieces;
         if let Some(roster) = shared.take_roster() {
             link.set_roster(&roster);
             core.set_roster(now, roster);
@@ -242,7 +250,6 @@ impl Driver {
             shared.chores_waker.wake();
         }
         shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));
-        time_source.poll(now, |error| core.set_clock_error(error));
         dispatch.tell_core(core, now)
     }
 

@@ -63,7 +63,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     venue.remember();
     venue.update_own_entry(&member);
     let clocks = Clocks::new(parts.wall_step_ns);
-    let for_clients = clocks.clone();
+    let (for_clients, for_deadlines) = (clocks.clone(), clocks.clone());
     let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
     let (tape_reader, log_ends) =
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
@@ -73,6 +73,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
             reader: tape_reader.clone(),
             rosters_file: evencast_config::kept_venue_file(&config.data_dir),
             clock: Arc::new(move || for_clients.read()),
+            latest_clock: Arc::new(move || for_deadlines.read_latest()),
         },
         listen: config.api.listen.clone(),
         access: config_watch.access.clone(),

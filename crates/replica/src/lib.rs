@@ -27,12 +27,12 @@ mod venue_time;
 pub use archive::{Found, ReadError, Reader};
 pub use entry::Entry;
 pub use follower::Peer;
-pub use note::{Form, Note};
+pub use note::{Form, Note, Offsets};
 pub use proof::{Proof, ProofError, Proven};
 pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};
 pub use vault::{Redraft, Vault, VaultError};
-pub use venue_time::VenueTime;
+pub use venue_time::{ClockSetting, VenueTime};
 
 /// A tape whose last block ended longer ago has stopped. The death of a leader costs less.
 pub const STOPPED_AFTER: std::time::Duration = std::time::Duration::from_secs(3);

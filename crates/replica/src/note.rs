@@ -36,14 +36,32 @@ pub enum Note<'a> {
     TooOld { first: u64 },
     /// `asked` is by the sender's monotonic clock.
     AskTime { asked: u64 },
-    /// The sender's own wall clock, when the question arrived and when this answer was made.
-    Time { asked: u64, arrived: u64, answered: u64 },
+    /// The sender's wall clock with its lead, when the question arrived and when this answer was made.
+    Time {
+        asked: u64,
+        arrived: u64,
+        answered: u64,
+        #[serde(deserialize_with = "or_zero")]
+        offsets: Offsets,
+    },
     /// To a clerk: the longest one-way delay from the sender to any member.
     Reach { micros: u32 },
     /// From a clerk that signs alone.
     AskSynced,
     /// The sender's disk has the blocks before `next`, but for this range, which it is still fetching.
     Synced { next: u64, awaited: (u64, u64) },
+}
+
+/// What a clerk's answer adds to its host's clock, and how far it is then ahead of the venue's time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offsets {
+    pub lead_ns: i64,
+    pub error_ns: i64,
+}
+
+/// Release 0.4.0 neither sends them nor reads that far.
+fn or_zero<'de, D: serde::Deserializer<'de>>(bytes: D) -> Result<Offsets, D::Error> {
+    Ok(Offsets::deserialize(bytes).unwrap_or_default())
 }
 
 impl<'a> Note<'a> {
@@ -61,6 +79,14 @@ mod tests {
     use evencast_proto::wire::{Frame, MAX_FRAMES_BYTES};
 
     use super::*;
+
+    #[test]
+    fn the_time_passes_to_and_from_the_last_release() {
+        let note = |offsets| Note::Time { asked: 1, arrived: 2, answered: 3, offsets };
+        let released = [5, 1, 2, 3];
+        assert_eq!(Note::decode(&released), Some(note(Offsets::default())));
+        assert!(note(Offsets { lead_ns: 9, error_ns: -9 }).encode().starts_with(&released));
+    }
 
     #[test]
     fn the_largest_piece_fits_a_datagram() {

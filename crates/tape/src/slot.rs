@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use evencast_types::WallTime;
+use evencast_types::{TapeRules, WallTime};
 
 pub type Slot = u64;
 
@@ -22,8 +22,7 @@ pub fn end(slot: Slot) -> WallTime {
     start(slot.saturating_add(1))
 }
 
-/// How long after its instant a batch may reach a clerk and still be on time. It must cover honest copies' lateness.
-pub const GRACE: Duration = Duration::from_millis(25);
+pub const GRACE: Duration = TapeRules::GRACE;
 
 /// A clerk with nothing to report still reports once in so many slots, so that an idle tape has a block each 500 ms.
 pub const HEARTBEAT: Slot = 10;

@@ -61,6 +61,8 @@ impl TapeRules {
     pub const LONGEST_MS: u32 = 5000;
     /// A longer auction would make no race fairer, since no hold on Earth comes near it.
     pub const LONGEST_AUCTION_MS: u32 = 1000;
+    /// How long after its instant a batch may reach a clerk and still be on time. It must cover honest copies' lateness.
+    pub const GRACE: Duration = Duration::from_millis(25);
 
     /// The first instant from `time` on that lies on the grid, which counts from the Unix epoch.
     pub fn next_auction(&self, time: WallTime) -> WallTime {

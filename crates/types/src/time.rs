@@ -85,4 +85,10 @@ impl Now {
     pub fn wall_at(self, instant: Instant) -> WallTime {
         WallTime(self.wall.0.saturating_add_signed(instant.nanos_after(self.mono)))
     }
+
+    /// The same moment, by a wall clock that is `by_ns` ahead.
+    #[must_use]
+    pub fn shifted(self, by_ns: i64) -> Self {
+        Self { wall: WallTime(self.wall.0.saturating_add_signed(by_ns)), ..self }
+    }
 }

@@ -153,7 +153,7 @@ fn tape(tape: &TapeStatus) -> String {
     }
     if tape.ahead_ms >= 1000 {
         text += &format!(
-            "; the clerks' clocks were ahead, so every order is late for {} s more",
+            "; the clerks' clocks were fast, so the venue's time is still {} s ahead of them",
             tape.ahead_ms / 1000
         );
     }

@@ -9,7 +9,7 @@ use evencast_clerk::{Clerk, Input, Output, Setup, Status, wiretap};
 use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Certified, Hash, Rejection};
-use evencast_types::{NodeId, Roster, Sequence, TapeRules};
+use evencast_types::{NodeId, Now, Roster, Sequence, TapeRules};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -58,6 +58,7 @@ pub struct Venue {
     shares: Vec<(NodeId, f64)>,
     waiting: Vec<NodeId>,
     pub orders_per_s: f64,
+    publishers_skew: Duration,
     /// How long a node waits before it syncs a block.
     pub tape_sync_ms: u64,
     /// How long a clerk takes to check a signature. Each input and output takes half of that.
@@ -90,6 +91,7 @@ impl Venue {
             shares: Vec::new(),
             waiting: Vec::new(),
             orders_per_s: 0.0,
+            publishers_skew: Duration::ZERO,
             tape_sync_ms: 0,
             check_us: 0,
             owed: 0.0,
@@ -108,6 +110,16 @@ impl Venue {
     /// How long ago the last block of that host's tape ended.
     pub fn lag(&self, at: usize) -> Duration {
         BEGINNING + Duration::from_millis(self.now) - self.hosts[at].ledger.tip().end
+    }
+
+    pub fn true_time(&self) -> Now {
+        self.hosts[0].clocks(self.now).shifted(-self.hosts[0].skew_ms * 1_000_000)
+    }
+
+    /// Puts every host's and every publisher's clock so far ahead.
+    pub fn set_skew(&mut self, ms: u32) {
+        self.publishers_skew = Duration::from_millis(ms.into());
+        self.hosts.iter_mut().for_each(|it| it.skew_ms = ms.into());
     }
 
     pub fn roster(&self) -> &Roster {
@@ -277,8 +289,9 @@ impl Venue {
     pub(crate) fn send(&mut self, id: NodeId, early: Option<u64>) -> Hash {
         let lands = self.next_auction(self.now + self.plan.hold_ms);
         let within_us = if self.plan.terms.auction.is_zero() { 500 } else { 0 };
-        let instant =
-            BEGINNING + Duration::from_micros(lands * 1000 + within_us - u64::from(early.is_some()));
+        let instant = BEGINNING
+            + self.publishers_skew
+            + Duration::from_micros(lands * 1000 + within_us - u64::from(early.is_some()));
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         for at in 0..self.hosts.len() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_proto::Suite;
 use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, slot};
-use evencast_types::{Instant, Now};
+use evencast_types::{Instant, NodeId, Now};
 
 use super::Clerk;
 use super::reports::{ASK_EVERY, stride};
@@ -24,6 +24,8 @@ pub struct Task {
     job: Job,
     began: Instant,
     asked: Instant,
+    /// The slot for whose reports a leader waits, though it has a quorum's.
+    awaited: Option<slot::Slot>,
     /// The sound bundles of the proposal. A leader keeps to them while it fetches their batches, or it would never be done.
     bundles: Option<Vec<Bundle>>,
     /// The batches that it waits for. If they are lost, the view times out, and a later leader has other reports.
@@ -32,7 +34,7 @@ pub struct Task {
 
 impl Task {
     pub fn new(job: Job, now: Instant) -> Self {
-        Self { job, began: now, asked: Instant::ZERO, bundles: None, missing: Vec::new() }
+        Self { job, began: now, asked: Instant::ZERO, awaited: None, bundles: None, missing: Vec::new() }
     }
 }
 
@@ -109,9 +111,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
         let first = slot::of(tip.end);
         let mut bundles = self.reports.tray.bundles(bench, (self.me, &self.reports.own), first, is_pressed);
-        if !is_pressed && first + slot::STUCK < slot::open(now.wall) {
-            bundles.truncate(bundles.iter().take_while(|it| !it.is_nearly_vouched(bench)).count());
-        }
+        self.await_witnesses(&mut bundles, bench, task, now);
         let next = bundles.last().map_or(first, |it| it.slot() + 1);
         let is_overdue = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age())
             || is_pressed && self.reports.own.from(next).next().is_some();
@@ -124,6 +124,25 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let blocks = FIRST_BLOCKS + place_in_term(task.job.view) / VIEWS_PER_BLOCK;
         bundles.truncate(blocks as usize * stride(&self.links));
         Some(bundles).filter(|it| !it.is_empty())
+    }
+
+    /// Holds back the bundles whose orders would be late only for want of reports that running clerks have
+    /// yet to send. A false clerk could slow the tape by that, so a leader waits in vain only once in its term.
+    fn await_witnesses(&mut self, bundles: &mut Vec<Bundle>, bench: &Bench, task: &mut Task, now: Now) {
+        let term = Some(term_of(task.job.view));
+        let is_premature = |bundle: &Bundle| {
+            let is_unheard = |&id: &NodeId| {
+                self.links.is_live(id, now.mono) && !self.reports.tray.covers(id, bundle.slot())
+            };
+            bundle.lacking_reports(bench).is_some_and(|it| it <= bench.ids().filter(is_unheard).count())
+        };
+        let may_wait = self.reports.waited_in_vain != term && now.mono < task.began + self.usual_age();
+        let held = bundles.iter().position(is_premature).filter(|_| may_wait);
+        let held = bundles.split_off(held.unwrap_or(bundles.len()));
+        if bundles.iter().any(|it| Some(it.slot()) == task.awaited && it.lacking_reports(bench).is_some()) {
+            self.reports.waited_in_vain = term;
+        }
+        task.awaited = held.first().map(Bundle::slot);
     }
 
     fn verify(&mut self, bench: &Bench, proposal: &Proposal, task: &mut Task, now: Now) -> Option<bool> {

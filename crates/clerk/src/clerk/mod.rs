@@ -4,7 +4,6 @@ mod early;
 mod fetching;
 mod gate;
 mod jobs;
-mod leaps;
 mod office;
 mod recall;
 mod reports;
@@ -34,7 +33,6 @@ use crate::{Input, Output, Setup, Standing, Status};
 use early::Early;
 use gate::Gate;
 use jobs::Task;
-use leaps::Leaps;
 use recall::Recall;
 use reports::Reports;
 use shelf::Shelf;
@@ -58,7 +56,6 @@ pub struct Clerk<S, D> {
     accused: Vec<NodeId>,
     is_caught_up: bool,
     hears_everyone: bool,
-    leaps: Leaps,
 
     /// All that this clerk knows to be final, and when that last grew.
     ledger: Ledger,
@@ -114,7 +111,6 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             accused: Vec::new(),
             is_caught_up: false,
             hears_everyone: false,
-            leaps: Leaps::new(now),
             stored: ledger.blocks(),
             stored_at: now.mono,
             shelf: Shelf::open(store.clone(), ledger.blocks(), &mut desk, now.wall),
@@ -164,7 +160,6 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Call [`Self::poll`] soon after.
     pub fn take(&mut self, input: Input, now: Now) {
-        let now = self.smooth(now);
         match input {
             Input::Note { from, bytes } => {
                 for message in self.links.receive(from, bytes, now.mono) {
@@ -176,13 +171,13 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
             }
             Input::Notice { publisher, instant, seal, arrived } => {
-                self.desk.notice(publisher, instant, seal, self.leaps.arrival(arrived))
+                self.desk.notice(publisher, instant, seal, arrived)
             }
             Input::Batch { batch, arrived } => {
                 let (receipt, header) = (batch.receipt(), batch.header());
                 let row = Row { publisher: header.publisher, end: header.end(), hash: receipt.hash() };
                 self.shelf.offer(&row, &batch);
-                self.desk.see(batch, row.hash, Notice::seal_of(&receipt), self.leaps.arrival(arrived));
+                self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
             Input::Offer { batch } => {
                 let hash = batch.receipt().hash();
@@ -199,10 +194,6 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
             Input::Hold { us } => self.hold_us = us,
         }
-    }
-
-    fn smooth(&mut self, now: Now) -> Now {
-        self.leaps.smooth(now, self.ledger.tip().end, self.standing == Standing::Voting)
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, now: Now) {
@@ -283,7 +274,6 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Does all that is due, and returns when to call again at the latest. It may wait for the disk.
     pub fn poll(&mut self, now: Now, out: &mut impl FnMut(Output)) -> Instant {
-        let now = self.smooth(now);
         self.report(now);
         self.keep_tempo(now.mono);
         self.keep_office(now.mono);

@@ -35,6 +35,8 @@ struct Listener {
 pub struct Reports {
     pub own: Series,
     pub tray: Tray,
+    /// The last term in which this clerk waited for more than a quorum's, and did not get them.
+    pub waited_in_vain: Option<u64>,
     listeners: BTreeMap<NodeId, Listener>,
 }
 

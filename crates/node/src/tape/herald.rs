@@ -9,7 +9,7 @@ use evencast_proto::Final;
 use evencast_proto::batch::Batch;
 use evencast_replica::Reader;
 use evencast_tape::Ledger;
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Sequence, WallTime};
 
 /// The core takes no more than this between two looks at its socket.
 const LINKS_PER_TURN: usize = 128;
@@ -47,7 +47,7 @@ impl Herald {
     }
 
     /// True if it has told the core anything. `on_read` sees each batch that has become final since the start.
-    pub fn tell(&mut self, ledger: &Ledger, on_read: impl FnMut(&Batch)) -> bool {
+    pub fn tell(&mut self, ledger: &Ledger, on_read: impl FnMut(&Batch, WallTime)) -> bool {
         let mut has_told = false;
         if self.untold.is_empty() {
             self.read(ledger, on_read);
@@ -71,7 +71,7 @@ impl Herald {
         !self.untold.is_empty()
     }
 
-    fn read(&mut self, ledger: &Ledger, on_read: impl FnMut(&Batch)) {
+    fn read(&mut self, ledger: &Ledger, mut on_read: impl FnMut(&Batch, WallTime)) {
         if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next) {
             return self.queue(at_start.as_final());
         }
@@ -91,7 +91,9 @@ impl Herald {
                 return;
             }
         } else {
-            news.links.iter().filter_map(|link| link.batch.as_ref()).for_each(on_read);
+            let entries = entry.certified.blocks.iter().flat_map(|it| &it.entries);
+            let batches = news.links.iter().filter_map(|link| link.batch.as_ref());
+            batches.zip(entries).for_each(|(batch, entry)| on_read(batch, entry.time));
         }
         self.queue(news);
     }

@@ -15,6 +15,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::herald::Herald;
+use super::lateness::Lateness;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice};
 use crate::clocks::Clocks;
 
@@ -59,6 +60,7 @@ struct Keeper {
     clerking: Clerking,
     herald: Herald,
     time_to_final: TimeToFinal,
+    lateness: Lateness,
     terms: Terms,
     time: VenueTime,
     time_awaited_since: Option<Instant>,
@@ -106,18 +108,18 @@ pub(super) fn run(
     };
     let roster = Arc::clone(&setup.roster);
     let mut keeper = Keeper {
-        terms: Terms { clerks: roster.clerks().to_vec(), bench: Vec::new(), reach: Duration::ZERO },
+        terms: Terms { clerks: roster.clerks().to_vec(), ..Terms::default() },
         outlook: Outlook {
             roster,
             peers: Vec::new(),
             own_reach: Duration::ZERO,
             has_met_peers: false,
             is_behind: false,
-            has_posts: false,
             accused: Vec::new(),
         },
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         time_to_final: TimeToFinal::default(),
+        lateness: Lateness::default(),
         clerking: Clerking::default(),
         time_awaited_since: (replica.ledger().blocks() == 0).then(clock::mono),
         setup,
@@ -231,15 +233,10 @@ impl Keeper {
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
             Note::AskTime { asked } if is_clerk(self.setup.me) => {
-                let now = self.setup.clocks.of_host(clock::now());
-                let (arrived, answered) = (now.wall_at(arrived.mono).as_nanos(), now.wall.as_nanos());
-                self.desk
-                    .send(Voice::Replica, [(from, Note::Time { asked, arrived, answered }.encode().into())]);
+                let answer = self.time.answer(self.setup.clocks.of_host(clock::now()), arrived.mono, asked);
+                self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
             }
-            Note::Time { asked, arrived: there, answered } if is_clerk(from) => {
-                let times = [there, answered].map(WallTime::from_nanos);
-                self.time.handle_answer(arrived.mono, from, Instant::from_nanos(asked), times);
-            }
+            Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
             Note::Reach { micros } => self.claims.handle_claim(from, Duration::from_micros(micros.into())),
             note => self.replica.handle_note(clock::mono(), from, note),
         }
@@ -290,7 +287,7 @@ impl Keeper {
         if !self.outlook.has_met_peers {
             self.time_awaited_since = self.time_awaited_since.and(Some(now));
         }
-        let is_known = self.time.is_known() || self.outlook.has_posts;
+        let is_known = self.time.is_known();
         self.time_awaited_since.take_if(|since| is_known || now >= *since + TIME_PATIENCE);
         self.time_awaited_since.is_some()
     }
@@ -298,8 +295,13 @@ impl Keeper {
     /// True if there is more to tell at once.
     fn tell_core(&mut self) -> bool {
         let wall = self.replica.is_caught_up().then(|| self.setup.clocks.read().wall);
-        let count =
-            |batch: &Batch| wall.into_iter().for_each(|wall| self.time_to_final.add(wall, batch.header()));
+        let count = |batch: &Batch, time: WallTime| {
+            let (Some(wall), header) = (wall, batch.header()) else { return };
+            self.time_to_final.add(wall, header);
+            if header.publisher == self.setup.me && header.count > 0 {
+                self.lateness.add(clock::mono(), time != header.instant);
+            }
+        };
         if self.herald.tell(self.replica.ledger(), count) {
             self.desk.shared.waker.wake();
         }
@@ -329,18 +331,15 @@ impl Keeper {
 
     fn keep_time(&mut self, now: Instant) {
         let (me, clerks, clocks) = (self.setup.me, &self.terms.clerks, &self.setup.clocks);
-        let ask = Note::AskTime { asked: now.as_nanos() };
+        let setting =
+            self.time.review(clocks.of_host(clock::now()), me, clerks, self.replica.ledger().tip().end);
+        let ask = Note::AskTime { asked: clock::mono().as_nanos() };
         self.desk.send(
             Voice::Replica,
             self.time.poll_asks(now, me, clerks).into_iter().map(|to| (to, ask.encode().into())),
         );
-        // Posts send by their own clocks. Their owner goes by its own too, or the clerks could spread its copies.
-        let offset_ns = if self.outlook.has_posts {
-            0
-        } else {
-            self.time.offset_ns(clocks.of_host(clock::now()), me, clerks)
-        };
-        if (clocks.set_venue_offset(offset_ns) == 0) != (offset_ns == 0) {
+        let offset_ns = setting.offset_ns;
+        if (clocks.replace_setting(setting) == 0) != (offset_ns == 0) {
             match offset_ns {
                 0 => tracing::info!("this host's clock agrees with the venue's again"),
                 _ => tracing::warn!(
@@ -358,14 +357,22 @@ impl Keeper {
         clerks.extend(&bench);
         clerks.sort_unstable();
         clerks.dedup();
-        let terms = Terms { clerks, bench, reach: self.replica.reach().unwrap_or_default() };
+        let notice_delay = self.time.notice_delay(&clerks);
+        let own_reach = notice_delay.max(*own_reach);
+        let terms = Terms {
+            clerks,
+            bench,
+            reach: self.replica.reach().unwrap_or_default(),
+            notice_delay,
+            is_placed_late: self.lateness.is_too_high(now),
+        };
         let (claimed, claimed_at, peers_then) = self.claimed;
-        let is_news = claimed.abs_diff(*own_reach) >= NEW_REACH
+        let is_news = claimed.abs_diff(own_reach) >= NEW_REACH
             || peers.len() != peers_then
             || terms.clerks != self.terms.clerks;
         if now >= claimed_at + if is_news { CLAIM_EVERY / 16 } else { CLAIM_EVERY } {
-            self.claimed = (*own_reach, now, peers.len());
-            self.claims.handle_claim(self.setup.me, *own_reach);
+            self.claimed = (own_reach, now, peers.len());
+            self.claims.handle_claim(self.setup.me, own_reach);
             let claim = Note::Reach { micros: own_reach.as_micros() as u32 };
             self.desk.send(Voice::Replica, terms.clerks.iter().map(|&to| (to, claim.encode().into())));
         }
@@ -411,7 +418,7 @@ impl Keeper {
             next: self.replica.ledger().blocks(),
             hash: hex::encode(self.replica.ledger().tip().hash),
             needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,
-            ahead_ms: (self.replica.ledger().tip().end - self.setup.clocks.read().wall).as_millis() as u64,
+            ahead_ms: self.time.lead().as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
             quorum: bench.as_ref().map_or(0, |it| it.quorum()),
             clerks_down: bench

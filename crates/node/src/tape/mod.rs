@@ -4,6 +4,7 @@ mod clerking;
 mod conveyor;
 mod herald;
 mod keeper;
+mod lateness;
 mod status;
 
 use std::collections::VecDeque;
@@ -47,7 +48,6 @@ struct Outlook {
     own_reach: Duration,
     has_met_peers: bool,
     is_behind: bool,
-    has_posts: bool,
     accused: Vec<NodeId>,
 }
 
@@ -72,12 +72,14 @@ enum Voice {
     Clerk,
 }
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 struct Terms {
     clerks: Vec<NodeId>,
     /// Those of them who are in office.
     bench: Vec<NodeId>,
     reach: Duration,
+    notice_delay: Duration,
+    is_placed_late: bool,
 }
 
 /// What the core thread shares with the tape's.
@@ -166,11 +168,11 @@ impl Tape {
         let news = core.store().has_room().then(|| self.finals.try_recv().ok()).flatten();
         news.iter().for_each(|news| core.handle_final(now, news));
         let desk = &self.desk;
-        if let Some(Terms { clerks, bench, reach }) =
-            crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone)
-        {
-            core.set_tape_terms(clerks, reach);
-            core.set_bench(bench);
+        if let Some(terms) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
+            core.set_tape_terms(terms.clerks, terms.reach);
+            core.set_bench(terms.bench);
+            core.set_notice_delay(terms.notice_delay);
+            core.set_placed_late(terms.is_placed_late);
         }
         while let Some((arrived, news)) = core.poll_tape() {
             if let TapeNews::Note { note, .. } | TapeNews::ClerkNote { note, .. } = &news {
@@ -219,7 +221,6 @@ impl Tape {
             own_reach: core.own_reach(),
             has_met_peers: news.1,
             is_behind: core.is_behind(),
-            has_posts: core.has_posts(),
             accused: core.accused(),
         }));
     }

@@ -20,7 +20,7 @@ pub struct TapeStatus {
     pub needs_restart: bool,
     /// How long ago the last block ended. With no block, it is how long the node has waited for one.
     pub lag_ms: u64,
-    /// How far the last block ends in the future, after the clerks' clocks were ahead. Every order is late until then.
+    /// How far the venue's time is ahead of the clerks' clocks, after those were set back.
     pub ahead_ms: u64,
     /// Present while the tape does not grow.
     pub stopped_because: Option<String>,

@@ -133,6 +133,8 @@ pub struct Core<S: Suite, L> {
     /// Only a test network can set it.
     skips_first_opening: bool,
     publisher: Publisher,
+    /// None if the venue's time is this host's.
+    host_clock: Option<Now>,
     fleet: Fleet<S>,
     leases: Leases<S>,
     borrower: Borrower<S>,
@@ -171,6 +173,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             estimator,
             public: secret.public(),
             sessions: Sessions::new(now, secret.clone(), &seed),
+            host_clock: None,
             fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
             leases: Leases::new(),
             borrower: Borrower::new(blake3::derive_key("evencast loans", &seed)),
@@ -337,7 +340,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.run_conduct(|conduct, out| conduct.handle_timeout(now, out));
         }
         self.fleet.other_fleets = self.leases.owners();
-        self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
+        self.fleet.handle_timeout(self.by_host(now), &mut self.context, self.estimator.as_mut());
         self.publisher.planner.posts_lead = self.fleet.lead();
         self.tend_loans(now);
         let Self { context, streams, neighbours, .. } = self;

@@ -19,6 +19,17 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
     }
 
+    /// A fresh reading of this host's own clocks, where other calls give the venue's time.
+    pub fn set_host_clock(&mut self, host: Now) {
+        self.host_clock = Some(host);
+    }
+
+    /// Posts and lenders send by their own clocks, so all that passes between them and this node goes by its own.
+    /// Otherwise the clerks could spread its copies.
+    pub(super) fn by_host(&self, now: Now) -> Now {
+        self.host_clock.map_or(now, |host| Now { wall: host.wall_at(now.mono), ..now })
+    }
+
     /// The time source's bound on the wall clock's error. Without one, no post serves.
     pub fn set_clock_error(&mut self, error: Option<Duration>) {
         self.fleet.clock.error = error;
@@ -50,7 +61,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn handle_post_datagram(&mut self, arrived: Now, post: PostNumber, datagram: &mut [u8]) {
         if handshake::owner_of(datagram) == Some(self.context.me) {
-            let mut note = None;
+            let (arrived, mut note) = (self.by_host(arrived), None);
             let taken = self
                 .fleet
                 .handle_datagram(arrived, &self.context, post, datagram, |post, it| note = Some((post, it)));

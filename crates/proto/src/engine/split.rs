@@ -19,6 +19,7 @@ const WORTH_BORROWING: usize = 400;
 
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
+        let now = self.by_host(now);
         self.borrower.handle_timeout(now, &mut self.context);
         self.review_way_out(now.mono, Duration::ZERO);
         self.fleet.datagrams.extend(self.borrower.poll_hails(now, self.context.me));
@@ -28,6 +29,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// A node that sends through posts names each instant as early as its clock may be ahead, and so is never early itself.
     pub(super) fn check_clock(&mut self, now: Now) {
+        let now = self.by_host(now);
         if !self.fleet.has_posts() {
             self.fleet.clock.moved_us = self.borrower.ahead_us;
         }
@@ -60,7 +62,8 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn answer_sounding(&mut self, arrived: Now, borrower: NodeId, volley: u32) {
         if self.lends() {
-            self.context.send(borrower, &Frame::Sounded { volley, came_ns: arrived.wall.as_nanos() });
+            self.context
+                .send(borrower, &Frame::Sounded { volley, came_ns: self.by_host(arrived).wall.as_nanos() });
         }
     }
 
@@ -84,7 +87,9 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn handle_sounded(&mut self, arrived: Now, lender: NodeId, volley: u32, came_ns: u64) {
         let (clock_us, came) = (self.fleet.clock.state().error_us, WallTime::from_nanos(came_ns));
-        if let Some(queue) = self.borrower.handle_sounded(arrived, clock_us, lender, volley, came) {
+        if let Some(queue) =
+            self.borrower.handle_sounded(self.by_host(arrived), clock_us, lender, volley, came)
+        {
             self.review_way_out(arrived.mono, queue);
             self.check_clock(arrived);
         }
@@ -104,7 +109,13 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {
-        self.borrower.handle_lent(arrived, self.fleet.clock.state().error_us, from, loan, posts);
+        self.borrower.handle_lent(
+            self.by_host(arrived),
+            self.fleet.clock.state().error_us,
+            from,
+            loan,
+            posts,
+        );
     }
 
     pub(super) fn lend(&mut self, asked: Now, borrower: NodeId) {
@@ -118,7 +129,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             true => self.fleet.is_degraded(&self.context),
             false => !clock.is_tight() || self.way_out.is_unfair || self.claim() == Claim::Degraded,
         };
-        self.context.send(borrower, &self.fleet.loan(asked, borrower, (needs, &self.desk), is_late));
+        self.context
+            .send(borrower, &self.fleet.loan(self.by_host(asked), borrower, (needs, &self.desk), is_late));
     }
 
     pub(super) fn answer_audit(&mut self, borrower: NodeId, print: u64) {
@@ -135,7 +147,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// A lender's posts send it nothing, so it keeps its own share.
     pub(super) fn handle_hold(&mut self, arrived: Now, publisher: NodeId, tick: u64, share: u128) {
         let lateness = self.fleet.clock.state().lateness().unwrap_or_default();
-        self.desk.handle_share(arrived, lateness, publisher, tick, share);
+        self.desk.handle_share(self.by_host(arrived), lateness, publisher, tick, share);
         self.handle_shares(arrived, publisher, &[Share { publisher, share }]);
     }
 
@@ -147,6 +159,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// For the peers that a lender serves itself.
     pub(super) fn book_shares(&mut self, now: Now) -> Option<Burst<S>> {
         (self.shares_timeout() <= now.mono).then_some(())?;
+        let now = self.by_host(now);
         let Self { desk, context, publisher, .. } = self;
         if !self.fleet.clock.observe(now).is_usable() {
             desk.clear();

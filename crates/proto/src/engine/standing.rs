@@ -42,10 +42,16 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fairness.host = host;
     }
 
+    /// Whether the tape has lately marked many of this node's orders late.
+    pub fn set_placed_late(&mut self, is_so: bool) {
+        self.fairness.is_placed_late = is_so;
+    }
+
     fn grounds(&self) -> Grounds<'_> {
         let is_borrowing = self.publisher.planner.borrowing.is_some();
         Grounds {
             host: self.fairness.host,
+            is_placed_late: self.fairness.is_placed_late,
             estimates: self.times_peers().then(|| (self.estimator.readiness(), self.estimator.trouble())),
             shortfall: &self.fairness.shortfall,
             spread: self.spread(),

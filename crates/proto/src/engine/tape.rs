@@ -69,6 +69,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tape.roster > self.context.roster.number()
     }
 
+    /// Gives how long this node's notices take to reach the clerks, by the clerks' own word.
+    pub fn set_notice_delay(&mut self, delay: Duration) {
+        self.publisher.hold.notice_delay = delay;
+    }
+
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
@@ -132,7 +137,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Whether it has posts, or borrows any.
-    pub fn has_posts(&self) -> bool {
+    pub(super) fn has_posts(&self) -> bool {
         self.fleet.has_posts() || self.borrower.has_lenders()
     }
 

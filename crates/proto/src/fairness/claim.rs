@@ -60,6 +60,7 @@ pub(crate) struct Grounds<'a> {
     pub lenders_fall_short: bool,
     pub posts_fall_short: bool,
     pub times_through_a_queue: bool,
+    pub is_placed_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +75,7 @@ pub enum Reason {
     Spread { us: u32, uses_posts: bool },
     SendsLate,
     QueuesForLink,
+    PlacedLate,
 }
 
 impl Grounds<'_> {
@@ -97,6 +99,7 @@ impl Grounds<'_> {
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
             host.sends_late.then_some(Reason::SendsLate),
             host.queues_for_link.then_some(Reason::QueuesForLink),
+            self.is_placed_late.then_some(Reason::PlacedLate),
         ];
         reasons.into_iter().flatten()
     }
@@ -144,6 +147,10 @@ impl fmt::Display for Reason {
                 );
             }
             Self::SendsLate => "this host sends a tenth of its copies over 1 ms late; give it cores of its own",
+            Self::PlacedLate => {
+                "the tape places over a tenth of its orders late, so answers can pass them; look for loss or overload \
+                 on the way to the clerks"
+            }
             Self::QueuesForLink => {
                 "copies queue for this host's link; check `sender.link_mbit_s`, and what else it sends"
             }

@@ -129,6 +129,7 @@ struct Answers {
 pub(crate) struct Fairness {
     pub shortfall: Shortfall,
     pub host: Host,
+    pub is_placed_late: bool,
     rng: ChaCha8Rng,
     watched: FxHashMap<NodeId, Box<Watched>>,
     clocks: Clocks,
@@ -149,6 +150,7 @@ impl Fairness {
         Self {
             shortfall: Shortfall::default(),
             host: Host::default(),
+            is_placed_late: false,
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
             watched: FxHashMap::default(),
             clocks: Clocks::default(),

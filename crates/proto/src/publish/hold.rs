@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, NodeId, Now, TapeRules, WallTime};
 
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -30,10 +30,25 @@ pub(crate) struct Landing {
     pub stamp: WallTime,
 }
 
+/// All of an auction's copies to one peer fall due together, and each batch costs one.
+#[derive(Clone, Copy)]
+pub(crate) struct Auction {
+    pub stamp: WallTime,
+    /// Until when a draft can stay open, and still make it.
+    pub last_call: Instant,
+}
+
+impl Auction {
+    /// How long one publisher's batches for it may fill the wire. The rest of the grace is for the copies' own lateness.
+    pub const ROOM: Duration = TapeRules::GRACE.saturating_sub(Duration::from_millis(10));
+}
+
 #[derive(Default)]
 pub(crate) struct Hold {
     /// None if the driver keeps no tape.
     pub venue_reach: Option<Duration>,
+    /// A credit errs low, and is only half a round trip, so it cannot stand for this.
+    pub notice_delay: Duration,
     /// For this node's own clerk.
     pub own_notices: VecDeque<(Now, Box<Notice>)>,
     /// The roster's clerks, and any others that the tape still has in office.
@@ -54,21 +69,25 @@ impl Hold {
         let roster = &context.roster;
         let reach = roster.tape().hold.unwrap_or(agreed.min(roster.rules().max_delay));
         let delays = self.clerks.iter().map(|&id| planner.audience.known_delay(id));
-        delays.fold(reach, Duration::max) + Self::margin(context)
+        // One way of a route can take nearly all of the longest round trip.
+        let notice_delay = self.notice_delay.min(2 * roster.rules().max_delay);
+        delays.fold(reach.max(notice_delay), Duration::max) + Self::margin(context)
     }
 
-    /// `ready` is how long the batch will take to reach the disk.
+    /// `ready` is how long the batch will take to reach the disk. Its instant is not before `floor`.
     pub fn landing(
         &self,
         now: Now,
         ready: Duration,
+        floor: WallTime,
         route: Route,
         context: &Context,
         planner: &Planner,
     ) -> Landing {
         let soonest = self.soonest(now, ready, route, context, planner);
-        let stamp = context.roster.tape().next_auction(soonest.stamp);
-        if stamp == soonest.stamp || self.is_skipped {
+        let stamp = soonest.stamp.max(floor);
+        let stamp = if self.is_skipped { stamp } else { context.roster.tape().next_auction(stamp) };
+        if stamp == soonest.stamp {
             return soonest;
         }
         let spare =
@@ -93,16 +112,19 @@ impl Hold {
         Landing { spare, instant, stamp: planner.stamp(now, instant) }
     }
 
-    /// Until when a draft that begins now can stay open, and still make the same auction. Each batch costs a copy to
-    /// every peer, and all of an auction's copies to one peer fall due together.
-    pub fn last_call(&self, now: Now, ready: Duration, context: &Context, planner: &Planner) -> Instant {
-        let rules = context.roster.tape();
-        if rules.auction.is_zero() || self.is_skipped {
-            return Instant::ZERO;
-        }
+    /// The auction that an order makes if it is taken now. None if the venue has none.
+    pub fn auction(
+        &self,
+        now: Now,
+        ready: Duration,
+        context: &Context,
+        planner: &Planner,
+    ) -> Option<Auction> {
+        let rules = Some(context.roster.tape()).filter(|it| !it.auction.is_zero() && !self.is_skipped)?;
         let slowest = if planner.borrowing.is_some() { Route::Split } else { Route::Relayed };
-        let stamp = self.soonest(now, ready, slowest, context, planner).stamp;
-        now.mono + (rules.next_auction(stamp) - stamp).saturating_sub(CLOSING_SLACK)
+        let soonest = self.soonest(now, ready, slowest, context, planner).stamp;
+        let stamp = rules.next_auction(soonest);
+        Some(Auction { stamp, last_call: now.mono + (stamp - soonest).saturating_sub(CLOSING_SLACK) })
     }
 
     pub fn announce<S: Suite>(

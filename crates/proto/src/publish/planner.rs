@@ -57,6 +57,8 @@ const BODY_DETOUR: Duration = Duration::from_millis(8);
 const UNKNOWN_BODY_DETOUR: Duration = Duration::from_millis(12);
 /// What a post needs may leave this much later than planned, which its slack allows for.
 const HARMLESS_OVERRUN: Duration = Duration::from_micros(500);
+/// The shards of any third of a group's relays make a body.
+const BODIES_PER_GROUP: usize = 3;
 const COPY_FRAME_BYTES: usize = 16;
 const KEY_FRAME_BYTES: usize = 35;
 const SHARD_FRAME_BYTES: usize = 30;
@@ -201,6 +203,30 @@ impl Planner {
         let peers = self.audience.peers.len() as u32;
         let copies = if route == Route::Direct { peers } else { peers.min(1) };
         Duration::from_nanos(self.copy_load(batch_bytes).link_ns.into()) * copies
+    }
+
+    /// How long a batch fills the wire, with its second copies and its ways to the posts. It errs high.
+    pub fn most_on_wire(&self, now: Instant, posts: u32, batch_bytes: usize) -> Duration {
+        if self.borrowing.is_some() {
+            let load = self.copy_load(batch_bytes + PIECE_BYTES);
+            return Duration::from_nanos(load.span_ns().into()) * self.sealed_audience().peers.len() as u32;
+        }
+        let own = if self.policy != RoutePolicy::Direct && self.needs_relays(now, batch_bytes) {
+            let bodies = match self.groups.all.len() {
+                0 => self.audience.peers.len(),
+                groups => groups * BODIES_PER_GROUP + self.groups.alone.len(),
+            };
+            let body = Duration::from_nanos(self.copy_load(batch_bytes).span_ns().into());
+            body * bodies as u32 + self.for_all(self.key_load()) * self.repeats(1)
+        } else {
+            self.for_all(self.copy_load(batch_bytes)) * self.repeats(batch_bytes.div_ceil(PIECE_BYTES))
+        };
+        own + self.hauls(posts, batch_bytes)
+    }
+
+    fn hauls(&self, posts: u32, batch_bytes: usize) -> Duration {
+        let (datagrams, bytes) = haul::size(batch_bytes);
+        Duration::from_nanos(self.costs.load(bytes).link_ns.into()) * datagrams * posts
     }
 
     pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {
@@ -367,11 +393,9 @@ impl Planner {
             self.haul_time = Duration::ZERO;
             return Instant::ZERO;
         }
-        let (datagrams, bytes) = haul::size(batch_bytes);
-        let hauls = Duration::from_nanos(self.costs.load(bytes).link_ns.into()) * datagrams * posts;
         let repeats =
             if route == Route::Direct { self.repeats(batch_bytes.div_ceil(PIECE_BYTES)) } else { 1 };
-        self.haul_time = hauls + self.least_on_link(batch_bytes, route) * repeats;
+        self.haul_time = self.hauls(posts, batch_bytes) + self.least_on_link(batch_bytes, route) * repeats;
         self.link_use.free_at.max(now) + self.haul_time + self.posts_lead - HARMLESS_OVERRUN
     }
 

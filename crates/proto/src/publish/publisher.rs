@@ -16,7 +16,7 @@ use crate::publish::aged::AgedAtPeers;
 use crate::publish::audience::RELEASE_GUARD;
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
-use crate::publish::hold::{Hold, Landing};
+use crate::publish::hold::{Auction, Hold, Landing};
 use crate::publish::order_ids::OrderIds;
 use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
@@ -75,8 +75,8 @@ pub(crate) struct Publisher {
     tip: Place,
     draft: Draft,
     closed_at: Instant,
-    /// The instant in the last header.
-    stamped: WallTime,
+    /// When the last header was made, and its instant.
+    stamped: (Now, WallTime),
     /// When the ration lets the draft close.
     turn: Instant,
     syncing: VecDeque<Syncing>,
@@ -121,7 +121,7 @@ impl Publisher {
             tip: Place::default(),
             draft: Draft::default(),
             closed_at: Instant::ZERO,
-            stamped: WallTime::ZERO,
+            stamped: (Now { mono: Instant::ZERO, wall: WallTime::ZERO }, WallTime::ZERO),
             turn: Instant::ZERO,
             syncing: VecDeque::new(),
             booking_due: Instant::NEVER,
@@ -321,17 +321,16 @@ impl Publisher {
         if !self.draft.has_room_with(order, conditions) {
             self.close::<S, L>(signing);
         }
+        let bytes = order_bytes(order, conditions);
+        let auction = self.hold.auction(signing.now, self.sync_time, signing.context, &self.planner);
+        if auction.is_some_and(|it| !self.has_room_in(it, now, signing.context, bytes)) {
+            return Err(Refusal::Overloaded);
+        }
         if self.draft.count() == 0 {
             // A node that is behind batches more. Others have the same flow to read, and no ration comes as soon.
             self.turn = turn.max(self.closed_at + signing.context.lag / 4);
-            self.turn = self.turn.max(self.hold.last_call(
-                signing.now,
-                self.sync_time,
-                signing.context,
-                &self.planner,
-            ));
+            self.turn = auction.map_or(self.turn, |it| it.last_call.max(self.turn));
         }
-        let bytes = order_bytes(order, conditions);
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
         self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
         self.draft.push_with(id, order, conditions);
@@ -348,6 +347,16 @@ impl Publisher {
         let last_due = self.syncing.back().map_or(now, |it| it.book_at.max(now));
         let free_at = self.syncing.iter().fold(now, |free_at, it| free_at.max(it.book_at) + it.on_link);
         free_at - last_due
+    }
+
+    /// Whether one more order of `bytes` would reach the clerks in time. The first always has its chance.
+    fn has_room_in(&self, auction: Auction, now: Instant, context: &Context, bytes: usize) -> bool {
+        let signed =
+            self.syncing.iter().map(|it| &it.batch).filter(|it| it.header().instant == auction.stamp);
+        let sizes = signed.map(|it| it.bytes().len()).chain([self.draft.batch_bytes() + bytes]);
+        let on_wire = |size| self.planner.most_on_wire(now, context.serving_posts, size);
+        (self.draft.count() == 0 && self.stamped.1 != auction.stamp)
+            || sizes.map(on_wire).sum::<Duration>() <= Auction::ROOM
     }
 
     fn close_at(&self) -> Instant {
@@ -407,13 +416,14 @@ impl Publisher {
         self.throttle.charge(now.mono, cost::of_batch(BATCH_OVERHEAD_BYTES));
         self.planner.refresh(context, *estimator);
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
+        // Readers sort by instant, so a batch waits for a clock that has fallen back a little.
+        let is_followed = self.stamped.0.wall_at(now.mono) - now.wall >= CLOCK_STEP;
+        let floor = if is_followed { WallTime::ZERO } else { self.stamped.1 };
         let Landing { spare, instant, stamp } =
-            self.hold.landing(*now, self.sync_time, route, context, &self.planner);
+            self.hold.landing(*now, self.sync_time, floor, route, context, &self.planner);
         let first = self.first.expect("only an open publisher has a draft");
-        // Readers sort by instant, and a batch is never booked ahead of the one before it.
-        self.stamped = if self.stamped - stamp < CLOCK_STEP { stamp.max(self.stamped) } else { stamp };
-        let header =
-            Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };
+        self.stamped = (*now, stamp);
+        let header = Header { publisher: context.me, previous: self.tip, first, count: 0, instant: stamp };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         let receipt = batch.receipt();
         // An overloaded venue does without notices, and its orders are then late. journal/one-hold.md compares the rules.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_proto::notice::Notice;
 use evencast_proto::wire::Frame;
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production};
-use evencast_types::Now;
+use evencast_types::{Now, Roster, TapeRules};
 
 use crate::net::{Net, id, ms};
 
@@ -111,4 +111,56 @@ fn a_member_cannot_give_notice_in_anothers_name() {
     net.send_frames(2, 0, &Frame::Notice { notice: Box::new(notice) }.to_bytes());
     net.run(ms(10));
     assert_eq!(notices(&mut net, 0), []);
+}
+
+/// How long after its instant each of `publisher`'s batches was read at node 0, in ms.
+fn read_after_ms(net: &Net, publisher: usize) -> Vec<i64> {
+    let reads = net.nodes[0].reads.iter().map(|(at, batch)| (net.clock(0).wall_at(*at), batch.header()));
+    let own = reads.filter(|it| it.1.publisher == id(publisher) && it.1.count > 0);
+    own.map(|(at, header)| at.nanos_after(header.instant) / 1_000_000).collect()
+}
+
+#[test]
+fn a_notice_is_in_time_though_the_way_out_is_longer_than_its_credit() {
+    let mut net = holding();
+    [0, 1, 4].into_iter().for_each(|clerk| net.lopsided_us[clerk] = 8_000);
+    let way_out = net.delay(3, 0) + ms(8);
+    net.core(3).set_notice_delay(way_out);
+    net.submit(3, 1, b"buy").unwrap();
+    net.run(ms(400));
+    let (arrived, notice) = notices(&mut net, 0)[0];
+    assert!(notice.instant - arrived.wall >= ms(10));
+}
+
+#[test]
+fn orders_land_at_the_instants_that_they_name_after_the_clock_has_fallen_back() {
+    let mut net = holding();
+    net.publish(1, 1, 10, ms(400));
+    net.nodes[0].reads.clear();
+    net.nodes.iter_mut().for_each(|it| it.clock_step_ns = -900_000_000);
+    net.publish(1, 10, 10, ms(100));
+    net.run(ms(400));
+    assert_eq!(read_after_ms(&net, 1), [0; 10]);
+}
+
+#[test]
+fn a_node_takes_no_more_for_an_auction_than_reaches_the_clerks_in_time() {
+    for (nodes, link_mbit_s, least) in [(4, 100, 100), (40, 1000, 100)] {
+        let mut net = Net::new(nodes, 1);
+        let rules = TapeRules { auction: ms(1000), ..TapeRules::default() };
+        (net.link_mbit_s, net.roster) = (link_mbit_s, Roster::clone(&net.roster).with_tape(rules).into());
+        let mut net = net.started();
+        net.core(1).set_tape_terms(vec![id(0)], ms(125));
+        let mut taken = 0;
+        for order in 0..750 {
+            taken += usize::from(net.submit(1, order, &[7; 1000]).is_ok());
+            net.run(ms(4));
+        }
+        net.run(ms(1500));
+        let after_ms = read_after_ms(&net, 1);
+        assert!(
+            taken > least && after_ms.len() >= 3 && after_ms.iter().all(|&it| it <= 15),
+            "{taken}, {after_ms:?}"
+        );
+    }
 }

@@ -166,3 +166,15 @@ fn a_clock_is_good_enough_to_be_fair_up_to_a_millisecond() {
     assert!(is_tight(Some(1000), 0) && is_tight(Some(600), 400));
     assert!(!is_tight(Some(1001), 0) && !is_tight(Some(600), 401) && !is_tight(None, 0));
 }
+
+#[test]
+fn posts_and_lenders_serve_whatever_the_venues_time_is() {
+    for mut line in [fleet(&BOTH), borrowing()] {
+        line.venue_ahead = Duration::from_secs(3600);
+        line.run(ms(3000));
+        assert_fair(line.try_out(OWNER));
+        let status = line.nodes[OWNER].fleet();
+        assert!(is_fair(&line) && (status.is_borrowing || status.posts[1].peers == 2), "{status:?}");
+        assert!((line.soonest_after_instant_ns + 3_600_000_000_000).abs() < 1000 * FAIR_US);
+    }
+}

@@ -94,6 +94,8 @@ pub struct Line {
     pub posts: BTreeMap<usize, Post<Production>>,
     pub paused: Option<usize>,
     pub clock_steps: BTreeMap<usize, Duration>,
+    /// How far the venue's time, by which nodes go, is ahead of the hosts' clocks.
+    pub venue_ahead: Duration,
     /// Both clocks of these hosts are behind by this much, as after a virtual machine has been moved.
     pub lost_time: BTreeMap<usize, Duration>,
     /// The far post sees this queue in its own link.
@@ -180,6 +182,7 @@ impl Line {
             posts: BTreeMap::new(),
             paused: None,
             clock_steps: BTreeMap::new(),
+            venue_ahead: Duration::ZERO,
             lost_time: BTreeMap::new(),
             queue: Duration::ZERO,
             hidden: None,
@@ -215,6 +218,10 @@ impl Line {
     }
 
     pub fn clock(&self, host: usize) -> Now {
+        self.host_clock(host).shifted(if host < NODES { self.venue_ahead.as_nanos() as i64 } else { 0 })
+    }
+
+    fn host_clock(&self, host: usize) -> Now {
         let mono = self.now - self.lost(host);
         let wall = WallTime::from_nanos(EPOCH_NS + mono.as_nanos());
         Now { mono, wall: wall + self.clock_steps.get(&host).copied().unwrap_or_default() }
@@ -298,6 +305,10 @@ impl Line {
     pub fn run(&mut self, span: Duration) {
         for _ in 0..span.as_micros() / TICK.as_micros() {
             self.now += TICK;
+            for node in 0..NODES {
+                let host = self.host_clock(node);
+                self.nodes[node].set_host_clock(host);
+            }
             while let Some(flight) = self.flights.first_entry().filter(|it| it.key().0 <= self.now) {
                 let ((at, number), (has_left, from, to, mut bytes)) = flight.remove_entry();
                 let is_up =

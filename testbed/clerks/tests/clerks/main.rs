@@ -9,6 +9,7 @@ mod disks;
 mod hostile;
 mod outages;
 mod overload;
+mod returns;
 
 use std::ops::Range;
 

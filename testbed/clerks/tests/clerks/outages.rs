@@ -1,5 +1,6 @@
 //! Clerks that stop, lose power or are cut off, and keep their disks.
 
+use evencast_replica::VenueTime;
 use rand::Rng;
 
 use super::*;
@@ -141,33 +142,47 @@ fn the_tape_goes_on_however_wrong_the_clocks_are() {
     }
 }
 
-/// How many batches are late in 5 s, after every clock has been an hour fast for a while.
-fn late_after_a_leap(restarts: bool) -> usize {
-    let mut venue = running(14, 4, 4);
-    venue.hosts.iter_mut().for_each(|it| it.skew_ms = 3_600_000);
+/// Runs while the hosts' clocks are all `skew_ms` ahead, and every node goes by the venue's time, as `time` keeps it.
+fn run_by(venue: &mut Venue, time: &mut VenueTime, skew_ms: i64, ms: u64) {
+    for _ in 0..ms / 50 {
+        let (me, tape_end) = (NodeId(0), venue.hosts[0].ledger.tip().end);
+        let setting = time.review(venue.true_time().shifted(skew_ms * 1_000_000), me, &[me], tape_end);
+        venue.set_skew((skew_ms + setting.offset_ns / 1_000_000) as u32);
+        venue.run(50);
+    }
+}
+
+/// How many batches are late in 5 s, from 3 s after clocks that were all an hour ahead were set to `skew_ms`.
+fn late_after_a_leap(skew_ms: i64, restarts: bool) -> usize {
+    let (mut venue, mut time) = (running(14, 4, 4), VenueTime::default());
+    run_by(&mut venue, &mut time, 3_600_000, 50);
     if restarts {
         (0..4).for_each(|at| venue.kill(at));
         venue.start_all();
+        time = VenueTime::default();
     }
-    venue.run(8000);
+    run_by(&mut venue, &mut time, 3_600_000, 8000);
     assert_live(&mut venue, 5000);
-    venue.hosts.iter_mut().for_each(|it| it.skew_ms = 0);
-    venue.run(3000);
+    run_by(&mut venue, &mut time, skew_ms, 3000);
     let before = late(&venue);
-    venue.run(5000);
+    run_by(&mut venue, &mut time, skew_ms, 5000);
     assert_live(&mut venue, 15_000);
     late(&venue) - before
 }
 
 #[test]
 fn clocks_that_were_an_hour_fast_for_a_while_make_no_later_order_late() {
-    assert_eq!(late_after_a_leap(false), 0);
+    assert_eq!(late_after_a_leap(0, false), 0);
 }
 
 #[test]
-#[should_panic(expected = "open bug 38.1")]
 fn nor_do_they_if_the_clerks_started_meanwhile() {
-    assert_eq!(late_after_a_leap(true), 0, "open bug 38.1");
+    assert_eq!(late_after_a_leap(0, true), 0);
+}
+
+#[test]
+fn nor_do_clocks_that_are_set_forward() {
+    assert_eq!(late_after_a_leap(3_720_000, true), 0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{NodeId, Now};
 use rand::Rng;
 
 use super::Fleet;
@@ -21,8 +21,8 @@ impl<S: Suite> Fleet<S> {
         serving.map(|post| post.lead() + feed::SLACK).max().unwrap_or_default()
     }
 
-    /// Books the way of `batch` to each post that serves a peer.
-    pub fn load(&mut self, now: Now, me: NodeId, planner: &mut Planner, batch: &Batch, instant: Instant) {
+    /// Books the way of `batch` to each post that serves a peer. `instant` has the name by which posts know it.
+    pub fn load(&mut self, now: Now, me: NodeId, planner: &mut Planner, batch: &Batch, instant: Now) {
         if self.posts.is_empty() || !self.clock.observe(now).is_usable() {
             return;
         }
@@ -30,7 +30,7 @@ impl<S: Suite> Fleet<S> {
             self.hauled += 1;
             Payload { lane: Lane::Body, counter: self.hauled, frames }
         };
-        let named = planner.stamp(now, instant).max(batch.header().instant);
+        let Now { mono: instant, wall: named } = instant;
         let payloads: Vec<_> =
             haul::load::<S>(batch, named, self.rng.random()).into_iter().map(payload).collect();
         for post in self.posts.iter_mut().filter(|post| post.serves()) {

@@ -1,0 +1,236 @@
+//! The venue's time of day, which dates instants, expiries, leases and blocks alike. It is what the clerks' clocks say.
+//!
+//! An answer only bounds a clerk's clock, by its round trip, since the two directions may differ. So a member keeps
+//! its own clock unless the bounds prove it wrong. A clock that NTP keeps is then never made worse.
+//!
+//! The tape's time never falls. So a clerk whose clock is behind the tape adds a *lead* to it, and the time goes on
+//! unbroken. While most clerks have a lead they let it fade, until their clocks have caught up. See
+//! `journal/one-time.md`.
+
+mod setting;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Now, WallTime};
+
+use crate::{Note, Offsets};
+pub use setting::ClockSetting;
+
+const ASK_EVERY: Duration = Duration::from_secs(4);
+/// For clerks that have yet to answer, or whose clocks are moving.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// Three rounds, so that two lost questions do not count against a clerk.
+const HEARD_FOR: Duration = Duration::from_secs(13);
+const ANSWER_LIFE: Duration = Duration::from_secs(30);
+/// Two clocks drift apart by less than one part in this many.
+const DRIFT: i64 = 10_000;
+/// A clock that is wrong by less is left alone.
+const TOLERANCE_NS: i64 = 1_000_000;
+/// The tape waits for clocks that have fallen no further behind it than this.
+const LONGEST_FALL_NS: i64 = 1_000_000_000;
+/// A lead fades by one part in this many of the time that passes. Every hold is wrong by as much meanwhile.
+const FADE: i64 = 1000;
+/// A clerk's delay is the middle one of its last so many.
+const DELAYS: usize = 3;
+
+/// A clerk's last answer.
+struct Answer {
+    at: Instant,
+    /// The bounds on its clock with its lead, less this node's monotonic clock.
+    low_ns: i64,
+    high_ns: i64,
+    lead_ns: i64,
+    /// The answer before it proved another time.
+    has_moved: bool,
+    /// How long the last questions took to get there, by the venue's time as each end had it.
+    delays_ns: Vec<i64>,
+}
+
+impl Answer {
+    fn age_ns(&self, now: Instant) -> i64 {
+        (now - self.at).as_nanos() as i64
+    }
+
+    fn bounds_ns(&self, now: Instant) -> (i64, i64) {
+        let (drift_ns, faded_ns) = (self.age_ns(now) / DRIFT, self.lead_ns.min(self.age_ns(now) / FADE));
+        (self.low_ns.saturating_sub(drift_ns + faded_ns), self.high_ns.saturating_add(drift_ns))
+    }
+
+    fn delay(&self) -> Duration {
+        Duration::from_nanos(lower_median(self.delays_ns.iter().copied()) as u64)
+    }
+}
+
+#[derive(Default)]
+pub struct VenueTime {
+    answers: BTreeMap<NodeId, Answer>,
+    next_round: Instant,
+    next_ask: Instant,
+    /// Until then, all are asked each time.
+    eager_until: Instant,
+    setting: Option<ClockSetting>,
+    /// What this node adds to its clock when it answers as a clerk.
+    lead_ns: i64,
+    /// The lead that most clerks have.
+    venue_lead_ns: i64,
+    is_known: bool,
+}
+
+impl VenueTime {
+    /// The clerks that are to be asked now.
+    pub fn poll_asks(&mut self, now: Instant, me: NodeId, clerks: &[NodeId]) -> Vec<NodeId> {
+        if now < self.next_ask {
+            return Vec::new();
+        }
+        self.next_ask = now + ASK_AGAIN;
+        self.answers.retain(|id, answer| clerks.contains(id) && now < answer.at + ANSWER_LIFE);
+        let is_round = now >= self.next_round || now < self.eager_until;
+        if is_round {
+            self.next_round = now + ASK_EVERY;
+        }
+        let is_unsettled =
+            |id| self.answers.get(&id).is_none_or(|it| it.has_moved || it.delays_ns.len() < DELAYS);
+        clerks.iter().copied().filter(|&id| id != me && (is_round || is_unsettled(id))).collect()
+    }
+
+    /// A clerk's answer to a question that came at `arrived`. `host` is a reading of this host's clocks.
+    pub fn answer(&self, host: Now, arrived: Instant, asked: u64) -> Note<'static> {
+        let setting = self.setting.unwrap_or(ClockSetting { read: host, offset_ns: 0 });
+        let (lead_ns, error_ns) = (self.lead_ns, self.lead_ns.saturating_sub(setting.offset_ns));
+        let now = ClockSetting { offset_ns: lead_ns, ..setting }.time(host);
+        let (arrived, answered) = (now.wall_at(arrived).as_nanos(), now.wall.as_nanos());
+        Note::Time { asked, arrived, answered, offsets: Offsets { lead_ns, error_ns } }
+    }
+
+    /// Takes a clerk's answer, which came at `now` by the venue's time.
+    pub fn handle_note(&mut self, now: Now, clerk: NodeId, note: Note<'_>) {
+        let Note::Time { asked, arrived, answered, offsets } = note else { return };
+        let low_ns = answered.wrapping_sub(now.mono.as_nanos()) as i64;
+        let high_ns = arrived.wrapping_sub(asked) as i64;
+        if low_ns > high_ns {
+            return;
+        }
+        let last = self.answers.remove(&clerk);
+        let bounds_ns = last.as_ref().map(|it| it.bounds_ns(now.mono));
+        let has_moved = bounds_ns.is_some_and(|it| !fits(it, it.0.clamp(low_ns, high_ns)));
+        let there_ns = WallTime::from_nanos(arrived).nanos_after(now.wall_at(Instant::from_nanos(asked)));
+        let mut delays_ns = last.map_or(Vec::new(), |it| it.delays_ns);
+        delays_ns
+            .insert(0, there_ns.saturating_sub(offsets.error_ns).clamp(0, high_ns.saturating_sub(low_ns)));
+        delays_ns.truncate(DELAYS);
+        let lead_ns = offsets.lead_ns.max(0);
+        self.answers.insert(clerk, Answer { at: now.mono, low_ns, high_ns, lead_ns, has_moved, delays_ns });
+    }
+
+    /// How long a notice takes to reach all but the slowest clerks, of which there may be as many as may collude.
+    pub fn notice_delay(&self, clerks: &[NodeId]) -> Duration {
+        let mut delays: Vec<_> = self.answers_of(clerks).map(Answer::delay).collect();
+        delays.sort_unstable_by(|a, b| b.cmp(a));
+        delays.get(most_false(clerks)).copied().unwrap_or_default()
+    }
+
+    /// Whether most clerks have been heard since the start.
+    pub fn is_known(&self) -> bool {
+        self.is_known
+    }
+
+    pub fn hears(&self, now: Instant, clerk: NodeId) -> bool {
+        self.answers.get(&clerk).is_some_and(|answer| now < answer.at + HEARD_FOR)
+    }
+
+    /// How far the venue's time is ahead of the clerks' clocks.
+    pub fn lead(&self) -> Duration {
+        Duration::from_nanos(self.venue_lead_ns as u64)
+    }
+
+    /// Sets the time anew. `host` is a reading of this host's clocks.
+    pub fn review(&mut self, host: Now, me: NodeId, clerks: &[NodeId], tape_end: WallTime) -> ClockSetting {
+        let last = self.setting.unwrap_or(ClockSetting { read: host, offset_ns: 0 });
+        let step_ns = last.step_ns(host);
+        if step_ns != 0 {
+            // The clerks' clocks may have stepped too, or this host may have been suspended.
+            (self.next_ask, self.eager_until) = (host.mono, host.mono + ASK_EVERY);
+        }
+        let faded_ns = self.venue_lead_ns.min(host.mono.nanos_after(last.read.mono) / FADE);
+        let unbroken_ns = last.offset_ns.saturating_sub(step_ns).saturating_sub(faded_ns);
+        let behind_ns = tape_end.nanos_after(host.wall);
+        let leads = clerks.contains(&me) && (self.lead_ns > 0 || behind_ns > LONGEST_FALL_NS);
+        self.lead_ns = if leads { unbroken_ns.max(behind_ns).max(0) } else { 0 };
+        if leads {
+            self.share_lead(host, me, clerks);
+        }
+
+        let offset_ns = match self.agreed_bounds_ns(host, me, clerks) {
+            Some(bounds_ns) => {
+                (self.is_known, self.venue_lead_ns) = (true, self.agreed_lead_ns(host.mono, me, clerks));
+                let mut likeliest = [self.venue_lead_ns, unbroken_ns].into_iter();
+                likeliest.find(|&ns| fits(bounds_ns, ns)).unwrap_or(bounds_ns.0.midpoint(bounds_ns.1))
+            }
+            None if leads => self.lead_ns,
+            // Nobody can say which is right, and clocks are mostly stepped towards the truth.
+            None => std::cmp::min_by_key(last.offset_ns, unbroken_ns, |ns| ns.unsigned_abs()),
+        };
+        let offset_ns = if leads { offset_ns.max(behind_ns) } else { offset_ns };
+        self.lead_ns = if leads { offset_ns.max(0) } else { 0 };
+        *self.setting.insert(ClockSetting { read: host, offset_ns })
+    }
+
+    fn answers_of(&self, clerks: &[NodeId]) -> impl Iterator<Item = &Answer> {
+        clerks.iter().filter_map(|id| self.answers.get(id))
+    }
+
+    /// A lead is only as exact as the bounds were when it began. Clerks whose own clocks agree take the same one.
+    fn share_lead(&mut self, host: Now, me: NodeId, clerks: &[NodeId]) {
+        let lead_ns = self.agreed_lead_ns(host.mono, me, clerks);
+        let backing = self.others_bounds_ns(host, clerks).filter(|&it| fits(it, lead_ns)).count();
+        if backing * 2 > self.answers_of(clerks).count() {
+            self.lead_ns = lead_ns;
+        }
+    }
+
+    /// The bounds on each other clerk's time, less this host's.
+    fn others_bounds_ns(&self, host: Now, clerks: &[NodeId]) -> impl Iterator<Item = (i64, i64)> {
+        let own_ns = host.wall.as_nanos().wrapping_sub(host.mono.as_nanos()) as i64;
+        let bounds_ns = self.answers_of(clerks).map(move |it| it.bounds_ns(host.mono));
+        bounds_ns
+            .map(move |(low_ns, high_ns)| (low_ns.saturating_sub(own_ns), high_ns.saturating_sub(own_ns)))
+    }
+
+    fn agreed_lead_ns(&self, now: Instant, me: NodeId, clerks: &[NodeId]) -> i64 {
+        let others = self.answers_of(clerks).map(|it| (it.lead_ns - it.age_ns(now) / FADE).max(0));
+        lower_median(others.chain(clerks.contains(&me).then_some(self.lead_ns)))
+    }
+
+    /// The bounds on the venue's time, less this host's. None while half of the clerks are not heard.
+    fn agreed_bounds_ns(&self, host: Now, me: NodeId, clerks: &[NodeId]) -> Option<(i64, i64)> {
+        let own = clerks.contains(&me).then_some((self.lead_ns, self.lead_ns));
+        let (mut lows, mut highs): (Vec<_>, Vec<_>) = self.others_bounds_ns(host, clerks).chain(own).unzip();
+        if lows.len() * 2 <= clerks.len() {
+            return None;
+        }
+        lows.sort_unstable_by(|a, b| b.cmp(a));
+        highs.sort_unstable();
+        // Each bound is backed by a third of the clerks, and by more while they contradict each other.
+        let passed_over = (most_false(clerks)..lows.len()).find(|&at| lows[at] <= highs[at])?;
+        // If two halves contradict each other, and each has an honest clerk, all go by the earlier half.
+        let is_split = passed_over * 2 == lows.len() && passed_over > most_false(clerks).max(1);
+        Some((lows[passed_over], highs[passed_over - usize::from(is_split)]))
+    }
+}
+
+fn most_false(clerks: &[NodeId]) -> usize {
+    clerks.len().saturating_sub(1) / 3
+}
+
+fn fits((low_ns, high_ns): (i64, i64), ns: i64) -> bool {
+    (low_ns.saturating_sub(TOLERANCE_NS)..=high_ns.saturating_add(TOLERANCE_NS)).contains(&ns)
+}
+
+fn lower_median(figures: impl Iterator<Item = i64>) -> i64 {
+    let mut sorted: Vec<_> = figures.collect();
+    sorted.sort_unstable();
+    sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}

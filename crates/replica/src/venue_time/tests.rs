@@ -1,0 +1,220 @@
+use super::*;
+
+const MS: i64 = 1_000_000;
+
+/// Each clerk is (its clock's error, the delay to it, the delay back), in ms. Member 0 is a clerk if it is listed.
+fn offset_ms(own_error_ms: i64, is_clerk: bool, others: &[(i64, i64, i64)]) -> i64 {
+    offset_ms_beside(0, own_error_ms, is_clerk, others)
+}
+
+fn offset_ms_beside(silent: usize, own_error_ms: i64, is_clerk: bool, others: &[(i64, i64, i64)]) -> i64 {
+    let mono = |ms: i64| Instant::from_nanos(((10_000 + ms) * MS) as u64);
+    let wall = |ms: i64| WallTime::from_nanos(((1_800_000_000_000 + ms) * MS) as u64);
+    let mut time = VenueTime::default();
+    for (&(error, out, back), id) in others.iter().zip(1..) {
+        let (asked, there) = (mono(0).as_nanos(), wall(out + error).as_nanos());
+        let now = Now { mono: mono(out + back), wall: wall(out + back + own_error_ms) };
+        time.handle_note(
+            now,
+            NodeId(id),
+            Note::Time { asked, arrived: there, answered: there, offsets: Offsets::default() },
+        );
+    }
+    let clerks: Vec<_> = (u16::from(!is_clerk)..=(others.len() + silent) as u16).map(NodeId).collect();
+    let now = Now { mono: mono(400), wall: wall(400 + own_error_ms) };
+    (time.review(now, NodeId(0), &clerks, WallTime::ZERO).offset_ns as f64 / MS as f64).round() as i64
+}
+
+#[test]
+fn a_right_clock_is_kept_however_lopsided_the_routes() {
+    assert_eq!(offset_ms(0, false, &[(0, 10, 90), (0, 20, 150), (0, 5, 60), (0, 70, 140)]), 0);
+}
+
+#[test]
+fn a_wrong_clock_is_set_by_the_clerks() {
+    let clerks = [(0, 1, 1), (0, 2, 2), (0, 80, 80), (0, 150, 150)];
+    assert_eq!([-3_600_000, -20, 20].map(|error| offset_ms(error, false, &clerks)), [3_600_000, 20, -20]);
+    assert_eq!(offset_ms(5_000, true, &[(0, 1, 1), (0, 1, 1)]), -5_000);
+}
+
+/// Clerks with different times name a batch in different slots, so the tape needs them to agree.
+#[test]
+fn three_fast_clocks_of_seven_yield_unless_two_right_ones_are_down() {
+    const FAST: i64 = 3_600_000;
+    let clerks = [FAST, FAST, FAST, 0, 0, 0, 0].map(|error| (error, 1, 1));
+    for (down, time) in [(0, 0), (2, FAST)] {
+        let times = [0, FAST].map(|own| own + offset_ms_beside(down, own, false, &clerks[..7 - down]));
+        assert_eq!(times, [time; 2]);
+    }
+}
+
+#[test]
+fn a_minority_of_clerks_moves_no_clock() {
+    for lie in [-9_000, -40, 40, 9_000] {
+        assert_eq!(offset_ms(0, false, &[(lie, 0, 0), (0, 50, 50), (0, 80, 80), (0, 150, 150)]), 0);
+        assert_eq!(offset_ms(0, true, &[(lie, 1, 1), (0, 1, 1)]), 0);
+        assert_eq!(offset_ms(0, true, &[(lie, 1, 1)]), 0);
+    }
+}
+
+#[test]
+fn two_clerks_of_four_whose_clocks_are_fast_yield_to_the_other_two() {
+    let (right, fast) = ((0, 1, 1), (1000, 1, 1));
+    assert_eq!(offset_ms(0, true, &[right, fast, fast]), 0);
+    assert_eq!(offset_ms(1000, true, &[right, right, fast]), -1000);
+    assert_eq!(offset_ms(1000, false, &[right, right, fast, fast]), -1000);
+}
+
+const TURN_MS: i64 = 50;
+const HOUR_MS: i64 = 3_600_000;
+
+/// Some clerks and one more member, who ask each other the time, and a tape that follows the first one's.
+struct Venue {
+    ms: i64,
+    clerks: Vec<NodeId>,
+    /// Each one's time, and how far its host's clock is ahead, in ms.
+    nodes: Vec<(VenueTime, i64)>,
+    tape_end: WallTime,
+    /// How long a question takes to each clerk. Every answer takes 2 ms.
+    out_ms: Vec<i64>,
+}
+
+impl Venue {
+    fn new(clerks: usize, error_ms: i64) -> Self {
+        let nodes = (0..=clerks).map(|_| (VenueTime::default(), error_ms)).collect();
+        let (out_ms, clerks) = (vec![40; clerks], (0..clerks as u16).map(NodeId).collect());
+        let mut venue = Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms };
+        venue.run(2000);
+        venue
+    }
+
+    fn host(&self, node: usize, later_ms: i64) -> Now {
+        let ns = ((self.ms + later_ms) * MS) as u64;
+        let right =
+            Now { mono: Instant::from_nanos(ns), wall: WallTime::from_nanos(18 * 10u64.pow(17) + ns) };
+        right.shifted(self.nodes[node].1 * MS)
+    }
+
+    fn time(&self, node: usize, later_ms: i64) -> Now {
+        let host = self.host(node, later_ms);
+        self.nodes[node].0.setting.map_or(host, |it| it.time(host))
+    }
+
+    fn run(&mut self, ms: i64) {
+        for _ in 0..ms / TURN_MS {
+            for node in 0..self.nodes.len() {
+                let (host, me) = (self.host(node, 0), NodeId(node as u16));
+                self.nodes[node].0.review(host, me, &self.clerks, self.tape_end);
+                for clerk in self.nodes[node].0.poll_asks(host.mono, me, &self.clerks) {
+                    let out_ms = self.out_ms[clerk.index()];
+                    let (there, back) = (self.host(clerk.index(), out_ms), self.time(node, out_ms + 2));
+                    let answer = self.nodes[clerk.index()].0.answer(there, there.mono, host.mono.as_nanos());
+                    self.nodes[node].0.handle_note(back, clerk, answer);
+                }
+            }
+            self.tape_end = self.tape_end.max(self.time(0, -100).wall);
+            self.ms += TURN_MS;
+        }
+    }
+
+    fn set_all(&mut self, error_ms: i64) {
+        self.nodes.iter_mut().for_each(|it| it.1 = error_ms);
+    }
+
+    /// How far the one time that they all have is ahead of the true time.
+    #[track_caller]
+    fn ahead_ms(&self) -> i64 {
+        let ahead_ns =
+            |node| self.time(node, 0).wall.nanos_after(self.host(node, 0).wall) + self.nodes[node].1 * MS;
+        let all_ns: Vec<_> = (0..self.nodes.len()).map(ahead_ns).collect();
+        assert!(all_ns.iter().all(|ns| (ns - all_ns[0]).abs() < MS / 4), "they differ: {all_ns:?}");
+        assert!(self.time(0, 0).wall > self.tape_end, "every order would be late");
+        (all_ns[0] as f64 / MS as f64).round() as i64
+    }
+}
+
+#[test]
+fn a_step_of_one_hosts_clock_never_shows_in_its_time() {
+    for (node, step_ms) in [(1, 900), (1, -900), (1, HOUR_MS), (1, -HOUR_MS), (4, 900), (4, -HOUR_MS)] {
+        let mut venue = Venue::new(4, 0);
+        for error_ms in [step_ms, 0] {
+            venue.nodes[node].1 = error_ms;
+            for _ in 0..200 {
+                assert_eq!(venue.ahead_ms(), 0);
+                venue.run(TURN_MS);
+            }
+        }
+    }
+}
+
+#[test]
+fn deadlines_follow_a_step_ahead_at_once() {
+    let mut venue = Venue::new(4, 0);
+    let (before, setting) = (venue.time(1, 0), venue.nodes[1].0.setting.unwrap());
+    for (step_ms, counted_ms) in [(9000, 9000), (-9000, 0)] {
+        venue.nodes[1].1 = step_ms;
+        assert_eq!(setting.latest_time(venue.host(1, 0)), before.shifted(counted_ms * MS));
+    }
+}
+
+#[test]
+fn everyone_follows_clocks_that_are_all_set_forward() {
+    let mut venue = Venue::new(4, -120_000);
+    venue.set_all(0);
+    venue.run(500);
+    assert_eq!(venue.ahead_ms(), 0);
+}
+
+#[test]
+fn the_time_goes_on_when_fast_clocks_are_set_right_one_by_one_and_then_fades_back_to_theirs() {
+    for clerks in [1, 2, 3, 4, 7] {
+        let mut venue = Venue::new(clerks, 3000);
+        for node in (0..=clerks).rev() {
+            venue.nodes[node].1 = 0;
+            venue.run(60_000);
+        }
+        let ahead_ms = venue.ahead_ms();
+        assert!((2500..3000).contains(&ahead_ms), "{ahead_ms} with {clerks}");
+        venue.run(1_000_000);
+        assert!((ahead_ms - venue.ahead_ms() - 1000).abs() < 20, "{} with {clerks}", venue.ahead_ms());
+        venue.run(2_000_000);
+        assert!(venue.nodes.iter().all(|it| it.0.setting.unwrap().offset_ns == 0 && it.0.lead_ns == 0));
+    }
+}
+
+#[test]
+fn clerks_that_start_behind_the_tape_go_on_from_its_end() {
+    let mut venue = Venue::new(4, HOUR_MS);
+    venue.set_all(0);
+    venue.nodes.iter_mut().for_each(|it| it.0 = VenueTime::default());
+    venue.run(5000);
+    assert!((HOUR_MS - 500..HOUR_MS).contains(&venue.ahead_ms()));
+}
+
+#[test]
+#[should_panic(expected = "open bug 38.1")]
+fn the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks() {
+    let mut venue = Venue::new(4, HOUR_MS);
+    venue.set_all(0);
+    venue.run(5000);
+    venue.nodes[..4].iter_mut().for_each(|it| it.0 = VenueTime::default());
+    venue.ms += 60_000;
+    venue.run(5000);
+    assert!(venue.ahead_ms() > HOUR_MS - 500, "open bug 38.1");
+}
+
+#[test]
+fn a_notices_delay_is_the_way_out_whatever_the_clocks_say() {
+    let mut venue = Venue::new(4, 0);
+    (venue.nodes[2].1, venue.nodes[4].1, venue.out_ms) = (-700, HOUR_MS, vec![1, 1, 45, 45]);
+    venue.run(9000);
+    assert_eq!(venue.nodes[4].0.notice_delay(&venue.clerks).as_millis(), 45);
+}
+
+#[test]
+fn under_a_third_of_the_clerks_cannot_lengthen_a_notices_delay() {
+    let mut venue = Venue::new(7, 0);
+    venue.out_ms = vec![5, 47, 9, 47, 7, 3, 1];
+    venue.run(9000);
+    assert_eq!(venue.nodes[7].0.notice_delay(&venue.clerks).as_millis(), 9);
+}

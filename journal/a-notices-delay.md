@@ -1,0 +1,17 @@
+# How long a notice takes
+
+The hold took a clerk's credit for the notice's delay. A credit is half a round trip, and errs low, so a route that is over 2 ms longer out than back made every order late ([77.1](bugs/77.1-lopsided-route-makes-every-order-late.md)).
+
+Only the chosen option was built.
+
+| Option | Why not |
+|---|---|
+| Hold for the whole round trip | It doubles the hold of every far member |
+| Lengthen the hold each time that the tape marks an order late | Orders must lose their places first, and again at each attempt to shorten it. A quiet publisher never learns. The mark does not say whether the notice or the batch was late |
+| Clerks answer each notice with its margin | It adds a datagram for each notice, and the first orders still pay |
+| **Use the questions about the time** | Chosen. They take the notice's route every 4 s, and each answer already says when the question came. That is the figure by which the clerk will judge a notice, errors of the clocks included |
+
+A clerk's delay is the median of its last three, so that one stall does not lengthen the hold, and a longer route is learnt within 8 s. A question passes through one more thread than a notice does, so the figure errs high.
+
+A publisher passes over as many of the slowest clerks as may collude. Those cannot lengthen its hold, and any quorum of honest reports still has a third that the hold covers. Clerks that understate the delay cannot bring the hold below the credits.
+The figure is part of the member's claim to the venue's reach, so other cities hold as long if over 15% of the members need it.
