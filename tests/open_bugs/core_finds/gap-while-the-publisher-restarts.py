@@ -4,7 +4,7 @@
 In a venue of five, node 5 is cut off while the small logs of nodes 2 to 4 wrap. It returns while node 1, the
 publisher, is down for 8 s. CONTROL=1 leaves node 1 running.
 
-Not in CI: it takes two minutes, and it and its control have not had 20 runs.
+Not in CI: it and its control take two minutes each.
 """
 
 import time

@@ -3,8 +3,6 @@
 
 A bit flips in the oldest file of a running founder's tape. The signers then admit a second member.
 CONTROL=1 flips no bit.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 from pathlib import Path

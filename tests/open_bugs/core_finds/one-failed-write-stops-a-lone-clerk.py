@@ -4,8 +4,6 @@
 One member of four is down. Another program fills the clerk's disk until a block is refused, and frees it.
 The tape has a disk of its own here, so that it meets the error before the clerk's file does.
 With ALL=1 every member runs, and the stop lasts about 25 s. CONTROL=1 leaves the disk alone.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 import os

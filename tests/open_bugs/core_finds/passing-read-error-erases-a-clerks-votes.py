@@ -3,8 +3,6 @@
 
 Clerk 4 of four is down, and clerk 3 is restarted. Meanwhile clerk 1's disk gives only errors for about 8 s.
 It loses no byte. CONTROL=1 leaves the disk alone.
-
-Not in CI: it and its control have not had 20 runs yet.
 """
 
 import time
