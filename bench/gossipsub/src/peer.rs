@@ -213,6 +213,7 @@ impl Peer {
                 repeat: false,
                 expired: false,
                 firm: None,
+                context: Default::default(),
                 conditions: Default::default(),
                 bytes,
             };

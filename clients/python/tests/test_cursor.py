@@ -146,16 +146,11 @@ def test_a_writers_turn_is_a_repeat_only_if_its_own_firm_has_shown_its_bytes() -
         event.publisher, event.firm, event.writer = publisher, firm, Turn("m", 9, turn)
         assert is_new(cursor, event) == expected, sequence
         cursor = reopened(cursor, brief=True)
-    assert cursor.save()["writers"]["1"] == [{"name": "m", "number": 9, "turns": [[1, 5]]}]
+    shown = {"name": "m", "number": 9, "turns": [[1, 5]], "confirmed": [], "heard": [0, 1]}
+    assert cursor.save()["writers"]["1"] == [shown]
 
 
-@pytest.mark.parametrize(
-    "buys",
-    [
-        16,
-        pytest.param(17, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 71.1")),
-    ],
-)
+@pytest.mark.parametrize("buys", [16, 17, 5000])
 def test_a_writers_repeats_are_marked_though_stale_quotes_lie_between_them(buys: int) -> None:
     cursor, shown = Cursor({}), []
     # Node 1 hangs with the first copies, and the quotes are stale when the writer reaches node 2.

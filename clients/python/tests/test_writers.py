@@ -200,3 +200,31 @@ def test_no_node_takes_a_writers_order_after_its_timeout(venue):
         venue.processes[0].send_signal(signal.SIGCONT)
         writer.publish(b"next", timeout_s=60)
     assert [order.data for order in standing(blocks_until(venue, 2, b"next"))] == [b"next"]
+
+
+def test_a_cursor_learns_which_of_a_writers_orders_are_final_and_writers_have_marks_of_their_own(venue):
+    ids = []
+    for _ in range(3):
+        with Writer("maker", venue.unix(0), **LONG) as writer:
+            (order := writer.submit(b"buy", timeout_s=60)).confirmed()
+            ids.append(order.id)
+    with Publisher(venue.unix(0)) as publisher:
+        publisher.publish(b"end", timeout_s=60)
+    with Subscriber(venue.unix(0), start="beginning") as subscriber:
+        assert any(order.data == b"end" for order in subscriber.orders())
+        saved = subscriber.save(brief=True)
+    marks = [it["mark"] for it in saved["writers"][str(venue.ids[0])]]
+    assert marks == [id >> 40 & 0xFF_FFFF for id in ids] and len(set(marks)) > 1
+
+
+def test_the_command_takes_a_copy_of_a_handled_line_for_a_repeat(venue):
+    with stream(venue, 0) as socket:
+        for id in ["713ec1d7412", "713ec1d7412", "2"]:
+            writer = {"writer": {"name": "m", "number": 1, "turn": 1}} if id != "2" else {}
+            socket.send(json.dumps({"type": "terms", **writer}))
+            socket.send(json.dumps({"type": "publish", "id": id, "text": "buy 10" if writer else "end"}))
+        hear(socket, "confirmed")
+    cursor, handled = venue.directory / "cursor", venue.directory / "handled"
+    command = f"subscribe --from beginning --until-live --cursor {cursor} --after {handled}".split()
+    handled.write_text(run(venue, 0, *command)[1][0] + "\n")
+    assert [line.split()[-1] for line in run(venue, 0, *command)[1]] == ["end"]

@@ -3,12 +3,17 @@
 use evencast_replica::{Entry, ReadError, Reader};
 
 pub trait Blocks {
+    fn start(&self) -> u64;
     /// The first block that cannot be read yet.
     fn end(&self) -> u64;
     fn entry(&self, number: u64) -> Result<Entry, ReadError>;
 }
 
 impl Blocks for Reader {
+    fn start(&self) -> u64 {
+        self.numbers().start
+    }
+
     fn end(&self) -> u64 {
         self.shown_end()
     }
@@ -67,6 +72,10 @@ pub mod stand_in {
     }
 
     impl Blocks for &Tape {
+        fn start(&self) -> u64 {
+            self.first.get()
+        }
+
         fn end(&self) -> u64 {
             self.entries.borrow().len() as u64
         }

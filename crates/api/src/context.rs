@@ -19,6 +19,7 @@ use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
 use crate::silence::Listener;
 use crate::steps::Steps;
+use crate::writer_facts::WriterFacts;
 
 pub struct Context {
     pub tally: Arc<Tally>,
@@ -34,6 +35,7 @@ pub struct Context {
     pub roster: Arc<ArcSwap<Roster>>,
     /// Subscriptions then wait until the node has caught up.
     pub may_lack_rosters: bool,
+    pub writer_facts: Arc<WriterFacts>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,
     pub welcome: Welcome,

@@ -1,13 +1,12 @@
 //! From log records and a cursor to a subscriber's events. Pure.
 
-use arc_swap::ArcSwap;
 use evencast_client::{Event, Order, Positions};
 use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Refused};
-use evencast_types::{Arrival, NodeId, Roster, Sequence, WallTime};
+use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::restarts::Restarts;
@@ -213,17 +212,6 @@ impl Feed {
     }
 }
 
-/// The event, with its firm if it is a writer's order.
-pub(crate) fn with_firm(mut event: Event, roster: &ArcSwap<Roster>) -> Event {
-    if let Event::Order(order) = &mut event
-        && order.conditions.writer.is_some()
-    {
-        let roster = roster.load();
-        order.firm = Some(roster.firms().of(order.publisher, roster.number()));
-    }
-    event
-}
-
 pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl Iterator<Item = Order> {
     let Header { publisher, instant, .. } = *batch.header();
     let hash = batch.receipt().hash().into();
@@ -240,6 +228,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         repeat: false,
         expired: order.conditions.has_expired(judged_at),
         firm: None,
+        context: Default::default(),
         conditions: order.conditions,
         bytes: batch.bytes().slice_ref(order.bytes),
     })

@@ -33,6 +33,7 @@ mod subscription;
 mod tape;
 mod tls;
 mod wire;
+mod writer_facts;
 mod writers;
 
 use std::sync::Arc;

@@ -200,6 +200,11 @@ impl Link {
         self.set_marks(Watermarks { confirmed: end, ..self.marks });
     }
 
+    /// Call it after the core has had the news.
+    pub fn handle_final(&self, news: &evencast_proto::Final) {
+        self.shared.writer_facts.handle_final(news);
+    }
+
     pub fn set_health(&mut self, health: Health) {
         self.tell(|news| {
             if news.health_changes.len() == MAX_HEALTH_CHANGES {

@@ -41,6 +41,8 @@ pub struct Server {
     connections: BTreeMap<usize, Arc<Mutex<Connection>>>,
     next_key: usize,
     next_tick: Instant,
+    /// As of the last turn.
+    tape_end: u64,
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
     wake_core: Box<dyn Fn() + Send>,
@@ -78,6 +80,7 @@ impl Server {
             tape: settings.tape.reader,
             rosters_file: settings.tape.rosters_file,
             venue_clock: Arc::clone(&settings.tape.clock),
+            writer_facts: Arc::clone(&shared.writer_facts),
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
@@ -106,6 +109,7 @@ impl Server {
             connections: BTreeMap::new(),
             next_key: FIRST_CONNECTION,
             next_tick: context.now,
+            tape_end: 0,
             asked: Vec::new(),
             wake_core,
             shared,
@@ -168,6 +172,9 @@ impl Server {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
             context.old_orders.handle_tick(context.now);
+        }
+        if std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end {
+            context.writer_facts.follow(&context.tape);
         }
         is_busy |= context.outcomes.take_turn(context.marks.confirmed);
         let mut streams = 0;

@@ -12,6 +12,7 @@ use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::counters::Tally;
 use crate::mail::{Answer, Question, Submission};
+use crate::writer_facts::WriterFacts;
 
 /// The server bounds the submissions, and so the answers too. It asks each question once at a time.
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub(crate) struct Shared {
     pub connections: AtomicUsize,
     pub tally: Arc<Tally>,
     pub roster: Arc<ArcSwap<Roster>>,
+    pub writer_facts: Arc<WriterFacts>,
     pub is_stopping: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
@@ -45,6 +47,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(waker: mio::Waker, roster: Arc<Roster>) -> Self {
+        let roster = Arc::new(ArcSwap::new(roster));
         Self {
             to_core: Mutex::default(),
             has_submissions: AtomicBool::default(),
@@ -53,7 +56,8 @@ impl Shared {
             subscribers: ArcSwap::default(),
             connections: AtomicUsize::default(),
             tally: Arc::default(),
-            roster: Arc::new(ArcSwap::new(roster)),
+            writer_facts: Arc::new(WriterFacts::new(Arc::clone(&roster))),
+            roster,
             is_stopping: AtomicBool::default(),
             is_woken: AtomicBool::default(),
             waker,

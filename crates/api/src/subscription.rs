@@ -3,26 +3,26 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use arc_swap::ArcSwap;
 use evencast_client::{CloseReason, Event, History, Message, Positions};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
-use evencast_types::{NodeId, Roster, Sequence};
+use evencast_types::{NodeId, Sequence};
 
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
-use crate::feed::{Feed, with_firm};
+use crate::feed::Feed;
 use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
 use crate::wire::Wire;
+use crate::writer_facts::WriterFacts;
 
 pub struct Subscription {
     log: Reader,
     clock: crate::tape::VenueClock,
-    roster: Arc<ArcSwap<Roster>>,
+    writer_facts: Arc<WriterFacts>,
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
@@ -94,7 +94,7 @@ impl Subscription {
         Self {
             log: log.clone(),
             clock: Arc::clone(&context.venue_clock),
-            roster: Arc::clone(&context.roster),
+            writer_facts: Arc::clone(&context.writer_facts),
             tail,
             feed,
             records: Vec::new(),
@@ -195,7 +195,7 @@ impl Subscription {
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
-            wire.send(&Message::Event(with_firm(event, &self.roster)));
+            wire.send(&Message::Event(self.writer_facts.complete(event, &self.log)));
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
@@ -250,7 +250,8 @@ impl Subscription {
                 }
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
-                    self.encoded.send(wire, batch, arrived, arrival, |it| with_firm(it, &self.roster));
+                    self.encoded
+                        .send(wire, batch, arrived, arrival, |it| self.writer_facts.complete(it, &self.log));
                 }
                 _ => self.feed.step(&record, |event| tell(wire, event)),
             }

@@ -6,7 +6,7 @@ use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, Wr
 use crate::tape::message as tape;
 use crate::{
     BatchHash, CloseReason, Event, Fairness, Health, History, LastOrder, MAX_FRAME_BYTES, Meant, Message,
-    Order, Positions, Request, Terms, Welcome,
+    Order, Positions, Request, Terms, TurnContext, Welcome,
 };
 
 /// A client's first bytes. No HTTP request starts so, which lets both share a port and keeps web pages out.
@@ -224,8 +224,8 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
         Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
         Message::Unknown { id, sequence } => acknowledgement(out, kind::UNKNOWN, id, sequence),
-        Message::Conditions { expired, firm, conditions } => {
-            encode_conditions(*expired, *firm, conditions, out)
+        Message::Conditions { expired, firm, context, conditions } => {
+            encode_conditions(*expired, *firm, context, conditions, out)
         }
         Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
             out.put_u128(id.0);
@@ -288,22 +288,33 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
             }
         }),
         Event::Heartbeat { time } => frame(out, kind::HEARTBEAT, |out| out.put_u64_le(time.as_nanos())),
-        Event::Disconnected { .. } => {}
+        Event::Disconnected { .. } | Event::Superseded { .. } => {}
     }
 }
 
-fn encode_conditions(expired: bool, firm: Option<NodeId>, conditions: &Conditions, out: &mut Vec<u8>) {
+fn encode_conditions(
+    expired: bool,
+    firm: Option<NodeId>,
+    context: &TurnContext,
+    conditions: &Conditions,
+    out: &mut Vec<u8>,
+) {
     frame(out, kind::CONDITIONS, |out| {
         put_code(out, &FLAGS, expired);
         conditions.encode(out);
-        firm.into_iter().for_each(|it| out.put_u16_le(it.0));
+        if let Some(firm) = firm {
+            out.put_u16_le(firm.0);
+            out.put_u64_le(context.confirmed_below);
+            out.put_u32_le(context.other_firms.len() as u32);
+            context.other_firms.iter().for_each(|it| out.put_u16_le(it.0));
+        }
     });
 }
 
 /// A client that has sent no [`History`] may not know the frame that has a `batch`.
 pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
     if !order.conditions.is_none() {
-        encode_conditions(order.expired, order.firm, &order.conditions, out);
+        encode_conditions(order.expired, order.firm, &order.context, &order.conditions, out);
     }
     frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
         out.put_u16_le(order.publisher.0);
@@ -334,7 +345,13 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::CONDITIONS => {
             let (expired, conditions) = (get_code(body, &FLAGS)?, get_conditions(body)?);
             let firm = conditions.writer.map(|_| get_node(body)).transpose()?;
-            Message::Conditions { expired, firm, conditions }
+            let mut context = TurnContext::default();
+            if firm.is_some() && !body.is_empty() {
+                context.confirmed_below = body.try_get_u64_le()?;
+                context.other_firms =
+                    (0..body.try_get_u32_le()?).map(|_| get_node(body)).collect::<Result<_, _>>()?;
+            }
+            Message::Conditions { expired, firm, context, conditions }
         }
         kind::REFUSED => Message::Refused {
             id: get_id(body)?,
@@ -369,6 +386,7 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             repeat: false,
             expired: false,
             firm: None,
+            context: Default::default(),
             conditions: Conditions::NONE,
             bytes: std::mem::take(body),
         }),

@@ -234,7 +234,9 @@ enum Move {
         arrival: Arrival,
         batch: Option<BatchHash>,
         firm: Option<NodeId>,
-        writer: Option<Tag>,
+        #[serde(flatten)]
+        context: crate::TurnContext,
+        writer: Option<Box<Tag>>,
         text: Option<String>,
         #[serde(default)]
         base64: String,
@@ -249,6 +251,11 @@ enum Move {
         next: u64,
     },
     Abandoned {
+        publisher: NodeId,
+        from: u64,
+        to: u64,
+    },
+    Superseded {
         publisher: NodeId,
         from: u64,
         to: u64,
@@ -274,6 +281,7 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
             arrival,
             batch,
             firm,
+            context,
             writer,
             text,
             base64,
@@ -291,13 +299,15 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
                 repeat: false,
                 expired: false,
                 firm,
-                conditions: Conditions { expires: None, writer: writer.map(Tag::checked).transpose()? },
+                context,
+                conditions: Conditions { expires: None, writer: writer.map(|it| it.checked()).transpose()? },
                 bytes,
             })
         }
         Move::Gap { publisher, from, to } => Event::Gap { publisher, from, to },
         Move::Restart { publisher, next } => Event::Restart { publisher, next },
         Move::Abandoned { publisher, from, to } => Event::Abandoned { publisher, from, to },
+        Move::Superseded { publisher, from, to } => Event::Superseded { publisher, from, to },
         Move::KeyReplaced { publisher, next, roster } => Event::KeyReplaced { publisher, next, roster },
         Move::Other => return Ok(None),
     }))

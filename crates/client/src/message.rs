@@ -118,6 +118,7 @@ pub enum Message {
     Conditions {
         expired: bool,
         firm: Option<NodeId>,
+        context: TurnContext,
         conditions: Conditions,
     },
     /// Answers [`Request::Writer`] with the node's own firm, and the step of the venue's auctions.
@@ -185,6 +186,13 @@ pub enum Event {
         from: u64,
         to: u64,
     },
+    /// Made by the library, in place of `Abandoned`. The publisher gave up its copies of a writer's orders, but each
+    /// stands through another node, and was shown as a repeat or before this copy. A program undoes none of them.
+    Superseded {
+        publisher: NodeId,
+        from: u64,
+        to: u64,
+    },
     /// The publisher signed two batches for one place in its chain. If it `equivocated`, one number
     /// has two meanings and its key is barred; if not, it only abandoned unconfirmed orders.
     Fork {
@@ -247,13 +255,31 @@ pub struct Order {
     /// Its instant, or its arrival here, is after its expiry. The tape has the last word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub expired: bool,
-    /// For a writer's order, the firm whose writer that is.
+    /// For a writer's order, its publisher's firm at its instant.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub firm: Option<NodeId>,
+    #[serde(flatten)]
+    pub context: TurnContext,
     #[serde(flatten)]
     pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
+}
+
+/// What a node says with a writer's order, for a [`Cursor`](crate::Cursor) to follow the order's copies by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TurnContext {
+    /// The publisher's orders below this number are on the tape.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub confirmed_below: u64,
+    /// The roster has changed since the writer opened, so its other orders may have come under these firms.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_firms: Vec<NodeId>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Order {

@@ -135,6 +135,7 @@ mod tests {
             repeat: false,
             expired: false,
             firm: None,
+            context: Default::default(),
             conditions: Default::default(),
             bytes,
         });

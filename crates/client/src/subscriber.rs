@@ -22,8 +22,9 @@ pub struct Subscriber {
     cursor: Cursor,
     clock: NodeClock,
     own_clock: SteadyClock,
-    /// Events that came before the subscription was answered.
-    early: std::vec::IntoIter<Event>,
+    /// Events that came before the subscription was answered, or that the cursor has made.
+    queued: std::vec::IntoIter<Event>,
+    may_have_orphans: bool,
     state: State,
 }
 
@@ -86,7 +87,8 @@ impl Subscriber {
             cursor,
             clock,
             own_clock,
-            early: early.into_iter(),
+            queued: early.into_iter(),
+            may_have_orphans: true,
             state: State::Open(connection.into()),
         })
     }
@@ -95,13 +97,18 @@ impl Subscriber {
     /// as long as that takes; an error means that trying again would not help. Dropping the future
     /// loses nothing.
     pub async fn next(&mut self) -> Result<Event, Error> {
-        if let Some(event) = self.early.next() {
+        if let Some(event) = self.next_queued() {
             return Ok(event);
         }
         let error = loop {
             match &mut self.state {
                 State::Open(connection) if connection.is_worth_leaving() => break Error::Unfit,
                 State::Open(connection) => match connection.receive().await {
+                    Ok(Message::Event(Event::Abandoned { publisher, from, to })) => {
+                        self.queued = self.cursor.divide(publisher, from, to).into_iter();
+                        self.may_have_orphans = true;
+                        return Ok(self.next_queued().expect("an abandonment has at least one part"));
+                    }
                     Ok(Message::Event(mut event)) => {
                         if !self.cursor.admit(&mut event) {
                             continue;
@@ -146,6 +153,18 @@ impl Subscriber {
         } else {
             Ok(Event::Disconnected { detail: error.to_string() })
         }
+    }
+
+    fn next_queued(&mut self) -> Option<Event> {
+        if self.queued.len() == 0 && std::mem::take(&mut self.may_have_orphans) {
+            self.queued = self.cursor.orphans().into_iter();
+        }
+        let mut event = self.queued.next()?;
+        self.cursor.admit(&mut event);
+        if self.cursor.must_resubscribe() {
+            self.reconnect();
+        }
+        Some(event)
     }
 
     fn reconnect(&mut self) {

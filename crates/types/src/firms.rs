@@ -1,6 +1,6 @@
 //! Which nodes are one firm's, and so share its writers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::NodeId;
 
@@ -8,29 +8,54 @@ use crate::NodeId;
 ///
 /// It covers every roster so far, since the clerks must judge a block by that block's roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Firms(BTreeMap<(NodeId, u32), NodeId>);
+pub struct Firms {
+    /// By node, and the roster from which it holds.
+    named: BTreeMap<(NodeId, u32), NodeId>,
+    rosters: BTreeSet<u32>,
+}
 
 impl Firms {
     /// The node's firm in the roster with that number.
     pub fn of(&self, node: NodeId, roster: u32) -> NodeId {
-        self.0.range((node, 0)..=(node, roster)).next_back().map_or(node, |(_, &firm)| firm)
+        self.named.range((node, 0)..=(node, roster)).next_back().map_or(node, |(_, &firm)| firm)
     }
 
     /// The nodes that go by another's id in that roster, each after its firm, in order.
     pub fn joined(&self, roster: u32) -> Vec<(NodeId, NodeId)> {
-        let all = self.0.keys().map(|&(node, _)| (self.of(node, roster), node));
+        let all = self.named.keys().map(|&(node, _)| (self.of(node, roster), node));
         let mut joined: Vec<_> = all.filter(|(firm, node)| firm != node).collect();
         joined.sort_unstable();
         joined.dedup();
         joined
     }
 
+    /// Whether a roster after `first`, and up to `last`, names a firm.
+    pub fn change_between(&self, first: u32, last: u32) -> bool {
+        self.rosters.range(..=last).next_back().is_some_and(|&it| first < it)
+    }
+
+    /// Every firm that, in the rosters `first..=last`, had this node or one that shared a firm with it in any of them.
+    pub fn aliases(&self, node: NodeId, first: u32, last: u32) -> Vec<NodeId> {
+        let changes = |node| {
+            let later = self.named.range((node, first)..=(node, last)).map(|(&(_, roster), _)| roster);
+            [first].into_iter().chain(later)
+        };
+        let is_mate = |&other: &NodeId| {
+            changes(node).chain(changes(other)).any(|it| self.of(node, it) == self.of(other, it))
+        };
+        let nodes = BTreeSet::from_iter(self.named.keys().map(|it| it.0).chain([node]));
+        let firms =
+            nodes.into_iter().filter(is_mate).flat_map(|mate| changes(mate).map(move |it| self.of(mate, it)));
+        BTreeSet::from_iter(firms).into_iter().collect()
+    }
+
     /// From `roster` on, just these nodes are one firm. Any firm that went by the id of one of them ends, so no node
     /// ever shares a firm with another unless both were named together.
     pub fn name(&mut self, roster: u32, nodes: &[NodeId]) {
+        self.rosters.insert(roster);
         let left = self.joined(roster).into_iter().filter(|(firm, _)| nodes.contains(firm));
-        self.0.extend(left.map(|(_, node)| ((node, roster), node)));
-        self.0.extend(nodes.iter().map(|&node| ((node, roster), nodes[0])));
+        self.named.extend(left.map(|(_, node)| ((node, roster), node)));
+        self.named.extend(nodes.iter().map(|&node| ((node, roster), nodes[0])));
     }
 }
 

@@ -203,7 +203,9 @@ impl Sight {
             },
             Event::Gap { publisher, from, to } => Self::Gap { publisher, from, to },
             Event::Restart { publisher, next } => Self::Restart { publisher, next },
-            Event::Abandoned { publisher, from, to } => Self::Abandoned { publisher, from, to },
+            Event::Abandoned { publisher, from, to } | Event::Superseded { publisher, from, to } => {
+                Self::Abandoned { publisher, from, to }
+            }
             Event::Fork { publisher, equivocated, .. } => Self::Fork { publisher, equivocated },
             Event::Health(health) => Self::Health(health),
             Event::Disconnected { .. } => Self::Disconnected,

@@ -30,6 +30,7 @@ from ._events import (
     Refusal,
     Restart,
     Silent,
+    Superseded,
 )
 from ._evidence import KeyEnded, SignedOrder, Verified, fetch_batch, verify_batch
 from ._pending import Pending
@@ -76,6 +77,7 @@ __all__ = [
     "SignedOrder",
     "Silent",
     "Subscriber",
+    "Superseded",
     "Tape",
     "TapeOrder",
     "TapeStopped",

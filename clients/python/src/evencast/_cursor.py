@@ -5,9 +5,9 @@ from collections import defaultdict, deque
 from collections.abc import Mapping
 from typing import Any
 
-from ._events import Abandoned, Event, Gap, KeyReplaced, Order, Restart
+from ._copies import Change, Copies
+from ._events import Abandoned, Event, Gap, Health, KeyReplaced, Order, Restart, Superseded
 from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
-from ._shown_turns import ShownTurns, with_turn
 
 _VERSION = 1
 _MAX_JUMPS = 16
@@ -29,8 +29,6 @@ class Cursor:
         self.last: dict[int, tuple[int, bytes | None]] = {}
         # The roster that installed each publisher's last holder that was announced.
         self._holders: dict[int, int] = {}
-        # By firm, so that no stranger can have a writer's order taken for a repeat.
-        self._writers: dict[int, ShownTurns] = {}
         # A publisher that loses two disks in a row can build on orders that its first restart passed over.
         # A subscriber that followed that restart has yet to see them, and only it knows so.
         self.must_resubscribe = False
@@ -53,11 +51,7 @@ class Cursor:
                     self._holders[int(key)] = int(memory["holder"])
                 if last := memory.get("last"):
                     self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
-            for key, writers in saved.get("writers", {}).items():
-                self._writers[int(key)] = {
-                    (it["name"], it["number"]): [(int(first), int(last)) for first, last in it["turns"]]
-                    for it in writers
-                }
+            self.copies = Copies(saved)
         except (AttributeError, KeyError, TypeError) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
@@ -75,19 +69,12 @@ class Cursor:
                 **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
             }
 
-        writers = {
-            str(firm): [
-                {"name": name, "number": number, "turns": [list(run) for run in runs]}
-                for (name, number), runs in shown.items()
-            ]
-            for firm, shown in self._writers.items()
-        }
         return {
             "version": _VERSION,
             **({} if self.venue is None else {"venue": self.venue}),
             "cursor": {str(publisher): next for publisher, next in self.positions.items()},
             "memory": {str(publisher): memory(publisher) for publisher in self.positions},
-            **({"writers": writers} if writers else {}),
+            **self.copies.save(),
         }
 
     def admit(self, event: Event) -> bool:
@@ -98,10 +85,17 @@ class Cursor:
             case Gap(publisher, _, end):
                 self.positions[publisher], self.last[publisher] = end, _NO_ORDER
             case Restart(publisher, next):
+                self.copies.make_change()
                 self._jumps[publisher] += (range(self.positions.get(publisher, 0), next),)
-                self.positions[publisher] = next
-            case Abandoned(publisher, start):
-                self._abandon(publisher, start)
+                self.positions[publisher], self.copies.change = next, lambda it: it.confirm(publisher, next)
+            case Abandoned(publisher, start) | Superseded(publisher, start):
+                moves, change = self.copies.withdraw(event, self.positions.get(publisher, 0))
+                if moves:
+                    self._abandon(publisher, start, change)
+                else:
+                    self.copies.change = change
+            case Health():
+                self.copies.is_node_level = event.caught_up and event.confirming
             # A node that cannot see from the position that the subscriber was told tells it again.
             case KeyReplaced(publisher, _, roster):
                 if roster <= self._holders.get(publisher, -1):
@@ -116,19 +110,19 @@ class Cursor:
             return False
         abandoned, its_mark = self._abandoned[publisher], mark(order)
         if (firm := order.firm) is not None:
-            shown, is_repeat = with_turn(self._writers.get(firm, {}), order)
+            judged = self.copies.judge(order, firm)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
         self.last[publisher] = order.sequence, order.batch
-        if firm is not None and shown:
-            self._writers[firm], order.repeat = shown, is_repeat
+        if firm is not None:
+            order.repeat, self.copies.change = judged
         if its_mark in abandoned:
             del abandoned[its_mark]
             order.repeat = True
         return True
 
-    def _abandon(self, publisher: int, start: int) -> None:
+    def _abandon(self, publisher: int, start: int, change: Change) -> None:
         position, jumps = start, self._jumps[publisher].copy()
         while jumps and start < jumps[-1].stop:
             position = min(position, jumps.pop().start)
@@ -139,6 +133,7 @@ class Cursor:
         self.positions[publisher], self._jumps[publisher] = position, jumps
         self.last[publisher] = last if last[0] < position else _NO_ORDER
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned
+        self.copies.change = change
 
 
 def _decode(text: str) -> bytearray:

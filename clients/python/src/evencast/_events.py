@@ -1,6 +1,6 @@
 """What a subscriber is told. An enum's members are in the order of their codes on the wire."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import TypeAlias
 
@@ -67,8 +67,12 @@ class Order:
     expires_ns: int | None = None
     # Only the tape says whether a writer's order counts.
     writer: Turn | Opening | None = None
-    # For a writer's order, the firm whose writer that is.
+    # For a writer's order, its publisher's firm at its instant.
     firm: int | None = None
+    # A cursor follows the copies of a writer's order by these two. The publisher's orders below this number
+    # are on the tape, and the writer's other orders may have come under those firms.
+    confirmed_below: int = field(default=0, repr=False, compare=False)
+    other_firms: tuple[int, ...] = field(default=(), repr=False, compare=False)
 
 
 @dataclass(frozen=True)
@@ -96,6 +100,18 @@ class Restart:
 @dataclass(frozen=True)
 class Abandoned:
     """The publisher lost its disk, and gave up its unconfirmed orders from `start` up to `end`."""
+
+    publisher: int
+    start: int
+    end: int
+
+
+@dataclass(frozen=True)
+class Superseded:
+    """The publisher gave up these copies of a writer's orders, but each stands through another node.
+
+    It comes in place of `Abandoned`, and a program undoes none of them.
+    """
 
     publisher: int
     start: int
@@ -179,6 +195,7 @@ Event: TypeAlias = (
     | Gap
     | Restart
     | Abandoned
+    | Superseded
     | Fork
     | KeyReplaced
     | Ahead

@@ -10,9 +10,15 @@ from ._events import Refusal
 
 # The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
 ID_TAG = 0xEC1D_7411
-# The last 64 bits of the id of a writer's order, by which every node knows that no plain order may have it.
-# With nothing before them, it is the id of a turn that only renews the lease.
+# The id of a turn that only renews the lease.
 RENEWAL = 0xEC1D_7412_EC1D_7412
+# The last 40 bits of the id of a writer's order. The 24 before them are the writer's mark.
+MARKED = 0x13_EC1D_7412
+
+
+def writers_mark(id: int) -> int:
+    """It tells a writer from any other of its name and number. It is 0 for a writer that has none."""
+    return id >> 40 & 0xFF_FFFF if id % 2**40 == MARKED else 0
 
 
 class State(Enum):

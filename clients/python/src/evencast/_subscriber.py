@@ -1,6 +1,7 @@
 """Reads every order in the venue once, across lost connections."""
 
 import time
+from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
@@ -8,7 +9,7 @@ from . import _wire
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
 from ._cursor import Cursor
 from ._errors import Rejected
-from ._events import Disconnected, Event, Health, Heartbeat, Order
+from ._events import Abandoned, Disconnected, Event, Health, Heartbeat, Order, Superseded
 from ._node_clock import NodeClock, SteadyClock
 from ._tls import CaFile
 
@@ -40,6 +41,8 @@ class Subscriber:
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s, ca_file)
         self._is_closed = self._is_receiving = self._wants_time = False
+        # The events that the cursor has made of the node's `Abandoned`.
+        self._withdrawals, self._may_have_orphans = deque[Abandoned | Superseded](), True
         self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()
         connection = connect_to_a_node(self._target)
@@ -110,12 +113,20 @@ class Subscriber:
             self._cursor.must_resubscribe = False
         has_waited = False
         while not self._is_closed:
+            if self._may_have_orphans and not self._withdrawals:
+                self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.orphans()), False
+            if self._withdrawals:
+                return self._next_withdrawal()
             link = self._link
             while isinstance(link, Connection) and link.messages:
                 event = link.messages[0]
                 if isinstance(event, Order):
                     self._clock.judge(self._now_ns(), event)
                     is_news = self._cursor.admit_order(event)
+                elif isinstance(event, Abandoned):
+                    self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(event)), True
+                    del link.messages[0]
+                    return self._next_withdrawal()
                 else:
                     self._wants_time |= self._should_ask_time(event)
                     if isinstance(event, _wire.Skew):
@@ -157,6 +168,11 @@ class Subscriber:
                 self._reconnect(0)
                 return disconnected
         return None
+
+    def _next_withdrawal(self) -> Event:
+        self._cursor.admit(event := self._withdrawals[0])
+        del self._withdrawals[0]
+        return event
 
     def _should_ask_time(self, message: _wire.Message) -> bool:
         if isinstance(message, _wire.Time):

@@ -234,7 +234,11 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
         raise ValueError("conditions have no order")
     order.expired = bool(conditions[0])
     order.expires_ns, order.writer, end = _conditions.decode(conditions, 1)
-    order.firm = struct.unpack_from("<H", conditions, end)[0] if order.writer else None
+    if order.writer:
+        [order.firm] = struct.unpack_from("<H", conditions, end)
+        if rest := conditions[end + 2 :]:
+            order.confirmed_below, count = struct.unpack_from("<QI", rest)
+            order.other_firms = struct.unpack_from(f"<12x{count}H", rest)
     return order
 
 

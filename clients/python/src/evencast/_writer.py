@@ -10,7 +10,7 @@ from . import _wire
 from ._conditions import Opening
 from ._connection import HASTE_S, Connection, Endpoints, Target, connect
 from ._errors import Rejected
-from ._pending import RENEWAL
+from ._pending import MARKED
 from ._publisher import READY_POLL_S, Publisher
 from ._tls import CaFile
 from ._turns import OTHER_FIRM, Turns
@@ -52,7 +52,10 @@ class Writer(Publisher):
         target, told = _firm_of(Target(endpoint, credential, silence_limit_s, ca_file), name)
         self.firm = told.firm
         opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
-        self._turns = Turns(self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=_new_id)
+        self._mark = int.from_bytes(os.urandom(3)) or 1
+        self._turns = Turns(
+            self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=self._new_id
+        )
         connection = connect(target)
         self._turns.follow(connection.welcome.node)
         self._start(
@@ -84,11 +87,10 @@ class Writer(Publisher):
         if chosen is not None:
             # Nothing could tell whether an earlier writer had used it.
             raise ValueError("a writer chooses its orders' ids itself")
-        return _new_id()
+        return self._new_id()
 
-
-def _new_id() -> int:
-    return int.from_bytes(os.urandom(8)) << 64 | RENEWAL
+    def _new_id(self) -> int:
+        return int.from_bytes(os.urandom(8)) << 64 | self._mark << 40 | MARKED
 
 
 def _firm_of(target: Target, name: str) -> tuple[Target, _wire.Firm]:

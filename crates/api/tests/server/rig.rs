@@ -11,7 +11,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::store::{Record, Store};
 use evencast_store::{Log, Options};
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, Roster, Rules, Sequence, WallTime};
+use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, Roster, Rules, Sequence, WallTime};
 use tokio::task::JoinHandle;
 
 pub const ME: NodeId = NodeId(3);
@@ -181,11 +181,12 @@ pub struct Chain {
     place: Place,
     /// Which [`key`] signs.
     pub key: u8,
+    pub conditions: Conditions,
 }
 
 impl Chain {
     pub fn new(publisher: u16) -> Self {
-        Self { publisher: NodeId(publisher), place: Place::default(), key: 1 }
+        Self { publisher: NodeId(publisher), place: Place::default(), key: 1, conditions: Conditions::NONE }
     }
 
     pub fn next(&mut self, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
@@ -194,7 +195,7 @@ impl Chain {
 
     pub fn open(&mut self, first: u64, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
         let mut draft = Draft::default();
-        ids.into_iter().for_each(|id| draft.push(OrderId(id), order));
+        ids.into_iter().for_each(|id| draft.push_with(OrderId(id), order, &self.conditions));
         let instant = WallTime::from_nanos(INSTANT_NS);
         let header = Header {
             publisher: self.publisher,

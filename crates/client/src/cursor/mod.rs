@@ -1,8 +1,12 @@
 //! A subscriber's place in every publisher's stream.
 
+mod copies;
 mod mark;
 mod recent;
+mod runs;
 mod saved;
+#[cfg(test)]
+mod stories;
 mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -11,10 +15,10 @@ use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::{Event, History, LastOrder, Order, Positions};
+use copies::Copies;
 use mark::{Mark, mark};
 use recent::{MAX_UNCONFIRMED, Recent};
 pub use saved::CursorError;
-use turns::ShownTurns;
 
 const MAX_JUMPS: usize = 16;
 
@@ -24,7 +28,7 @@ pub struct Cursor {
     /// Unknown in bare positions, and in what 0.2.0 saved.
     pub(crate) venue: Option<String>,
     streams: FxHashMap<NodeId, Stream>,
-    writers: ShownTurns,
+    copies: Copies,
     has_stepped_back: bool,
 }
 
@@ -61,19 +65,40 @@ impl Cursor {
         (stream.next, stream.last) = (next, None);
     }
 
+    /// The events that take the place of a node's `Abandoned`, since a writer's orders may stand through other nodes.
+    /// [`admit`](Self::admit) each in turn, and then the [`orphans`](Self::orphans).
+    pub fn divide(&self, publisher: NodeId, from: u64, to: u64) -> Vec<Event> {
+        self.copies.divide(publisher, from, to)
+    }
+
+    /// The withdrawals that are due, of superseded orders whose last copy has been abandoned too.
+    pub fn orphans(&mut self) -> Vec<Event> {
+        self.copies.orphans()
+    }
+
     /// Moves past `event`, and marks it if it is an order that stands again. False if the cursor is already past it.
     pub fn admit(&mut self, event: &mut Event) -> bool {
         match *event {
             Event::Order(ref mut order) => {
                 let is_news = self.stream(order.publisher).admit(order);
-                order.repeat |= is_news && self.writers.note(order);
+                order.repeat |= is_news && self.copies.note(order);
                 return is_news;
             }
             Event::Gap { publisher, to, .. } => self.move_to(publisher, to),
-            Event::Restart { publisher, next } => self.stream(publisher).jump(next),
-            Event::Abandoned { publisher, from, .. } => {
+            Event::Restart { publisher, next } => {
+                self.copies.confirm(publisher, next);
+                self.stream(publisher).jump(next);
+            }
+            Event::Abandoned { publisher, from, to } => {
+                let next = self.stream(publisher).next;
+                self.has_stepped_back |=
+                    self.copies.abandon(publisher, (from, to), next) && self.stream(publisher).abandon(from);
+            }
+            Event::Superseded { publisher, from, .. } => {
+                self.copies.supersede(publisher, from);
                 self.has_stepped_back |= self.stream(publisher).abandon(from);
             }
+            Event::Health(health) => self.copies.is_node_level = health.caught_up && health.confirming,
             // A node that cannot see from the position that the subscriber was told tells it again.
             Event::KeyReplaced { publisher, roster, .. } => {
                 let holder = &mut self.stream(publisher).holder;
@@ -166,6 +191,7 @@ mod tests {
             repeat: false,
             expired: false,
             firm: None,
+            context: Default::default(),
             conditions: Default::default(),
             bytes: "x".into(),
         })
@@ -255,7 +281,7 @@ mod tests {
             assert_eq!(cursor.is_new(&Event::Order(order)), is_new, "{sequence}");
             cursor = Cursor::load(&cursor.save_brief()).unwrap();
         }
-        assert!(cursor.save().contains(r#""writers":{"1":[{"name":"m","number":9,"turns":[[1,5]]}],"3":"#));
+        assert!(cursor.save().contains(r#""writers":{"1":[{"name":"m","number":9,"turns":[[1,5]],"#));
     }
 
     #[test]

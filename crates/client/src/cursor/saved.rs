@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::copies::{Copies, Pieces};
 use super::mark::{Mark, marks};
 use super::recent::Recent;
-use super::turns::ShownTurns;
+use super::turns::{SavedWriter, ShownTurns};
 use super::{Cursor, Positions, Stream};
 use crate::LastOrder;
 
@@ -31,8 +32,14 @@ struct Saved<'a> {
     /// A program that saves bare positions has none.
     #[serde(default)]
     memory: BTreeMap<NodeId, Memory<'a>>,
-    #[serde(default, skip_serializing_if = "ShownTurns::is_empty")]
-    writers: Cow<'a, ShownTurns>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    writers: BTreeMap<NodeId, Vec<SavedWriter>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    forgotten: BTreeMap<NodeId, (u64, u64)>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    unconfirmed: Pieces,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    superseded: Pieces,
 }
 
 #[derive(Deserialize)]
@@ -77,7 +84,10 @@ impl Cursor {
             venue: self.venue.clone(),
             cursor: self.positions(),
             memory: memory.collect(),
-            writers: Cow::Borrowed(&self.writers),
+            writers: self.copies.shown.save(),
+            forgotten: self.copies.shown.forgotten.clone(),
+            unconfirmed: self.copies.unconfirmed.clone(),
+            superseded: self.copies.superseded.clone(),
         };
         serde_json::to_string(&saved).expect("every key is a number")
     }
@@ -88,8 +98,10 @@ impl Cursor {
             return Err(CursorError::Version);
         }
         let saved: Saved = serde_json::from_str(text)?;
-        let mut cursor =
-            Self { venue: saved.venue, writers: saved.writers.into_owned(), ..Self::from(saved.cursor) };
+        let (unconfirmed, superseded) = (saved.unconfirmed, saved.superseded);
+        let shown = ShownTurns::load(saved.writers, saved.forgotten);
+        let copies = Copies { shown, unconfirmed, superseded, is_node_level: false };
+        let mut cursor = Self { venue: saved.venue, copies, ..Self::from(saved.cursor) };
         for (publisher, Memory { jumps, abandoned, recent, holder, last }) in saved.memory {
             let stream = cursor.stream(publisher);
             (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());

@@ -6,16 +6,27 @@ use evencast_types::{OrderId, WallTime};
 
 /// The last 32 bits of such an id. The 32 before them are Unix seconds, and the first 64 are random.
 const TAG: u32 = 0xec1d_7411;
-/// The last 64 bits of the id of a writer's order, by which every node knows that no plain order may have it. With
-/// nothing before them, it is the id of a turn that only renews the lease.
+/// The id of a turn that only renews the lease. A writer with no mark ends its other ids with the same 64 bits.
 pub const RENEWAL: OrderId = OrderId(0xec1d_7412_ec1d_7412);
+/// The last 40 bits of the id of a writer's order. The 24 before them are the writer's mark.
+const MARKED: u64 = 0x13_ec1d_7412;
 
-pub fn new_writers_id() -> OrderId {
-    OrderId(u128::from(rand::random::<u64>()) << 64 | RENEWAL.0)
+/// It tells a writer from any other of its name and number, whatever becomes of its firm or of the tape.
+pub fn new_mark() -> u32 {
+    rand::random_range(1..1 << 24)
 }
 
+pub fn new_writers_id(mark: u32) -> OrderId {
+    OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(mark) << 40 | u128::from(MARKED))
+}
+
+pub fn writers_mark(id: OrderId) -> Option<u32> {
+    (id.0 as u64 % (1 << 40) == MARKED).then_some((id.0 as u64 >> 40) as u32)
+}
+
+/// No plain order may have such an id.
 pub fn is_a_writers(id: OrderId) -> bool {
-    id.0 as u64 == RENEWAL.0 as u64
+    id.0 as u64 == RENEWAL.0 as u64 || writers_mark(id).is_some()
 }
 
 pub fn new_id(now: WallTime) -> OrderId {

@@ -25,7 +25,7 @@ use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
 use entry::{Entry, Waiter};
 pub(crate) use ids::RENEWAL;
-pub use ids::{is_a_writers, made_at, tells_its_age};
+pub use ids::{is_a_writers, made_at, tells_its_age, writers_mark};
 use inquiries::Inquiries;
 use ledger::Ledger;
 use submission::Outcome;
@@ -75,7 +75,7 @@ pub struct Publisher {
     entries: mpsc::UnboundedSender<Entry>,
     /// Bounds the channel and the ledger together.
     room: Arc<Semaphore>,
-    is_a_writer: bool,
+    writers_mark: Option<u32>,
     least_retry_age: Duration,
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
@@ -134,7 +134,7 @@ impl Publisher {
         Ok(Self {
             entries,
             least_retry_age: Duration::ZERO,
-            is_a_writer: A::IS_A_WRITERS,
+            writers_mark: A::IS_A_WRITERS.then(ids::new_mark),
             room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)),
             health,
             held_by,
@@ -150,8 +150,10 @@ impl Publisher {
 
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, mut submission: Submission) -> Pending {
-        if self.is_a_writer && !submission.is_id_chosen {
-            submission.id = ids::new_writers_id();
+        if let Some(mark) = self.writers_mark
+            && !submission.is_id_chosen
+        {
+            submission.id = ids::new_writers_id(mark);
         }
         let (id, now, wall) = (submission.id, Instant::now(), wall_clock());
         let age =

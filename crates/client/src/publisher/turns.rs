@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::deadlines::NodeTime;
 use super::entry::{Entry, State};
-use super::ids::{RENEWAL, new_writers_id};
+use super::ids::{RENEWAL, new_mark, new_writers_id};
 use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
 use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
@@ -101,7 +101,7 @@ impl Turns {
         let (standing, watched) = watch::channel(Standing::Opening);
         let (next_block, unsent, open, settled, beat_at, node, link, fruitless_moves, held_by) =
             Default::default();
-        let opening = new_writers_id();
+        let opening = new_writers_id(new_mark());
         let turns = Self {
             firm,
             name,

@@ -1,19 +1,41 @@
 //! Moves a cursor past lines that the command printed earlier.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::Context;
-use evencast_client::{Cursor, Event, NodeId, Positions, json};
+use evencast_client::{Cursor, Event, NodeId, Order, OrderId, Positions, is_a_writers, json};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::text::print_text;
+
 const ID_DIGITS: usize = 32;
 
+/// The writers' orders among plain lines, which tell a cursor no turns.
+#[derive(Default)]
+pub struct Handled(HashSet<blake3::Hash>);
+
+impl Handled {
+    pub fn has_a_copy_of(&self, order: &Order) -> bool {
+        let mut text = Vec::new();
+        !self.0.is_empty()
+            && is_a_writers(order.id)
+            && print_text(order, &mut text).is_ok()
+            && self.0.contains(&Self::hash(order.id, &text))
+    }
+
+    /// A shell's `read` trims a line.
+    fn hash(id: OrderId, text: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new().update(&id.0.to_le_bytes()).update(text.trim_ascii()).finalize()
+    }
+}
+
 /// Moves `cursor` to the lines of `--after`, which its reader has kept.
-pub fn pass_handled(path: &Path, cursor: &mut Cursor) -> anyhow::Result<()> {
+pub fn pass_handled(path: &Path, cursor: &mut Cursor, handled: &mut Handled) -> anyhow::Result<()> {
     let mut lines = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         file => BufReader::new(file?),
@@ -29,7 +51,7 @@ pub fn pass_handled(path: &Path, cursor: &mut Cursor) -> anyhow::Result<()> {
             Some(_) if is_cut => eprintln!("line {number} of {} was cut, so it comes again", path.display()),
             None => {}
             Some(b'{') => pass_json(cursor, text).with_context(|| format!("line {number}"))?,
-            Some(_) => pass_plain(cursor, text).with_context(|| {
+            Some(_) => pass_plain(cursor, handled, text).with_context(|| {
                 format!("line {number} is not one line that begins with a publisher, a sequence and an id")
             })?,
         }
@@ -82,7 +104,7 @@ pub fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn pass_plain(cursor: &mut Cursor, line: &[u8]) -> Option<()> {
+fn pass_plain(cursor: &mut Cursor, handled: &mut Handled, line: &[u8]) -> Option<()> {
     // The command escapes a carriage return, so more lines follow one.
     if line.contains(&b'\r') {
         return None;
@@ -90,7 +112,10 @@ fn pass_plain(cursor: &mut Cursor, line: &[u8]) -> Option<()> {
     let mut words = line.utf8_chunks().next()?.valid().split_ascii_whitespace();
     let (publisher, sequence) = (NodeId(words.next()?.parse().ok()?), words.next()?.parse::<u64>().ok()?);
     // The id shows that the number is whole.
-    words.next().filter(|id| id.len() == ID_DIGITS)?;
+    let id = words.next().filter(|id| id.len() == ID_DIGITS)?;
+    if let Some(id) = json::parse_id(id).ok().filter(|&id| is_a_writers(id)) {
+        handled.0.extend(line.splitn(6, |&byte| byte == b' ').nth(5).map(|text| Handled::hash(id, text)));
+    }
     cursor.move_to(publisher, sequence.checked_add(1)?);
     Some(())
 }

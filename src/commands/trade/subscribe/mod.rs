@@ -19,6 +19,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
+use lines::Handled;
 use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
 
@@ -59,7 +60,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "cursor")]
     output: Option<PathBuf>,
     /// Resume after these lines, which the reader has handled. The last order of each publisher is
-    /// enough. The cursor file then only notes where the first run began
+    /// enough to miss none. The cursor file then only notes where the first run began
     #[arg(long, value_name = "FILE", requires = "cursor", conflicts_with = "output")]
     after: Option<PathBuf>,
     /// Stop after this many orders
@@ -84,7 +85,8 @@ enum Origin {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (start, out) = self.open()?;
+        let mut handled = Handled::default();
+        let (start, out) = self.open(&mut handled)?;
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(out));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
@@ -104,7 +106,7 @@ impl Args {
                 tokio::select! {
                     biased;
                     _ = stopping.changed() => Ok(()),
-                    printed = self.print_events(&mut subscriber, &mut out, log, stopped) => printed,
+                    printed = self.print_events(&mut subscriber, &handled, &mut out, log, stopped) => printed,
                 }
             });
             let flushed = unless_closed(out.flush()).context("cannot write the output");
@@ -116,7 +118,7 @@ impl Args {
     }
 
     /// Where to start, and where the lines go.
-    fn open(&self) -> anyhow::Result<(Start, Output)> {
+    fn open(&self, handled: &mut Handled) -> anyhow::Result<(Start, Output)> {
         if let Some(cursor) = self.cursor.as_deref().and_then(real_path) {
             let others = [self.output.as_deref(), self.after.as_deref(), Some(Path::new("/proc/self/fd/1"))];
             let mut others = others.into_iter().flatten().filter_map(real_path);
@@ -134,7 +136,7 @@ impl Args {
             let out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
             match &self.after {
                 Some(path) => {
-                    lines::pass_handled(path, &mut cursor).with_context(|| about(path))?;
+                    lines::pass_handled(path, &mut cursor, handled).with_context(|| about(path))?;
                     resumes |= !cursor.positions().is_empty();
                 }
                 None => ensure!(
@@ -156,6 +158,7 @@ impl Args {
     async fn print_events(
         &self,
         subscriber: &mut Subscriber,
+        handled: &Handled,
         out: &mut BufWriter<&Output>,
         log: Option<mpsc::Sender<Printed>>,
         stopped: watch::Receiver<()>,
@@ -180,6 +183,9 @@ impl Args {
                 && order.arrival == Arrival::OnTime
             {
                 order.arrival = Arrival::Late;
+            }
+            if let Event::Order(order) = &mut event {
+                order.repeat |= handled.has_a_copy_of(order);
             }
             line.clear();
             match &event {

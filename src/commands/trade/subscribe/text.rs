@@ -15,6 +15,11 @@ pub fn print_order(order: &Order, out: &mut impl Write) -> io::Result<()> {
     };
     let after_us = order.arrived.nanos_after(order.instant) / 1_000;
     write!(out, "{} {} {:032x} {arrival} {after_us:+}us ", order.publisher, order.sequence, order.id.0)?;
+    print_text(order, out)
+}
+
+/// The rest of an order's line, after its fifth word.
+pub fn print_text(order: &Order, out: &mut impl Write) -> io::Result<()> {
     for chunk in order.bytes.utf8_chunks() {
         for piece in chunk.valid().split_inclusive(needs_escape) {
             match piece.chars().next_back().filter(|&last| needs_escape(last)) {
@@ -54,6 +59,9 @@ pub fn describe(event: &Event) -> String {
         Event::Restart { publisher, next } => format!("restart: node {publisher} goes on at sequence {next}"),
         Event::Abandoned { publisher, from, to } => {
             format!("abandoned: node {publisher} gave up its unconfirmed orders from {from} up to {to}")
+        }
+        Event::Superseded { publisher, from, to } => {
+            format!("superseded: node {publisher}'s orders from {from} up to {to} stand through other nodes")
         }
         Event::Fork { publisher, equivocated: true, .. } => {
             format!(

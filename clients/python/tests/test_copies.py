@@ -1,0 +1,122 @@
+"""A writer's order has copies at several nodes, and a program must end with it once if any of them stands."""
+
+import json
+import random
+import struct
+
+import pytest
+from stand_in import frame, stand_in
+from test_cursor import FIXTURES, order, reopened
+
+from evencast import Abandoned, Order, Restart, Subscriber, Superseded, Turn, _conditions
+from evencast._cursor import Cursor
+from evencast._pending import MARKED, RENEWAL
+
+STORIES = (FIXTURES / "copies.txt").read_text().split("\n\n")[1:]
+
+
+def copy(publisher, sequence, number, mark, turn, second, confirmed_below, text, firm, *other_firms):
+    data = b"" if text in ("renewal", "stale") else text.encode()
+    it = order(sequence, RENEWAL if text == "renewal" else turn << 64 | mark << 40 | MARKED, second, data)
+    it.publisher, it.writer, it.confirmed_below = publisher, Turn("m", number, turn), confirmed_below
+    it.firm, it.other_firms = firm, other_firms
+    return it
+
+
+class Program:
+    """It follows the manual, and starts again from a brief cursor after each event."""
+
+    def __init__(self):
+        self.cursor, self.is_level, self.book, self.undone = Cursor({}), False, {}, set()
+
+    def admit(self, event):
+        self.cursor.copies.is_node_level = self.is_level
+        assert self.cursor.admit(event)
+        self.cursor = reopened(self.cursor, brief=True)
+        if isinstance(event, Order) and event.data and (not event.repeat or event.id in self.undone):
+            self.book[event.publisher, event.sequence] = event.id
+            self.undone.discard(event.id)
+        elif isinstance(event, Abandoned):
+            self.undone |= {self.book.pop((event.publisher, at), 0) for at in range(event.start, event.end)}
+        return event
+
+    def abandon(self, *numbers):
+        parts = [self.admit(it) for it in self.cursor.copies.divide(Abandoned(*numbers))]
+        return parts + [self.admit(it) for it in self.cursor.copies.orphans()]
+
+    def play(self, kind, *words):
+        match kind:
+            case "order":
+                return "repeat" if self.admit(copy(*words)).repeat else "new"
+            case "abandoned":
+                told = self.abandon(*words)
+                return ", ".join(
+                    f"{type(it).__name__} {it.publisher} {it.start} {it.end}" for it in told
+                ).lower()
+            case "position":
+                return str(self.cursor.positions[words[0]])
+            case "writers":
+                return str(len(self.cursor.save()["writers"]["1"]))
+            case "saved":
+                return json.dumps(self.cursor.save()[words[0]], sort_keys=True, separators=",:")
+            case "restart":
+                self.admit(Restart(*words))
+            case "level":
+                self.is_level = True
+        return ""
+
+
+@pytest.mark.parametrize("story", STORIES, ids=lambda it: it[2:50])
+def test_every_story_ends_as_written(story):
+    def value(word, round):
+        first, _, step = word.partition("+")
+        return int(first) + round * int(step or 0) if first.isdigit() else word
+
+    program = Program()
+    for line in (it for it in story.splitlines() if not it.startswith("#")):
+        step, _, expected = line.partition(" => ")
+        rounds, _, step = step.rpartition("x ")
+        for round in range(int(rounds or 1)):
+            assert program.play(*(value(it, round) for it in step.split())) == expected, line
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_a_program_holds_just_the_orders_that_have_a_standing_copy_once_each(seed):
+    draw, program = random.Random(seed), Program()
+    chains, ends, finals = [{}, {}, {}], [0, 0, 0], [0, 0, 0]
+    for step in range(150):
+        node, chance = draw.randrange(3), draw.random()
+        if chance < 0.7:
+            mark, first = draw.choice([7, 8]), step // 4 + draw.randrange(1, 4)
+            for turn in range(first, first + draw.randrange(1, 4)):
+                text = draw.choice(["buy", "buy", "stale"]) if turn % 5 else "renewal"
+                it = program.admit(copy(node, ends[node], mark, mark, turn, 0, finals[node], text, 1))
+                chains[node][it.sequence], ends[node] = it.id if it.data else None, it.sequence + 1
+        elif chance < 0.8:
+            finals[node] = draw.randint(finals[node], ends[node])
+        elif (start := draw.randint(finals[node], ends[node])) < ends[node]:
+            program.abandon(node, start, ends[node])
+            chains[node] = {at: id for at, id in chains[node].items() if at < start}
+            assert program.cursor.positions[node] == start
+            finals[node] = ends[node] = program.admit(Restart(node, ends[node] + 1000)).next
+        assert sorted(program.book.values()) == sorted({id for it in chains for id in it.values() if id})
+
+
+def test_a_subscriber_withdraws_a_writers_order_only_with_its_last_copy():
+    def frames(publisher):
+        head = struct.pack("<HQ16sQQB", publisher, 0, MARKED.to_bytes(16), 0, 0, 3)
+        return frame(0x3B, b"\0" + _conditions.encode(None, Turn("m", 9, 1)) + b"\1\0") + frame(
+            0x31, head + b"buy"
+        )
+
+    with stand_in() as node:
+        losses = [frame(0x35, struct.pack("<HQQ", publisher, 0, 1)) for publisher in (1, 2)]
+        node.feed = [(1, it) for it in (frames(1), frames(2), *losses)]
+        with Subscriber(node.endpoint, start="beginning", silence_limit_s=60) as subscriber:
+            events = iter(lambda: subscriber.receive(30), None)
+            told = (it for it in events if isinstance(it, Abandoned | Superseded))
+            assert [next(told) for _ in range(3)] == [
+                Superseded(1, 0, 1),
+                Abandoned(2, 0, 1),
+                Abandoned(1, 0, 1),
+            ]
