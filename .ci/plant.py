@@ -35,7 +35,7 @@ FAULTS = {
         "self.due_ns.extend(self.peers.iter().map(due_ns));",
         "self.due_ns.resize(self.peers.len(), self.peers.first().map_or(0, due_ns));",
     ),
-    "no-sync": Fault("crates/store/src/disk.rs", "file.sync_data()", "Ok(())"),
+    "no-sync": Fault("crates/durable/src/disk.rs", "file.sync_data()", "Ok(())"),
     "no-check-of-signatures": Fault(
         "crates/proto/src/crypto/mod.rs",
         "comb::holds(key, message, signature)",

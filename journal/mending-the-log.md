@@ -57,4 +57,4 @@ The rig remains the likely cause, which is not a proof.
 
 - Words and forks that are damaged before a start has read them cannot be fetched. The node is then as one with an old disk.
 - A batch that no peer can give is a gap. That the node gave up is not stored, so it asks again after a restart.
-- Damage in the last 4 MiB that the `ages` file does not cover cannot be told from a torn write, and the log is cut there.
+- Damage in the last commit cannot be told from a torn write. The log was cut there, until [72.1](bugs/72.1-bad-byte-cuts-off-accepted-orders.md).

@@ -58,18 +58,11 @@ impl Ages {
 
     pub fn note(&mut self, now: Instant, position: u64) {
         let is_due = self.samples.back().is_none_or(|last| last.age(now) >= self.span / SAMPLES);
-        if is_due {
-            self.note_at_once(now, position);
+        if is_due && position > self.end() {
+            self.samples.push_back(Sample { position, age: Duration::ZERO, taken: now });
         }
         while self.samples.get(1).is_some_and(|second| second.age(now) >= self.span) {
             self.samples.pop_front();
-        }
-    }
-
-    /// As `note`, however recent the last sample is.
-    pub fn note_at_once(&mut self, now: Instant, position: u64) {
-        if position > self.end() {
-            self.samples.push_back(Sample { position, age: Duration::ZERO, taken: now });
         }
     }
 

@@ -1,15 +1,15 @@
 //! The log's directory: whose it is, its lock, and the names of its files.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use evencast_durable::{Disk, DurableFile, RealDisk, is_full, make_folder, remove};
 use evencast_types::NodeId;
 
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
-use crate::disk::is_full;
 use crate::entry::Salt;
 use crate::gaps::Gaps;
 use crate::history::History;
@@ -104,12 +104,7 @@ impl Directory {
             self.handle.get_or_init(|| handle);
         }
         self.replace(IDENTITY, self.identity.as_bytes())?;
-        // The directory, and the data directory above it, may be new too.
-        for ancestor in fs::canonicalize(&self.path)?.ancestors().skip(1).take(2) {
-            if let Ok(ancestor) = File::open(ancestor) {
-                ancestor.sync_all()?;
-            }
-        }
+        make_folder(&self.path)?;
         let file = File::open(self.path.join(IDENTITY))?;
         self.claimed.get_or_init(|| file);
         Ok(())
@@ -155,10 +150,7 @@ impl Directory {
     }
 
     pub fn remove_segment(&self, start: u64) -> io::Result<()> {
-        match fs::remove_file(self.segment_path(start)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        }
+        remove(&self.segment_path(start))
     }
 
     /// None if there is no valid one. `index` is empty.
@@ -220,13 +212,6 @@ impl Directory {
         file.write_all_at(bytes, 0)
     }
 
-    /// As `write_ages`, for a note that must outlive a power cut.
-    pub fn keep_ages(&self, bytes: &[u8]) -> io::Result<()> {
-        self.write_ages(bytes)?;
-        File::open(self.path.join(AGES))?.sync_all()?;
-        self.sync()
-    }
-
     pub fn remove_ages(&self) -> io::Result<()> {
         fs::remove_file(self.path.join(AGES))
     }
@@ -253,13 +238,8 @@ impl Directory {
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let draft = self.path.join(name).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(bytes)
-            .and_then(|()| file.sync_all())
-            .inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        fs::rename(draft, self.path.join(name))?;
-        self.sync()
+        let (disk, path): (Arc<dyn Disk>, _) = (Arc::new(RealDisk), self.path.join(name));
+        DurableFile::replace(&disk, &path.with_extension("new"), &path, bytes).map(drop)
     }
 
     fn open_segment(&self, start: u64, new: bool) -> io::Result<Segment> {

@@ -14,7 +14,6 @@ mod chain;
 mod checkpoint;
 mod damage;
 mod directory;
-mod disk;
 mod entry;
 mod gaps;
 mod history;

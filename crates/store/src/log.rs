@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use evencast_durable::{Disk, RealDisk};
 use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
@@ -17,7 +18,6 @@ use parking_lot::MutexGuard;
 
 use crate::ahead::{Ahead, Start, Way};
 use crate::directory::{Directory, OpenError};
-use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
 use crate::reader::Reader;
 use crate::recover::{Recovered, recover};
@@ -99,7 +99,7 @@ impl Log {
         let retention =
             Retention::new(shared.clone(), directory.clone(), options.retention_bytes, ages, patience);
         let writer =
-            Writer::open(shared.clone(), directory, retention, disk, ending, patience).map_err(&io)?;
+            Writer::open(shared.clone(), directory, retention, Arc::new(disk), ending, patience).map_err(&io)?;
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_change)).map_err(&io)?;
         Ok(Self {

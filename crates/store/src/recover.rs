@@ -3,20 +3,21 @@
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use evencast_durable::{Disk, DurableFile};
 use evencast_types::NodeId;
 
 use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::directory::Directory;
-use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::MAX_FRAME_BYTES;
 use crate::index::Index;
 use crate::log::Patience;
 use crate::segment::{self, Fault, Segment, Skip};
+use crate::writer::MAX_COMMIT_BYTES;
 
 /// How far back from a file's end its last commit can have begun.
 const LAST_COMMIT_BYTES: u64 = MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64;
@@ -43,21 +44,18 @@ pub struct Ending {
 }
 
 impl Ending {
-    /// A killed process leaves a last commit that can be read, but may not be on disk. A sync alone would not
-    /// show that: after one has failed, Linux takes the pages for clean. So they are written again.
+    /// A killed process leaves a last commit that can be read, but may not be on disk. This puts it there.
     /// Returns the segment, if it can take more records.
-    pub fn settle(&self, disk: &mut impl Disk) -> io::Result<Option<Segment>> {
+    pub fn settle(&self, disk: &Arc<dyn Disk>) -> io::Result<Option<(Segment, DurableFile)>> {
         let Some((last, sound)) = &self.last else { return Ok(None) };
-        let (file, offset) = (last.open()?, sound.start - last.start);
+        let file = last.open()?;
         let cut_bytes = last.file_end()?.saturating_sub(sound.end);
         if cut_bytes > 0 {
             tracing::warn!(cut_bytes, "the log ends in a torn or damaged record, and was cut there");
             file.set_len(sound.end - last.start)?;
         }
-        let mut bytes = vec![0; (sound.end - sound.start) as usize];
-        file.read_exact_at(&mut bytes, offset)?;
-        disk.commit(&file, offset, &bytes)?;
-        Ok((!self.is_damaged).then(|| last.clone()))
+        let file = DurableFile::adopt(disk, file, sound.start - last.start..sound.end - last.start)?;
+        Ok((!self.is_damaged).then(|| (last.clone(), file)))
     }
 
     /// The most that can be done on a full disk.
@@ -97,8 +95,8 @@ fn refusal(file: impl Display, error: &io::Error) -> io::Error {
     ))
 }
 
-/// A bad frame that may be of the last commit is taken for a torn write, which nobody was told is durable, and the log
-/// is cut there. Any other is damage: the records after it count, and peers give back the batches that it held.
+/// No sound record is cut off, since it may be the only copy of an accepted order. Bad frames with none after them are
+/// taken for a torn write, if they may be of the last commit. Any others are damage, and peers give back their batches.
 pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
     let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
     let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
@@ -145,25 +143,26 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
 
     let last = &segments[segments.len() - 1];
     let torn_from = file_end.saturating_sub(LAST_COMMIT_BYTES).max(last.start).max(state.position);
-    let mut damaged_to = None;
+    let (mut damaged, mut unreadable_to) = (Vec::<Range<u64>>::new(), 0);
     while let Err(Skip { to, fault }) = advance(&mut state, &segments, file_end) {
         let from = state.position;
         match fault {
             Fault::Failed(_) if retries.allow_another(to > own_from)? => continue,
             Fault::Failed(error) if to > own_from => {
-                // The operator's copy will have zeros there, which must not pass for a torn write.
-                let (now, start) = (Instant::now(), segments[0].start);
-                ages.note_at_once(now, file_end);
-                let progress = Progress { confirmed, start, own_from };
-                directory.keep_ages(&ages.encode(now, directory.salt, &progress))?;
                 let (segment, _) = segment::locate(&segments, from).expect("it has just been read");
                 return Err(refusal(segment.path.display(), &error));
             }
-            Fault::Damaged if from >= torn_from.max(ages.end()) && damaged_to != Some(from) => break,
-            _ => skipped.push(from..to),
+            Fault::Failed(_) => unreadable_to = to,
+            Fault::Damaged => {}
         }
-        (state.position, damaged_to) = (to, Some(to));
+        let start = damaged.pop_if(|last| last.end == from).map_or(from, |last| last.start);
+        damaged.push(start..to);
+        state.position = to;
     }
+    let may_be_torn = |it: &mut Range<u64>| it.end == file_end && it.start >= torn_from.max(ages.end()).max(unreadable_to);
+    state.position = damaged.pop_if(may_be_torn).map_or(state.position, |torn| torn.start);
+    let damaged_to = damaged.last().map(|last| last.end);
+    skipped.extend(damaged);
 
     let mut damage = Damage::default();
     damage.gaps = directory.read_gaps().unwrap_or_default();

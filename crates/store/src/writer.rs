@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use evencast_durable::{Disk, DurableFile, is_full};
 use evencast_proto::store::Mark;
 
 use crate::directory::Directory;
-use crate::disk::{Disk, MAX_COMMIT_BYTES, is_full};
 use crate::entry::Entry;
 use crate::log::Patience;
 use crate::recover::Ending;
@@ -17,6 +17,7 @@ use crate::retention::Retention;
 use crate::segment::{OPEN_SEGMENTS, Segment};
 use crate::shared::{RECORDS_PER_HOLD, Shared};
 
+pub const MAX_COMMIT_BYTES: u64 = 4 << 20;
 /// Records that nobody waits for are committed when this many bytes have gathered, or after this long.
 /// The size is also what a commit that somebody does wait for may have to carry along.
 pub const LAZY_COMMIT_BYTES: u64 = 256 * 1024;
@@ -29,31 +30,30 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How often retention runs, whether or not anything can be written.
 const TICK: Duration = Duration::from_millis(500);
 
-pub struct Writer<D> {
+pub struct Writer {
     shared: Arc<Shared>,
     /// It comes before `directory`, so that it has finished when the lock is released.
     retention: Retention,
     directory: Arc<Directory>,
-    disk: D,
+    disk: Arc<dyn Disk>,
     patience: Patience,
     /// What the last process left, until the disk has room to settle it.
     ending: Option<Ending>,
-    /// None after a failed commit. Linux marks the pages that it failed to write as clean, so a second
-    /// fsync would succeed without them. The records go to a new file instead.
-    segment: Option<Segment>,
+    /// None after a failed commit. Its records go to a new file.
+    segment: Option<(Segment, DurableFile)>,
     /// Somebody has deleted or replaced the log. Nothing more is written.
     is_gone: bool,
     frames: Vec<u8>,
     entries: Vec<Entry>,
 }
 
-impl<D: Disk> Writer<D> {
+impl Writer {
     /// A full disk does not stop it: the log is then only read, until there is room.
     pub fn open(
         shared: Arc<Shared>,
         directory: Arc<Directory>,
         retention: Retention,
-        disk: D,
+        disk: Arc<dyn Disk>,
         ending: Ending,
         patience: Patience,
     ) -> io::Result<Self> {
@@ -126,7 +126,7 @@ impl<D: Disk> Writer<D> {
 
     fn tick(&mut self) {
         let end = self.shared.state.lock().durable_end;
-        self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(|it| it.is_gone(end));
+        self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(|it| it.0.is_gone(end));
         if !self.is_gone {
             self.retention.tidy();
         }
@@ -136,7 +136,7 @@ impl<D: Disk> Writer<D> {
     fn take_over(&mut self) -> io::Result<()> {
         let Some(ending) = &self.ending else { return Ok(()) };
         self.directory.claim()?;
-        let open = ending.settle(&mut self.disk)?;
+        let open = ending.settle(&self.disk)?;
         self.directory.sync()?;
         let end = self.shared.state.lock().durable_end;
         self.segment = Some(open.map_or_else(|| self.roll(end), Ok)?);
@@ -154,27 +154,27 @@ impl<D: Disk> Writer<D> {
         self.take_over()?;
         let began = Instant::now();
         let from = self.shared.state.lock().durable_end;
-        let segment = match self.segment.take() {
-            Some(segment) if from - segment.start < self.retention.segment_bytes() => segment,
+        let (segment, file) = match self.segment.take() {
+            Some(open) if from - open.0.start < self.retention.segment_bytes() => open,
             _ => self.roll(from)?,
         };
-        let (offset, file) = (from - segment.start, segment.open()?);
+        let offset = from - segment.start;
         let records = self.gather(from, MAX_COMMIT_BYTES.min(self.retention.segment_bytes() - offset));
         // The write would hide that the file has been cut.
         self.is_gone = segment.file_end()? < from;
         if self.is_gone {
             return Err(gone());
         }
-        if let Err(error) = self.disk.commit(&file, offset, &self.frames) {
+        if let Err(error) = file.append(&self.frames).and_then(|_| file.sync()) {
             // Otherwise a restart could find these frames in the page cache, and take them for durable.
-            drop(file.set_len(offset));
+            drop(file.file().set_len(offset));
             return Err(error);
         }
         self.is_gone = segment.is_gone(from);
         if self.is_gone {
             return Err(gone());
         }
-        self.segment = Some(segment);
+        self.segment = Some((segment, file));
 
         let mut state = self.shared.state.lock();
         state.durable_end += self.frames.len() as u64;
@@ -205,7 +205,7 @@ impl<D: Disk> Writer<D> {
         records
     }
 
-    fn roll(&mut self, start: u64) -> io::Result<Segment> {
+    fn roll(&mut self, start: u64) -> io::Result<(Segment, DurableFile)> {
         let segment = self.directory.create_segment(start)?;
         let mut state = self.shared.state.lock();
         let replaced = state.segments.pop_if(|last| last.start == start);
@@ -218,7 +218,8 @@ impl<D: Disk> Writer<D> {
             self.retention.finish();
             self.retention.tidy();
         }
-        Ok(segment)
+        let file = DurableFile::over(&self.disk, segment.open()?);
+        Ok((segment, file))
     }
 
     /// Returns the durable mark if the disk was working until now.

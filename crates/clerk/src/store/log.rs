@@ -1,14 +1,21 @@
 //! The log of a [`Store`], which can tell a write that a power cut tore from one that was synced and then damaged.
 //!
-//! It is a head and then records. The head has the length that was last synced. Each record has its length, a checksum
-//! that covers the records before it too, and some changes.
+//! It is two heads and then records. The heads take turns to note the length that was last synced. Each has a sector to
+//! itself, so a write that tears one spoils nothing else. Each record has its length, a checksum that covers the
+//! records before it too, and some changes.
 
 use std::io;
 
+use evencast_durable::SECTOR_BYTES;
+
 use super::{Disk, Store};
 
-const MAGIC: &[u8; 8] = b"EVCLERK1";
+const MAGIC: &[u8; 8] = b"EVCLERK2";
+const HEADS: [usize; 2] = [0, SECTOR_BYTES];
 const HEAD_BYTES: usize = 24;
+const FIRST_RECORD: usize = HEADS.len() * SECTOR_BYTES;
+/// Release 0.4.0 wrote one head, and its records just after that.
+const OLD_MAGIC: &[u8; 8] = b"EVCLERK1";
 /// The log is written afresh once it has grown by so many times the size of the files. That growth is held between these
 /// bounds, but is never less than the size of the files.
 const GROWTH: u64 = 7;
@@ -36,19 +43,30 @@ pub struct Log<D> {
     /// False if the next save must write the log afresh.
     is_sound: bool,
     checksum: Checksum,
+    /// The head that is written next.
+    turn: usize,
 }
 
 fn checksum_of(before: &[u8], bytes: &[u8]) -> Checksum {
     *blake3::Hasher::new().update(before).update(bytes).finalize().as_bytes().first_chunk().expect("32 bytes")
 }
 
-fn head(synced: u64) -> Vec<u8> {
-    [*MAGIC, synced.to_le_bytes(), checksum_of(MAGIC, &synced.to_le_bytes())].concat()
+fn head(magic: &[u8; 8], synced: u64) -> Vec<u8> {
+    [*magic, synced.to_le_bytes(), checksum_of(magic, &synced.to_le_bytes())].concat()
 }
 
-fn synced_length(bytes: &[u8]) -> Option<u64> {
-    let synced = u64::from_le_bytes(*bytes.get(MAGIC.len()..)?.first_chunk()?);
-    bytes.starts_with(&head(synced)).then_some(synced)
+/// Where the records begin, and the length that was synced, unless every head is damaged.
+fn layout(bytes: &[u8]) -> (usize, Option<u64>) {
+    let synced_at = |magic, at: usize| {
+        let synced = u64::from_le_bytes(*bytes.get(at + MAGIC.len()..)?.first_chunk()?);
+        bytes[at..].starts_with(&head(magic, synced)).then_some(synced)
+    };
+    match HEADS.into_iter().filter_map(|at| synced_at(MAGIC, at)).max() {
+        None if bytes.get(HEAD_BYTES..).and_then(|it| record(it, &Checksum::default())).is_some() => {
+            (HEAD_BYTES, synced_at(OLD_MAGIC, 0))
+        }
+        synced => (FIRST_RECORD, synced),
+    }
 }
 
 /// The record's changes and checksum, and what follows it.
@@ -67,21 +85,22 @@ impl<D: Disk> Log<D> {
             Ok(None) => Found::Nothing,
             Err(_) => Found::Damaged,
             Ok(Some(bytes)) => {
+                let (first_record, synced) = layout(&bytes);
                 let (mut rest, mut checksum) =
-                    (bytes.get(HEAD_BYTES..).unwrap_or_default(), Checksum::default());
+                    (bytes.get(first_record..).unwrap_or_default(), Checksum::default());
                 while let Some((changes, next, after)) = record(rest, &checksum) {
                     store.replay(changes);
                     (rest, checksum) = (after, next);
                 }
                 let sound = (bytes.len() - rest.len()) as u64;
-                if synced_length(&bytes).is_some_and(|it| it <= sound) {
+                if synced.is_some_and(|it| it <= sound) {
                     Found::Whole
                 } else {
                     Found::Damaged
                 }
             }
         };
-        (Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default() }, store, found)
+        (Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default(), turn: 0 }, store, found)
     }
 
     /// When it succeeds, the store as it is now will survive a power cut.
@@ -91,11 +110,11 @@ impl<D: Disk> Log<D> {
         self.peak = store.bytes().max(self.peak - self.peak / PEAK_FADES_IN);
         let limit = self.peak + (self.peak * GROWTH).clamp(LEAST_GROWTH, MOST_GROWTH).max(self.peak);
         if !is_sound || self.length + store.unsaved() as u64 >= limit {
-            let mut bytes = head(0);
+            let mut bytes = vec![0; FIRST_RECORD];
             self.checksum = Checksum::default();
             self.add_record(&store.take_snapshot(), &mut bytes);
             self.length = bytes.len() as u64;
-            bytes[..HEAD_BYTES].copy_from_slice(&head(self.length));
+            HEADS.into_iter().for_each(|at| bytes[at..][..HEAD_BYTES].copy_from_slice(&head(MAGIC, self.length)));
             self.disk.replace(&bytes)?;
             self.is_sound = true;
             return Ok(());
@@ -105,8 +124,9 @@ impl<D: Disk> Log<D> {
         self.disk.write_at(self.length, &bytes)?;
         self.disk.sync()?;
         self.length += bytes.len() as u64;
-        // The next sync carries this. Until then a power cut leaves the head one record behind, but never ahead.
-        self.disk.write_at(0, &head(self.length))?;
+        // The next sync carries this. Until then a power cut leaves the heads one record behind, but never ahead.
+        self.disk.write_at(HEADS[self.turn] as u64, &head(MAGIC, self.length))?;
+        self.turn = (self.turn + 1) % HEADS.len();
         self.is_sound = true;
         Ok(())
     }
@@ -121,6 +141,9 @@ impl<D: Disk> Log<D> {
 
 #[cfg(test)]
 mod tests {
+    use evencast_disk::FaultyDisk;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
     use crate::FileDisk;
 
@@ -144,14 +167,17 @@ mod tests {
     }
 
     #[test]
-    fn any_cut_or_flipped_bit_in_what_was_synced_is_noticed() {
+    fn any_cut_or_flipped_bit_in_what_was_synced_is_noticed_or_loses_nothing() {
         let directory = tempfile::tempdir().unwrap();
         let (bytes, _) = counted(directory.path());
         assert_eq!(reopen(directory.path(), &bytes), (Found::Whole, Some(vec![3])));
-        for at in 0..bytes.len() {
+        for at in (0..bytes.len()).filter(|at| at % SECTOR_BYTES <= HEAD_BYTES || *at >= FIRST_RECORD) {
             let mut flipped = bytes.clone();
             flipped[at] ^= 1 << (at % 8);
-            assert_eq!(reopen(directory.path(), &flipped).0, Found::Damaged, "byte {at}");
+            match reopen(directory.path(), &flipped) {
+                found if at < FIRST_RECORD => assert_eq!(found, (Found::Whole, Some(vec![3])), "byte {at}"),
+                (found, _) => assert_eq!(found, Found::Damaged, "byte {at}"),
+            }
             assert_eq!(reopen(directory.path(), &bytes[..at]).0, Found::Damaged, "cut at {at}");
         }
     }
@@ -160,9 +186,45 @@ mod tests {
     fn a_record_that_a_power_cut_tore_is_not_damage() {
         let directory = tempfile::tempdir().unwrap();
         let (mut bytes, lengths) = counted(directory.path());
-        bytes[..HEAD_BYTES].copy_from_slice(&head(lengths[2] as u64));
+        bytes[..HEAD_BYTES].copy_from_slice(&head(MAGIC, lengths[1] as u64));
         for torn in lengths[2]..lengths[3] {
             assert_eq!(reopen(directory.path(), &bytes[..torn]), (Found::Whole, Some(vec![2])));
+        }
+    }
+
+    #[test]
+    fn a_sector_that_is_spoilt_while_its_head_is_written_costs_no_vote() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut bytes, _) = counted(directory.path());
+        bytes.iter_mut().take(SECTOR_BYTES).for_each(|byte| *byte = 0xff);
+        assert_eq!(reopen(directory.path(), &bytes), (Found::Whole, Some(vec![3])));
+    }
+
+    #[test]
+    fn a_log_with_one_head_opens_whole() {
+        let directory = tempfile::tempdir().unwrap();
+        let records = counted(directory.path()).0.split_off(FIRST_RECORD);
+        let old = [head(OLD_MAGIC, (HEAD_BYTES + records.len()) as u64), records].concat();
+        assert_eq!(reopen(directory.path(), &old), (Found::Whole, Some(vec![3])));
+        assert_eq!(reopen(directory.path(), &old[..old.len() - 1]), (Found::Damaged, Some(vec![2])));
+    }
+
+    #[test]
+    fn what_was_saved_survives_failed_syncs_and_a_power_cut() {
+        for seed in 0..40 {
+            let (directory, disk) = (tempfile::tempdir().unwrap(), FaultyDisk::default());
+            let open = || Log::open(FileDisk::on(std::sync::Arc::new(disk.clone()), directory.path()));
+            let ((mut log, store, _), rng) = (open(), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+            let mut saved = 0;
+            for count in 0..12 {
+                store.put("folder", &[count], &vec![count; rng.random_range(1..9000)]);
+                disk.fail_syncs(u32::from(count > 0 && rng.random_bool(0.2)));
+                saved = log.save(&store).map_or(saved, |()| count);
+            }
+            disk.cut_power(rng);
+            let (_, found, health) = open();
+            let is_kept = |count| found.get("folder", &[count]) == store.get("folder", &[count]);
+            assert!(health == Found::Whole && (0..=saved).all(is_kept), "{seed}");
         }
     }
 }

@@ -1,3 +1,4 @@
+use evencast_types::Arrival;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -57,22 +58,40 @@ fn a_tail_torn_at_any_byte_is_cut_to_whole_records() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(60))]
 
-    /// A power loss may keep later sectors of the last write and lose earlier ones.
+    /// A power loss may keep later sectors of the last write and lose earlier ones. Nothing tells that from damage.
     #[test]
-    fn records_after_a_lost_sector_never_come_back(before in steps(5..60), after in steps(0..20), at: Index) {
-        let (dir, script) = written(before, AMPLE_BYTES);
+    fn a_lost_sector_costs_only_its_own_records(before in steps(5..60), after in steps(0..20), at: Index) {
+        let (dir, mut script) = written(before, AMPLE_BYTES);
         let path = segment_files(dir.path()).remove(0);
         let whole = fs::read(&path).unwrap();
         let mut bytes = whole.clone();
         bytes.iter_mut().skip(at.index(whole.len()) / 512 * 512).take(512).for_each(|byte| *byte = 0);
-        let intact = bytes.iter().zip(&whole).take_while(|(now, was)| now == was).count();
-        fs::write(&path, bytes).unwrap();
+        fs::write(&path, &bytes).unwrap();
+        let mut end = 0;
+        let is_sound = |record: &&Record| {
+            let frame = end..end + frame_bytes(record);
+            end = frame.end;
+            bytes[frame.clone()] == whole[frame]
+        };
+        let sound: Vec<_> = script.records.iter().filter(is_sound).cloned().collect();
 
-        let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), within(&script, intact));
-        script.assert_whole(&log);
+        let mut log = open(dir.path(), AMPLE_BYTES);
+        replay_among(&mut log, &script);
+        // The core fetches what is lost at the end of a chain, and the log has asked for the rest.
+        for (&publisher, batches) in &script.chains {
+            let head = log.head(publisher);
+            let held = batches.iter().rposition(|it| it.receipt().place() == head).map_or(0, |at| at + 1);
+            for batch in &batches[held..] {
+                prop_assert!(!batches_of(&sound, publisher).contains(batch), "a sound batch was cut off");
+                log.append(Record::Batch { batch: batch.clone(), arrived: WallTime::ZERO, arrival: Arrival::Repaired });
+            }
+        }
+        script.forget_notes_but(&sound);
         after.into_iter().for_each(|step| script.play(&mut log, step));
         drop(log);
-        script.assert_whole(&open(dir.path(), AMPLE_BYTES));
+        let mut log = open(dir.path(), AMPLE_BYTES);
+        (0..3).for_each(|_| answer_holes(&mut log, &script));
+        script.assert_whole(&log);
     }
 
     #[test]

@@ -1,15 +1,15 @@
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
+use evencast_durable::Disk;
 use evencast_proto::store::Mark;
 
 use super::script::{Script, Step};
 use super::*;
-use crate::disk::{Disk, RealDisk};
 
 #[derive(Clone, Default)]
 struct Switches {
@@ -23,25 +23,23 @@ struct Switches {
 #[derive(Default)]
 struct FaultyDisk {
     switches: Switches,
-    failed_inodes: HashSet<u64>,
-    /// Held open so that their inode numbers are not used again.
-    failed_files: Vec<File>,
+    /// By inode. They are held open so that those numbers are not used again.
+    failed_files: Mutex<HashMap<u64, File>>,
 }
 
 impl Disk for FaultyDisk {
-    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         drop(self.switches.stall.lock());
         let inode = file.metadata()?.ino();
-        if self.failed_inodes.contains(&inode) {
+        if self.failed_files.lock().unwrap().contains_key(&inode) {
             return Ok(());
         }
         if self.switches.full.load(Ordering::SeqCst) {
             file.write_all_at(&bytes[..bytes.len() / 2], offset)?;
-            self.failed_inodes.insert(inode);
-            self.failed_files.push(file.try_clone()?);
+            self.failed_files.lock().unwrap().insert(inode, file.try_clone()?);
             return Err(ErrorKind::StorageFull.into());
         }
-        RealDisk.commit(file, offset, bytes)
+        RealDisk.write(file, offset, bytes)
     }
 }
 
@@ -135,7 +133,7 @@ struct CachedDisk {
 }
 
 impl Disk for CachedDisk {
-    fn commit(&mut self, _: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, _: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.is_failing { Err(ErrorKind::Other.into()) } else { self.platter.write_all_at(bytes, offset) }
     }
 }
@@ -192,7 +190,7 @@ fn a_hung_disk_ends_the_room_however_little_waits() {
 struct Refusing(Arc<AtomicBool>);
 
 impl Disk for Refusing {
-    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if self.0.load(Ordering::SeqCst) {
             Err(ErrorKind::StorageFull.into())
         } else {

@@ -8,6 +8,7 @@ mod format;
 mod gaps;
 mod history;
 mod model;
+mod power_cuts;
 mod readers;
 mod refills;
 mod retention;
@@ -20,11 +21,11 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use evencast_durable::RealDisk;
 use evencast_proto::batch::Batch;
 use evencast_proto::store::{Record, Store, Unreadable};
 use evencast_types::{NodeId, Sequence, WallTime};
 
-use crate::disk::RealDisk;
 use crate::log::Patience;
 use crate::{Log, Options, Tail};
 

@@ -86,6 +86,13 @@ impl Script {
         }
     }
 
+    /// No peer gives back a word, a fork or an unsent batch.
+    pub fn forget_notes_but(&mut self, sound: &[Record]) {
+        let Self { unsent, forks, words, .. } = Self::of(sound);
+        self.unsent.retain(|it| unsent.contains(it));
+        (self.forks, self.words) = (forks, words);
+    }
+
     pub fn extend(&mut self, log: &mut Log, publisher: u16, order_bytes: usize, batches: usize) {
         (0..batches).for_each(|_| self.play(log, Step::Extend { publisher, order_bytes }));
     }
