@@ -1,6 +1,6 @@
 # 80.1: A disk that is full for a moment still costs a node its old blocks
 
-A tester of the core, a model, found it. It is open.
+A tester of the core, a model, found it. It is fixed.
 
 ## The promise
 
@@ -16,6 +16,8 @@ Another program fills one node's disk for 3 s, while its tape is well within its
 
 The record's full disk fails writes but leaves `statvfs` alone, so the test of 55.5 could not see this.
 
-## The script
+## The fix
 
-`tests/open_bugs/core_finds/moment-of-a-full-disk-retires-blocks.py` shows it, and passes with `CONTROL=1`.
+The tape's share of its disk is now the largest that it has had in the last 10 s. Blocks that a longer shortage retires [come back](../holding-the-tape.md) once there is room, if peers still have them.
+
+`a_disk_that_is_full_for_a_moment_costs_no_block` in `crates/replica/src/archive/retention.rs` shows it.

@@ -1,6 +1,6 @@
 # 80.4: One failed write of a block stops a lone clerk's tape
 
-A tester of the core, a model, found it. It is open.
+A tester of the core, a model, found it. It is fixed.
 
 ## The promise
 
@@ -16,6 +16,8 @@ It showed with one disk for all of the node's files, after many fills. The scrip
 
 `Replica::handle_final` in crates/replica/src/replica.rs drops a final block that it cannot append, since "peers bring it later". No peer has a lone clerk's block, and the clerk never hands it over again. Every later block is then a gap. After 20 s (`UNSTORED`) the clerk gives up, and 5 s later the node starts it afresh. It then waits for every member, as at any start ([49.2](49.2-lone-clerk-on-an-old-disk-forks-the-tape.md)).
 
-## The script
+## The fix
 
-`tests/open_bugs/core_finds/one-failed-write-stops-a-lone-clerk.py` shows it, and passes with `CONTROL=1`.
+The replica keeps its clerk's blocks in memory until the disk takes them.
+
+`a_lone_clerks_blocks_wait_for_a_disk_that_refuses_them` in `crates/replica/tests/replicas/disks.rs` shows it.

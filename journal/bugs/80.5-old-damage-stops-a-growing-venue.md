@@ -1,6 +1,6 @@
 # 80.5: One bad bit in an old block keeps a joiner out, and stops its lone founder
 
-A tester of the core, a model, found it. It is open.
+A tester of the core, a model, found it. It is fixed.
 
 ## The promise
 
@@ -16,6 +16,8 @@ A flipped bit in an order's bytes did no harm while the founder's log still had 
 
 `answer` in crates/replica/src/feeder.rs says nothing at all when asked for a block that it cannot read. The joiner so learns neither where the tape ends nor of a checkpoint past the damage. Once it has a session, `SecondCopy` at the founder waits for its disk before it shows any block.
 
-## The script
+## The fix
 
-`tests/open_bugs/core_finds/old-damage-stops-a-growing-venue.py` shows it, and passes with `CONTROL=1`.
+A node that lacks a block says where its tape goes on. The joiner takes a checkpoint from there, and then [fetches every block](../holding-the-tape.md) around the lost ones.
+
+`a_joiner_gets_every_block_around_those_that_its_only_peer_has_lost` in `crates/replica/tests/replicas/disks.rs` shows it.

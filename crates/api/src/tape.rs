@@ -124,6 +124,10 @@ impl Reading {
                 self.has_ended = true;
                 self.parts.push_back(match error {
                     ReadError::TooOld { first } => TapeMessage::TooOld { first },
+                    // An archive is told where to go on, so that it gets the blocks after a hole too.
+                    _ if self.is_copying && self.tape.next_held(next) > next => {
+                        TapeMessage::TooOld { first: self.tape.next_held(next) }
+                    }
                     _ => TapeMessage::Unreadable { number: next },
                 });
             }

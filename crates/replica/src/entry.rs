@@ -2,6 +2,8 @@
 //!
 //! It holds the batches themselves, because after a power cut they may be in no log.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::Final;
 use evencast_proto::batch::Batch;
@@ -60,6 +62,11 @@ impl Entry {
         })
     }
 
+    pub fn numbers(&self) -> Range<u64> {
+        let end = self.certified.tip().blocks;
+        self.certified.blocks.first().map_or(end, |it| it.number)..end
+    }
+
     /// Leaves out the blocks before `number`.
     pub fn start_at(&mut self, number: u64) {
         let known = self.certified.blocks.partition_point(|block| block.number < number);
@@ -75,13 +82,21 @@ impl Entry {
         let empty: Vec<_> =
             self.batches.iter().filter(|it| it.header().count == 0).map(|it| &it.bytes()[..]).collect();
         let brief = encode(&(Brief::of(&self.certified, before, |place| instants[&place.hash]), empty));
+        (self.encode_with(&brief), 4 + brief.len())
+    }
+
+    /// The same, but with an empty brief, for one who lacks the ledger before it.
+    pub fn encode(&self) -> Vec<u8> {
+        self.encode_with(&[])
+    }
+
+    fn encode_with(&self, brief: &[u8]) -> Vec<u8> {
         let (certified, mut out) = (self.certified.encode(), Vec::new());
-        for part in [&brief[..], &certified].into_iter().chain(self.batches.iter().map(|it| &it.bytes()[..]))
-        {
+        for part in [brief, &certified].into_iter().chain(self.batches.iter().map(|it| &it.bytes()[..])) {
             out.put_u32_le(part.len() as u32);
             out.put_slice(part);
         }
-        (out, 4 + brief.len())
+        out
     }
 
     /// With its empty batches, since no stream has an opening before it is final.

@@ -9,7 +9,7 @@ use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::Outbox;
-use crate::archive::{ReadError, Reader};
+use crate::archive::{Found, ReadError, Reader};
 use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, PRESENT, WINDOW_BYTES, WINDOW_PIECES};
 
 /// A follower renews it three times as often.
@@ -121,30 +121,31 @@ impl Feeder {
 /// None if nothing more is to be said.
 fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> {
     let (mut number, mut offset, full) = (ask.number, ask.offset, out.len() + WINDOW_PIECES);
-    if ask.form == Form::Start && tape.awaited().contains(&number) {
+    if ask.form == Form::Start && tape.is_awaited(number) {
         return Some(());
     }
     while out.len() < full {
-        let found = match if ask.form == Form::Start { tape.base(number) } else { tape.find(number) } {
+        let found = match if ask.form == Form::Start { checkpoint(tape, number) } else { tape.find(number) } {
             Ok(found) => found,
             Err(ReadError::NotYet) => break,
-            Err(ReadError::TooOld { .. }) => {
-                out.push((to, Note::TooOld { first: tape.safe_start() }.encode().into()));
+            // The asker then learns where the tape ends, and can leap too.
+            Err(_) if number > ask.number || tape.is_awaited(number) => break,
+            Err(error) => {
+                let wants_start = ask.form != Form::Whole || ask.offset == u32::MAX;
+                let first = match error {
+                    ReadError::TooOld { .. } if wants_start => tape.safe_start(),
+                    _ => tape.next_held(number),
+                };
+                out.extend((first > number).then(|| (to, Note::TooOld { first }.encode().into())));
                 return None;
             }
-            // The asker then learns where the tape ends, and can leap too.
-            Err(ReadError::Unreadable(_)) if tape.awaited().contains(&number) => break,
-            Err(ReadError::Unreadable(_)) => return None,
         };
         // A brief means something only to one whose tape ends just before it.
-        let form = if ask.form == Form::Bare && found.place.numbers.start != number {
-            Form::Whole
-        } else {
-            ask.form
-        };
+        let has_brief = found.place.numbers.start == number && found.place.bare_bytes > 0;
+        let form = if ask.form == Form::Bare && !has_brief { Form::Whole } else { ask.form };
         let total = if form == Form::Bare { found.place.bare_bytes } else { found.place.whole_bytes };
         let room = ((full - out.len()) * PIECE_BYTES) as u32;
-        let bytes = found.read_unchecked(offset.min(total)..total.min(offset.saturating_add(room))).ok()?;
+        let bytes = tape.part(&found, offset.min(total)..total.min(offset.saturating_add(room))).ok()?;
         out.extend(pieces(found.place.numbers.clone(), form, total, offset, &bytes).map(|note| (to, note)));
         if form == Form::Start || offset == u32::MAX {
             break;
@@ -154,6 +155,14 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
         offset = if ask.form == Form::Whole { beyond.min(MOST_WINDOWS * WINDOW_BYTES) } else { 0 };
     }
     Some(())
+}
+
+/// Blocks that were fetched late have no checkpoint before them.
+fn checkpoint(tape: &Reader, number: u64) -> Result<Found, ReadError> {
+    tape.base(number).or_else(|error| match error {
+        ReadError::Unreadable(_) => tape.base_after(number).ok_or(error),
+        _ => Err(error),
+    })
 }
 
 fn pieces(

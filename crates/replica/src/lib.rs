@@ -13,25 +13,26 @@ mod foresight;
 mod mender;
 mod note;
 mod proof;
+mod ranges;
 mod reach;
 mod repairs;
 mod replica;
 mod roll_call;
 mod second_copy;
-mod sources;
-mod step_back;
+mod source;
 mod transfer;
 mod vault;
 mod venue_time;
 
-pub use archive::{Found, ReadError, Reader};
+pub use archive::{Found, ReadError, Reader, Scrubber};
 pub use entry::Entry;
 pub use follower::Peer;
+pub use mender::Mender;
 pub use note::{Form, Note, Offsets};
 pub use proof::{Proof, ProofError, Proven};
 pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};
-pub use vault::{Redraft, Vault, VaultError};
+pub use vault::{Vault, VaultError};
 pub use venue_time::{ClockSetting, VenueTime};
 
 /// A tape whose last block ended longer ago has stopped. The death of a leader costs less.

@@ -1,146 +1,194 @@
-//! Writes a damaged segment afresh, from what is sound of it and from peers. Blocks that were leapt over come the same
-//! way, a segment at a time.
+//! The one fetcher of old blocks, for a node and for an archive. It gets from one source all that the tape lacks.
+//!
+//! Old clerks' keys may be in anybody's hands. So a fetched block is **proven** only if hashes lead from it to one that
+//! is held, or to one that a third of the present clerks have signed.
+//!
+//! The oldest blocks of a hole come first, since sources retire those soonest. It works backwards from a hole's end
+//! where only hashes can prove the blocks, where the room may not hold them all, and for the blocks just before a leap,
+//! which most readers want.
 
 use std::io;
 use std::ops::Range;
 
 use evencast_proto::Suite;
-use evencast_tape::{Hash, Ledger, Rejection};
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_tape::{Bench, Certificate, Hash, Ledger};
+use evencast_types::Roster;
 
-use crate::archive::Archive;
-use crate::follower::Peer;
-use crate::note::Form;
-use crate::sources::Sources;
-use crate::transfer::Piece;
-use crate::{Entry, Outbox};
+use crate::Entry;
+use crate::archive::{Archive, Patch};
+use crate::ranges::Ranges;
 
-const ENTRIES_PER_TURN: usize = 32;
+/// How many blocks the first step back takes. Later steps grow by up to so many times, towards a segment's size.
+const FIRST_STEP: u64 = 16;
+const STEP_GROWTH: u64 = 8;
+/// A source that says so often that it lacks a block, and gives none in between, is left.
+const MOST_VAIN_SKIPS: u32 = 64;
 
-type Tape<'a> = (&'a Archive, &'a Roster);
-
-pub(crate) struct Mender {
-    numbers: Range<u64>,
-    /// The hash that the last of those must have, if the first builds on a peer's checkpoint.
-    last_hash: Option<Hash>,
-    /// Where the draft ends.
-    ledger: Ledger,
-    draft: Archive,
-    /// An earlier attempt began the draft.
-    is_resumed: bool,
-    pub sources: Sources,
+pub(crate) struct Tape<'a> {
+    pub archive: &'a mut Archive,
+    pub ledger: &'a Ledger,
+    pub roster: &'a Roster,
 }
 
-fn base(archive: &Archive, first: u64) -> Option<Ledger> {
-    Ledger::decode(&archive.reader().base(first).ok()?.read().ok()?)
+/// Blocks that are being fetched in a row.
+struct Run {
+    /// The hole that they are part of. They end where it does.
+    hole: Range<u64>,
+    next: u64,
+    /// What follows the hole is held.
+    is_anchored: bool,
+    is_step_back: bool,
+    /// With its last block's hash.
+    patch: Option<(Patch, Hash)>,
+    proven_end: u64,
 }
 
-/// With where it ends.
-fn unfinished_draft((archive, roster): Tape<'_>, start: &Ledger, end: u64) -> Option<(Archive, Ledger)> {
-    let mut draft =
-        archive.last_draft().ok().filter(|it| base(it, start.blocks()).as_ref() == Some(start))?;
-    let ledger = draft.resume(roster).ok()?.ledger;
-    (ledger.blocks() < end).then_some((draft, ledger))
+pub struct Mender {
+    run: Option<Run>,
+    /// What this source cannot help with.
+    passed: Ranges,
+    /// Its certificates have not been enough.
+    needs_hashes: bool,
+    /// How much more it fetches from the newest hole's end, before it turns to its start.
+    newest_bytes: u64,
+    step: u64,
+    vain_skips: u32,
+    gained: u64,
+}
+
+impl Default for Mender {
+    fn default() -> Self {
+        Self::newest_first(0)
+    }
 }
 
 impl Mender {
-    /// None if nothing before the damaged block is sound, or if it has been retired.
-    pub fn begin(tape @ (archive, _): Tape<'_>, damaged: u64, peers: Vec<Peer>) -> io::Result<Option<Self>> {
-        let firsts = archive.firsts();
-        let (before, after) = firsts.split_at(firsts.partition_point(|&it| it <= damaged));
-        let ledger = before.iter().rev().find_map(|&first| base(archive, first));
-        ledger.zip(after.first()).map(|(ledger, &end)| Self::new(tape, ledger, end, peers)).transpose()
+    pub(crate) fn newest_first(newest_bytes: u64) -> Self {
+        let (run, passed, needs_hashes, vain_skips, gained) = Default::default();
+        Self { run, passed, needs_hashes, newest_bytes, step: FIRST_STEP, vain_skips, gained }
     }
 
-    /// For the awaited blocks from a peer's `checkpoint` on. With nothing to check that against, it begins at their start.
-    pub fn begin_at(
-        tape @ (archive, _): Tape<'_>,
-        checkpoint: Ledger,
-        peers: Vec<Peer>,
-    ) -> io::Result<Option<Self>> {
-        let awaited = archive.reader().awaited();
-        let Some(next) = base(archive, awaited.end)
-            .filter(|it| it.blocks() == awaited.end && checkpoint.blocks() > awaited.start)
-        else {
-            return Self::begin(tape, awaited.start, peers);
-        };
-        let mender = Self::new(tape, checkpoint, awaited.end, peers)?;
-        Ok(Some(Self { last_hash: Some(next.tip().hash), ..mender }))
+    /// How many blocks it has added to the tape.
+    pub fn gained(&self) -> u64 {
+        self.gained
     }
 
-    fn new(tape @ (archive, _): Tape<'_>, start: Ledger, end: u64, mut peers: Vec<Peer>) -> io::Result<Self> {
-        let numbers = start.blocks()..end;
-        let (draft, ledger) = match unfinished_draft(tape, &start, end) {
-            Some(begun) => begun,
-            None => (archive.draft(numbers.start, &start.encode())?, start),
-        };
-        peers.sort_unstable_by_key(|it| std::cmp::Reverse(it.round_trip));
-        Ok(Self {
-            is_resumed: ledger.blocks() > numbers.start,
-            numbers,
-            last_hash: None,
-            ledger,
-            draft,
-            sources: Sources::new(peers),
-        })
+    /// The block that the source is being asked for.
+    pub(crate) fn next(&self) -> Option<u64> {
+        self.run.as_ref().map(|it| it.next)
     }
 
-    pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
-        self.sources.handle_piece(from, self.ledger.blocks(), piece);
-    }
-
-    /// None once it is done, or has no peer left to ask.
-    pub fn advance<S: Suite>(
-        mut self,
-        now: Instant,
-        archive: &mut Archive,
-        roster: &Roster,
-        out: &mut Outbox,
-    ) -> io::Result<Option<Self>> {
-        let awaited = archive.reader().awaited();
-        for _ in 0..ENTRIES_PER_TURN {
-            let (wanted, mut after) = (self.ledger.blocks(), self.ledger.clone());
-            let may_cut = self.last_hash.is_none() && wanted > awaited.start && awaited.contains(&wanted);
-            if wanted >= self.numbers.end || may_cut && archive.is_filled_by(&self.draft) {
-                return self.finish(archive).map(|()| None);
-            }
-            let fetched = || Entry::decode(self.sources.present()?.ready(wanted)?.1);
-            let entry = archive.reader().entry(wanted).ok().or_else(fetched);
-            let added = entry.as_ref().map(|it| after.append::<S>(&it.certified, roster).map(<[_]>::len));
-            // Old clerks' keys can sign anything, so the draft may be what is false.
-            if added == Some(Err(Rejection::Fork)) && std::mem::take(&mut self.is_resumed) {
-                archive.drop_draft();
-                return Ok(None);
-            }
-            let Some(mut entry) = entry.filter(|_| matches!(added, Some(Ok(1..)))) else {
-                return Ok(self.sources.ask(now, wanted, Form::Whole, out).then_some(self));
-            };
-            let last = entry.certified.blocks.iter().find(|it| it.number + 1 == self.numbers.end);
-            if last.zip(self.last_hash).is_some_and(|(block, hash)| block.hash() != hash) {
-                archive.drop_draft();
-                return Ok(None);
-            }
-            entry.start_at(wanted);
-            let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
-            self.draft.append(wanted..after.blocks(), bare_bytes, &bytes)?;
-            self.ledger = after;
+    /// The block to ask the source for. None once it has given all that it can.
+    pub(crate) fn plan(&mut self, archive: &Archive) -> Option<u64> {
+        if self.run.is_none() && self.vain_skips < MOST_VAIN_SKIPS {
+            let wanted = archive.wanted();
+            let hole = wanted.without(&self.passed).iter().next_back()?;
+            let is_anchored = !wanted.contains(hole.end);
+            let is_step_back = is_anchored
+                && (self.needs_hashes || self.newest_bytes > 0 || archive.may_not_keep(hole.start));
+            let next =
+                if is_step_back { hole.start.max(hole.end.saturating_sub(self.step)) } else { hole.start };
+            self.run = Some(Run { hole, next, is_anchored, is_step_back, patch: None, proven_end: next });
         }
-        Ok(Some(self))
+        self.next()
     }
 
-    fn finish(self, archive: &mut Archive) -> io::Result<()> {
-        let (first, next) = (self.numbers.start, self.ledger.blocks().min(self.numbers.end));
-        archive.replace(first..next, &self.draft)?;
-        let awaited = archive.reader().awaited();
-        if (first..next).contains(&awaited.start) {
-            if next < self.numbers.end {
-                archive.replace(next..next + 1, &archive.draft(next, &self.ledger.encode())?)?;
+    /// The source lacks that block. It has said that it has none before `first`, if it has said anything.
+    pub(crate) fn handle_lack(&mut self, archive: &mut Archive, first: Option<u64>) -> io::Result<()> {
+        let Some(Run { hole, next, .. }) = &self.run else { return Ok(()) };
+        let lacked =
+            first.filter(|first| first > next).map_or(hole.clone(), |first| *next..first.min(hole.end));
+        self.vain_skips += u32::from(lacked.end < hole.end);
+        self.passed.insert(lacked);
+        self.end_run(archive)
+    }
+
+    /// Takes the entry that the source has given for the block. None stands for one that made no sense.
+    pub(crate) fn handle_entry<S: Suite>(
+        &mut self,
+        tape: &mut Tape<'_>,
+        entry: Option<Entry>,
+    ) -> io::Result<()> {
+        let Some(run) = &mut self.run else { return Ok(()) };
+        let Some(entry) = entry.and_then(|it| run.admit::<S>(tape, it)) else {
+            return self.handle_lack(tape.archive, None);
+        };
+        let tip = entry.certified.tip();
+        let is_whole = tip.blocks >= run.hole.end;
+        let is_proven = is_vouched_for(&entry.certified.certificate, tape)
+            || is_whole && tape.archive.reader().parent_of(tip.blocks) == Some(tip.hash);
+        if !is_proven && (is_whole || !run.is_step_back) {
+            match is_whole || !run.is_anchored {
+                true => self.passed.insert(run.hole.clone()),
+                false => self.needs_hashes = true,
             }
-            archive.set_awaited(next..awaited.end);
-        } else if next == awaited.end {
-            archive.set_awaited(awaited.start..first);
-            archive.keep_to_its_room()?;
+            return self.end_run(tape.archive);
         }
+        let patch = run.patch.take().map_or_else(|| tape.archive.begin_patch(run.next), |it| Ok(it.0));
+        match patch.and_then(|mut patch| patch.append(&entry).map(|()| patch)) {
+            Ok(patch) => {
+                let is_filled = !run.is_step_back && patch.bytes() >= tape.archive.segment_bytes();
+                (run.patch, run.next) = (Some((patch, tip.hash)), tip.blocks);
+                run.proven_end = if is_proven { tip.blocks } else { run.proven_end };
+                if is_whole || is_filled { self.end_run(tape.archive) } else { Ok(()) }
+            }
+            Err(error) => self.handle_lack(tape.archive, None).and(Err(error)),
+        }
+    }
+
+    /// Keeps what is proven of the blocks that it has been fetching.
+    pub(crate) fn end_run(&mut self, archive: &mut Archive) -> io::Result<()> {
+        let Some(Run { patch, proven_end, .. }) = self.run.take() else { return Ok(()) };
+        let Some((patch, _)) = patch.filter(|(patch, _)| patch.numbers.start < proven_end) else {
+            archive.drop_patch();
+            return Ok(());
+        };
+        // Retention may take them at once, and they are not to be fetched twice.
+        self.passed.insert(patch.numbers.start..proven_end);
+        archive.keep_patch(&patch, proven_end).inspect_err(|_| archive.drop_patch())?;
+        let blocks = proven_end - patch.numbers.start;
+        let fitting = blocks.saturating_mul(archive.segment_bytes()) / patch.bytes();
+        self.step = fitting.clamp(1, self.step.saturating_mul(STEP_GROWTH));
+        self.newest_bytes = self.newest_bytes.saturating_sub(patch.bytes());
+        (self.gained, self.vain_skips) = (self.gained + blocks, 0);
         Ok(())
     }
+}
+
+impl Run {
+    /// The entry's part from the next block on, if it is certified and contradicts nothing that is held.
+    fn admit<S: Suite>(&self, tape: &Tape<'_>, mut entry: Entry) -> Option<Entry> {
+        (entry.numbers().contains(&self.next) && entry.certified.check::<S>(tape.roster).is_ok())
+            .then_some(())?;
+        entry.start_at(self.next);
+        let (reader, blocks) = (tape.archive.reader(), &entry.certified.blocks);
+        let before = self.patch.as_ref().map(|it| it.1).or_else(|| reader.parent_of(self.next));
+        let last = blocks.iter().find(|it| it.number + 1 == self.hole.end);
+        let fits = before.is_none_or(|hash| hash == blocks[0].parent)
+            && last.is_none_or(|last| reader.parent_of(self.hole.end).is_none_or(|hash| hash == last.hash()));
+        fits.then_some(entry)
+    }
+}
+
+/// Keeps what a stop has left of a patch, so that a node which restarts often still gets its old blocks.
+pub(crate) fn keep_unfinished(tape: &mut Tape<'_>) {
+    if let Some((patch, last)) = tape.archive.unfinished_patch()
+        && is_vouched_for(&last.certified.certificate, tape)
+    {
+        // The blocks are fetched again if this fails.
+        let _ = tape.archive.keep_patch(&patch, patch.numbers.end);
+    }
+    tape.archive.drop_patch();
+}
+
+/// Whether its signers include a third of the clerks of the tape's last block, under the keys that they have there.
+fn is_vouched_for(certificate: &Certificate, Tape { ledger, roster, .. }: &Tape<'_>) -> bool {
+    let benches =
+        Bench::of(roster, certificate.tip().committee).zip(Bench::of(roster, ledger.tip().committee));
+    benches.is_some_and(|(then, present)| {
+        let signers = certificate.signatures.iter().filter_map(|it| then.seats().get(usize::from(it.0)));
+        let staying = signers
+            .filter(|seat| present.seats().iter().any(|it| (it.id, &it.keys) == (seat.id, &seat.keys)));
+        staying.count() >= present.third() && certificate.is_conclusive(roster)
+    })
 }

@@ -32,7 +32,7 @@ pub enum Note<'a> {
     Piece { first: u64, next: u64, form: Form, total: u32, offset: u32, bytes: &'a [u8] },
     /// Ends an answer. It says where the sender's tape ends, and whether it will send new entries unasked.
     End { next: u64, will_feed: bool },
-    /// The sender no longer has that entry. It has a checkpoint just before block `first`.
+    /// The sender lacks that entry. Its tape goes on at block `first`, and it has a checkpoint there or later.
     TooOld { first: u64 },
     /// `asked` is by the sender's monotonic clock.
     AskTime { asked: u64 },

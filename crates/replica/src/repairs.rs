@@ -1,110 +1,168 @@
-//! Decides which of the blocks behind the tape's end to fetch next: damaged ones, or those that were leapt over.
-//!
-//! After a leap the newest segment comes first, since most readers want that. The rest come oldest first, for readers
-//! that resume. If peers have retired the oldest, it steps back from the newest for as far as they keep blocks.
+//! Takes the [`Mender`] round a node's peers, one at a time, for as long as the tape lacks blocks behind its end.
 
 use std::io;
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::Ledger;
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId};
 
-use crate::Outbox;
-use crate::archive::Archive;
 use crate::follower::Peer;
-use crate::mender::Mender;
-use crate::note::Form;
-use crate::step_back::{Step, StepBack};
+use crate::mender::{Mender, Tape, keep_unfinished};
+use crate::source::{Answer, Source};
 use crate::transfer::Piece;
+use crate::{Entry, Outbox};
 
-/// After a job that has led nowhere.
-const REST: Duration = Duration::from_secs(1);
+const ENTRIES_PER_TURN: usize = 32;
+/// From the start of one round to the next. It doubles while rounds bring nothing, and no reader waits.
+const LEAST_REST: Duration = Duration::from_secs(1);
+const MOST_REST: Duration = Duration::from_secs(16);
+/// How long readers wait for blocks that only a silent clerk may have. The log waits as long.
+const AWAIT_FOR: Duration = Duration::from_secs(90);
 
-enum Job {
-    Mend(Box<Mender>),
-    StepBack(StepBack),
+pub(crate) struct Repairs {
+    me: NodeId,
+    has_begun: bool,
+    round: Option<Round>,
+    begun_at: Instant,
+    rest: Duration,
+    /// When blocks last came, or none were awaited.
+    hopeful_at: Instant,
+    /// The node has leapt, and has had no block from before there yet.
+    wants_newest: bool,
+    /// What was missing when the last round began.
+    missing: Vec<std::ops::Range<u64>>,
 }
 
-#[derive(Default)]
-pub(crate) struct Repairs {
-    job: Option<Job>,
-    begun_at: Instant,
-    pub wants_newest: bool,
+struct Round {
+    /// The next is last.
+    untried: Vec<Peer>,
+    present: Option<(Source, Mender)>,
+    /// The clerks and the peers of this round that have not said all that they have to say.
+    unheard: Vec<NodeId>,
+    has_gained: bool,
 }
 
 impl Repairs {
+    pub fn new(now: Instant, me: NodeId) -> Self {
+        let (round, begun_at, wants_newest, missing) = Default::default();
+        Self {
+            me,
+            has_begun: false,
+            round,
+            begun_at,
+            rest: LEAST_REST,
+            hopeful_at: now,
+            wants_newest,
+            missing,
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
-        self.job.is_some()
+        self.round.is_some()
+    }
+
+    pub fn handle_leap(&mut self, now: Instant) {
+        (self.wants_newest, self.begun_at, self.hopeful_at) = (true, Instant::ZERO, now);
+        // Those who have been asked already may have these blocks.
+        self.round.iter_mut().for_each(|it| it.has_gained = true);
     }
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
-        match (&mut self.job, piece.form) {
-            (Some(Job::Mend(it)), Form::Whole) => it.handle_piece(from, piece),
-            (Some(Job::StepBack(it)), Form::Start) => it.sources.handle_piece(from, 0, piece),
-            _ => {}
-        }
+        self.asked(from).into_iter().for_each(|(source, wanted)| source.handle_piece(wanted, piece.clone()));
     }
 
     pub fn handle_end(&mut self, from: NodeId) {
-        match &mut self.job {
-            Some(Job::Mend(it)) => it.sources.handle_end(from),
-            Some(Job::StepBack(it)) => it.sources.handle_end(from),
-            None => {}
-        }
+        self.asked(from).into_iter().for_each(|(source, _)| source.handle_end());
     }
 
-    pub fn handle_too_old(&mut self, from: NodeId) {
-        match &mut self.job {
-            Some(Job::Mend(it)) => {
-                let was_asked = it.sources.give_up(from);
-                if was_asked && !std::mem::replace(&mut self.wants_newest, true) {
-                    self.begun_at = Instant::ZERO;
-                }
-            }
-            Some(Job::StepBack(it)) => it.handle_too_old(from),
-            None => {}
-        }
+    pub fn handle_too_old(&mut self, from: NodeId, first: u64) {
+        self.asked(from).into_iter().for_each(|(source, wanted)| source.handle_too_old(wanted, first));
+    }
+
+    /// With the block that is wanted of it.
+    fn asked(&mut self, peer: NodeId) -> Option<(&mut Source, u64)> {
+        let (source, mender) = self.round.as_mut()?.present.as_mut().filter(|it| it.0.peer() == peer)?;
+        Some((source, mender.next()?))
     }
 
     pub fn advance<S: Suite>(
         &mut self,
         now: Instant,
-        (archive, ledger, roster): (&mut Archive, &Ledger, &Roster),
+        mut tape: Tape<'_>,
         peers: impl FnOnce() -> Vec<Peer>,
         out: &mut Outbox,
-    ) -> io::Result<()> {
-        let awaited = archive.reader().awaited();
-        let mend = |mender: Option<Mender>| mender.map(|it| Job::Mend(Box::new(it)));
-        self.job = match self.job.take() {
-            Some(Job::Mend(mender)) => mend(mender.advance::<S>(now, archive, roster, out)?),
-            Some(Job::StepBack(it)) if it.end != awaited.end || awaited.is_empty() => None,
-            Some(Job::StepBack(mut it)) => match it.advance::<S>(now, roster, out) {
-                Some(Step::From(ledger)) => mend(Mender::begin_at((archive, roster), *ledger, peers())?),
-                Some(Step::TooOld) => archive.retire_before(awaited.end).map(|()| None)?,
-                Some(Step::Unanswered) => {
-                    self.wants_newest = false;
-                    None
-                }
-                None => Some(Job::StepBack(it)),
-            },
-            None if now < self.begun_at + REST => None,
-            None => {
-                let damaged = archive.take_damaged();
-                let Some(first) = damaged.or(awaited.clone().next()) else { return Ok(()) };
-                self.begun_at = now;
-                if archive.firsts().last() <= Some(&first) {
-                    archive.begin_segment(ledger.blocks(), &ledger.encode())?;
-                }
-                match damaged {
-                    None if self.wants_newest => Some(Job::StepBack(StepBack::new(awaited.end, peers()))),
-                    _ => mend(Mender::begin((archive, roster), first, peers())?),
-                }
-            }
-        };
-        if awaited != archive.reader().awaited() {
-            (self.wants_newest, self.begun_at) = (false, Instant::ZERO);
+    ) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            keep_unfinished(&mut tape);
         }
-        Ok(())
+        tape.archive.note_lacking();
+        let (is_awaited, missing) =
+            (!tape.archive.reader().awaited().is_empty(), tape.archive.reader().missing());
+        if !is_awaited {
+            self.hopeful_at = now;
+        }
+        if is_awaited || missing != self.missing {
+            self.rest = LEAST_REST;
+        }
+        if self.round.is_none() && now >= self.begun_at + self.rest {
+            (self.begun_at, self.missing) = (now, missing);
+            self.round = (!tape.archive.wanted().is_empty()).then(|| {
+                let mut untried = peers();
+                untried.sort_unstable_by_key(|it| std::cmp::Reverse(it.round_trip));
+                let ids = untried.iter().map(|it| it.id).chain(tape.roster.clerks().iter().copied());
+                Round {
+                    unheard: ids.filter(|&id| id != self.me).collect(),
+                    untried,
+                    present: None,
+                    has_gained: false,
+                }
+            });
+        }
+        let Some(mut round) = self.round.take() else { return };
+        match self.fetch::<S>(now, &mut round, &mut tape, out) {
+            Ok(true) => return self.round = Some(round),
+            Ok(false) => {}
+            Err(error) => tracing::warn!("the disk does not take the tape's old blocks: {error}"),
+        }
+        self.rest = if round.has_gained { LEAST_REST } else { MOST_REST.min(2 * self.rest) };
+        // One peer's blocks may prove those of another, so only a round that has brought nothing is the last.
+        if !round.has_gained && (round.unheard.is_empty() || now >= self.hopeful_at + AWAIT_FOR) {
+            tape.archive.stop_awaiting();
+        }
+    }
+
+    /// False once the round is over.
+    fn fetch<S: Suite>(
+        &mut self,
+        now: Instant,
+        round: &mut Round,
+        tape: &mut Tape<'_>,
+        out: &mut Outbox,
+    ) -> io::Result<bool> {
+        for _ in 0..ENTRIES_PER_TURN {
+            if round.present.is_none() {
+                let newest_bytes = if self.wants_newest { tape.archive.segment_bytes() / 2 } else { 0 };
+                round.present =
+                    round.untried.pop().map(|it| (Source::new(now, it), Mender::newest_first(newest_bytes)));
+            }
+            let Some((source, mender)) = &mut round.present else { return Ok(false) };
+            let Some(wanted) = mender.plan(tape.archive) else {
+                round.unheard.retain(|&id| id != source.peer());
+                round.present = None;
+                continue;
+            };
+            let (gained, answer) = (mender.gained(), source.poll(now, wanted, out));
+            match answer.clone() {
+                Answer::Awaited => break,
+                Answer::Entry(bytes) => mender.handle_entry::<S>(tape, Entry::decode(bytes))?,
+                Answer::Lack(first) => mender.handle_lack(tape.archive, first)?,
+                Answer::Silence => mender.end_run(tape.archive)?,
+            }
+            if mender.gained() > gained {
+                (round.has_gained, self.hopeful_at, self.wants_newest) = (true, now, false);
+            }
+            round.present.take_if(|_| answer == Answer::Silence);
+        }
+        Ok(true)
     }
 }

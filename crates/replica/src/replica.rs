@@ -1,5 +1,6 @@
 //! One member's copy of the tape: it takes entries from its clerk and its peers, checks them, and keeps them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +11,11 @@ use evencast_proto::batch::Batch;
 use evencast_tape::{Certified, Evidence, Ledger, Rejection};
 use evencast_types::{Instant, NodeId, Roster, Sequence};
 
-use crate::archive::{Archive, Reader, Resumed};
+use crate::archive::{Archive, FULL_PATIENCE, Reader, Resumed};
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
+use crate::mender::Tape;
 use crate::note::{Form, Note, PRESENT};
 use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
@@ -28,8 +30,6 @@ const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const DISK_REST: Duration = Duration::from_secs(1);
-/// Retired blocks never come back, so none is given up for a disk that is full only for a moment.
-const FULL_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
 const OTHERS_CALLED: usize = 8;
 const ENTRIES_PER_TURN: usize = 64;
@@ -76,8 +76,6 @@ impl Trouble {
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
 struct Jump {
     number: u64,
-    /// The earliest that was on offer.
-    earliest: u64,
     transfer: Transfer,
     give_up_at: Instant,
     offers: Vec<(u64, Peer)>,
@@ -114,6 +112,8 @@ pub struct Replica<S> {
     full_since: Option<Instant>,
     hold_us: Option<u32>,
     trouble: Option<Trouble>,
+    /// What its clerk has given, and the disk has yet to take. No peer may have it.
+    unwritten: VecDeque<Entry>,
     appended: Vec<Arc<Certified>>,
     out: Outbox,
     suite: std::marker::PhantomData<S>,
@@ -129,9 +129,9 @@ impl<S: Suite> Replica<S> {
         seed: [u8; 32],
     ) -> io::Result<Self> {
         reader.withhold(0);
-        let mut archive = Archive::open(reader, retention_bytes)?;
+        let mut archive = Archive::open(reader, retention_bytes, Arc::clone(&roster))?;
         let Resumed { ledger, base_committee, hold_us } = archive.resume(&roster)?;
-        archive.keep_spare(&ledger.encode());
+        archive.keep_spare(&ledger);
         let mut replica = Self {
             follower: Follower::new(now, ledger.blocks(), seed),
             second_copy: SecondCopy::new(me, ledger.blocks()),
@@ -145,7 +145,7 @@ impl<S: Suite> Replica<S> {
             foreseen: None,
             roll_call: None,
             jump: None,
-            repairs: Repairs::default(),
+            repairs: Repairs::new(now, me),
             is_caught_up: false,
             has_tried_offers: false,
             grown_at: now,
@@ -158,6 +158,7 @@ impl<S: Suite> Replica<S> {
             full_since: None,
             hold_us,
             trouble: None,
+            unwritten: VecDeque::new(),
             appended: Vec::new(),
             out: Vec::new(),
             suite: std::marker::PhantomData,
@@ -201,6 +202,7 @@ impl<S: Suite> Replica<S> {
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.archive.set_roster(Arc::clone(&roster));
         self.roster = roster;
     }
 
@@ -233,6 +235,11 @@ impl<S: Suite> Replica<S> {
         self.second_copy.awaits_sync
     }
 
+    /// For a node that is stopping.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.archive.sync()
+    }
+
     /// Give it the result of each [`Reader::sync`].
     pub fn handle_synced(&mut self, next: u64) {
         self.second_copy.synced = self.second_copy.synced.max(next);
@@ -250,12 +257,13 @@ impl<S: Suite> Replica<S> {
                 let piece = Piece { numbers: first..next, form, total, offset, bytes };
                 match jump {
                     Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
-                    _ if form == Form::Whole && next <= wanted => self.repairs.handle_piece(from, piece),
-                    _ if form != Form::Start => self.follower.handle_piece(from, piece),
-                    _ => {
-                        self.repairs.handle_piece(from, piece.clone());
-                        self.foresight.handle_piece(from, piece)
+                    _ if form != Form::Start => {
+                        if form == Form::Whole && first < wanted {
+                            self.repairs.handle_piece(from, piece.clone());
+                        }
+                        self.follower.handle_piece(from, piece)
                     }
+                    _ => self.foresight.handle_piece(from, piece),
                 }
             }
             Note::End { next, will_feed } => {
@@ -274,8 +282,9 @@ impl<S: Suite> Replica<S> {
                     self.follower.try_peer(now, peer, out);
                 }
             }
-            Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from),
+            Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from, first),
             Note::TooOld { first } => {
+                self.repairs.handle_too_old(from, first);
                 if let Some(jump) = jump.filter(|it| it.number < first && it.number != PRESENT) {
                     jump.number = PRESENT;
                     jump.transfer.ask(now, PRESENT, Form::Start, false, out);
@@ -300,26 +309,51 @@ impl<S: Suite> Replica<S> {
         }
     }
 
-    /// What this node's own clerk has seen become final. If it cannot be appended, peers bring it later.
+    /// What this node's own clerk has seen become final. If blocks before it are lacking, peers bring them all.
     pub fn handle_final(&mut self, now: Instant, certified: Certified, batches: Vec<Batch>) {
         if let Some(entry) = Entry::new(certified, batches) {
-            self.append(now, entry, None);
+            let is_news = self.unwritten.back().is_none_or(|last| last.numbers().end < entry.numbers().end);
+            self.unwritten.extend(is_news.then_some(entry));
+            if self.unwritten.len() == 1 {
+                self.take_unwritten(now);
+            }
         }
+    }
+
+    /// True if the tape has grown.
+    fn take_unwritten(&mut self, now: Instant) -> bool {
+        while let Some(entry) = self.unwritten.front() {
+            let is_next = entry.numbers().contains(&self.ledger.blocks());
+            let has_grown = is_next && self.append(now, entry.clone(), None);
+            if is_next && now < self.rest_until && matches!(self.trouble, Some(Trouble::Disk(_))) {
+                break;
+            }
+            self.unwritten.pop_front();
+            if has_grown {
+                return true;
+            }
+        }
+        false
     }
 
     /// Call it after each group of notes, and at least twenty times a second. True if it has more to do at once.
     pub fn advance(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        self.archive.watch_disk(now);
+        if now >= self.rest_until
+            && let Err(error) = self.tend_segment()
+        {
+            self.fail(now, &error);
+        }
         let has_more = now >= self.rest_until && (0..ENTRIES_PER_TURN).all(|_| self.take_next(now, stream));
         self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
         self.call_the_roll(now, stream);
         self.fetch_checkpoint(now);
-        // The next reader to meet the damage has it tried again.
-        let tape = (&mut self.archive, &self.ledger, &*self.roster);
-        let _ = self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
+        let tape = Tape { archive: &mut self.archive, ledger: &self.ledger, roster: &self.roster };
+        self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
         self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
         match self.foresight.take::<S>(&self.ledger, &self.roster) {
             Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
-                self.leap(now, end)
+                self.skip_to(now, end)
             }
             end => self.foreseen = end.or(self.foreseen.take()),
         }
@@ -337,21 +371,11 @@ impl<S: Suite> Replica<S> {
         ));
     }
 
-    fn leap(&mut self, now: Instant, end: Ledger) {
-        let (awaited, next) = (self.archive.reader().awaited(), end.blocks());
-        let first = if awaited.is_empty() { self.ledger.blocks() } else { awaited.start };
-        self.archive.set_awaited(first..next);
-        self.repairs.wants_newest = true;
-        self.skip_to(now, end);
-        if self.ledger.blocks() < next {
-            self.archive.set_awaited(awaited);
-        }
-    }
-
-    /// Goes on from where this node's own clerk remembers that the tape ended. Nobody has the blocks in between.
+    /// Goes on from a ledger that is admitted, or where this node's own clerk remembers that the tape ended.
     pub fn skip_to(&mut self, now: Instant, ledger: Ledger) {
         if ledger.blocks() > self.ledger.blocks() {
-            let begun = self.archive.begin_segment(ledger.blocks(), &ledger.encode());
+            let begun = self.archive.leap(&ledger);
+            self.repairs.handle_leap(now);
             self.land(now, ledger, begun);
         }
     }
@@ -370,6 +394,15 @@ impl<S: Suite> Replica<S> {
 
     /// True if the tape has grown.
     fn take_next(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        if self.take_unwritten(now) {
+            return true;
+        }
+        // It lay behind a damaged block.
+        if let Ok((entry, _)) = self.archive.reader().held_entry(self.ledger.blocks())
+            && self.append(now, entry, None)
+        {
+            return true;
+        }
         if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
             if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
                 self.follower.want_briefs();
@@ -453,14 +486,23 @@ impl<S: Suite> Replica<S> {
     fn keep(&mut self, now: Instant, entry: &Entry) -> io::Result<()> {
         // A joiner believes only a checkpoint of recent clerks, so the last segment always begins with one.
         if self.archive.wants_segment() || self.base_committee != self.ledger.tip().committee {
-            self.archive.begin_segment(self.ledger.blocks(), &self.ledger.encode())?;
-            self.base_committee = self.ledger.tip().committee;
+            self.begin_segment()?;
         }
         let (numbers, (bytes, bare_bytes)) =
             (self.ledger.blocks()..entry.certified.tip().blocks, entry.encode_after(&self.ledger));
         self.archive.append(numbers.clone(), bare_bytes, &bytes)?;
         self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);
         Ok(())
+    }
+
+    /// The last segment must not wait for the next block, since the clerks may be waiting for this node.
+    fn tend_segment(&mut self) -> io::Result<()> {
+        self.archive.recover()?;
+        if self.archive.is_last_damaged() { self.begin_segment() } else { Ok(()) }
+    }
+
+    fn begin_segment(&mut self) -> io::Result<()> {
+        self.archive.begin_segment(&self.ledger).map(|()| self.base_committee = self.ledger.tip().committee)
     }
 
     fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
@@ -473,7 +515,7 @@ impl<S: Suite> Replica<S> {
         if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
             && now >= *self.full_since.get_or_insert(now) + FULL_PATIENCE
         {
-            let _ = self.archive.make_room();
+            let _ = self.archive.make_room(error);
         }
         (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
     }
@@ -514,19 +556,19 @@ impl<S: Suite> Replica<S> {
                 false => std::mem::replace(&mut self.has_tried_offers, true) && is_level,
             };
             self.roll_call = None;
-            self.try_offer(now, offers.last().map_or(0, |it| it.0), offers);
+            self.try_offer(now, offers);
         } else if is_refused && roll_call.is_overdue(now, self.grown_at) {
             self.roll_call = None;
         }
     }
 
-    /// The earliest checkpoint comes first, since it gives up least.
-    fn try_offer(&mut self, now: Instant, earliest: u64, mut offers: Vec<(u64, Peer)>) {
+    /// The earliest checkpoint comes first, since it leaves least to fetch afterwards.
+    fn try_offer(&mut self, now: Instant, mut offers: Vec<(u64, Peer)>) {
         self.jump = offers.pop().map(|(number, peer)| {
             let mut transfer = Transfer::new(peer.id, peer.round_trip);
             transfer.ask(now, number, Form::Start, false, &mut self.out);
             let give_up_at = now + CHECKPOINT_PATIENCE + 8 * peer.round_trip;
-            Jump { number, earliest, transfer, give_up_at, offers }
+            Jump { number, transfer, give_up_at, offers }
         });
     }
 
@@ -534,7 +576,7 @@ impl<S: Suite> Replica<S> {
         let Some(mut jump) = self.jump.take() else { return };
         let Some(bytes) = jump.transfer.checkpoint() else {
             if now >= jump.give_up_at {
-                return self.try_offer(now, jump.earliest, jump.offers);
+                return self.try_offer(now, jump.offers);
             }
             if now >= jump.transfer.asked_at + jump.transfer.round_trip + BUSY_PATIENCE {
                 jump.transfer.ask(now, jump.number, Form::Start, false, &mut self.out);
@@ -545,14 +587,7 @@ impl<S: Suite> Replica<S> {
             .ok_or(Rejection::Uncertified)
             .and_then(|it| self.ledger.admit::<S>(Evidence::Checkpoint(&it), &self.roster).map(|()| it));
         match admitted {
-            // Peers keep blocks from before it.
-            Ok(ledger) if ledger.blocks() > jump.earliest && self.trouble().is_none() => {
-                self.leap(now, ledger)
-            }
-            Ok(ledger) => {
-                let begun = self.archive.begin_again(ledger.blocks(), &bytes);
-                self.land(now, ledger, begun);
-            }
+            Ok(ledger) => self.skip_to(now, ledger),
             Err(why) => {
                 self.trouble = Trouble::of(why, self.ledger.blocks())
                     .filter(|it| *it != Trouble::RosterBehind)
@@ -561,7 +596,7 @@ impl<S: Suite> Replica<S> {
                 let peer =
                     Peer { id: jump.transfer.peer, round_trip: jump.transfer.round_trip, is_clerk: false };
                 jump.offers.splice(..0, (jump.number != PRESENT).then_some((PRESENT, peer)));
-                self.try_offer(now, jump.earliest, jump.offers);
+                self.try_offer(now, jump.offers);
             }
         }
     }

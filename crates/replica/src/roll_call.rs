@@ -1,7 +1,7 @@
 //! Asks the clerks and a few other members how far their tapes reach, both ways.
 //!
 //! A node that starts has caught up once nobody has more. A node whose next block is past a peer's retention takes a
-//! checkpoint only if nobody who answers still has that block, so no peer can make it give up its tape.
+//! checkpoint only if nobody who answers still has that block. It keeps its tape, and seeks the blocks in between.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -98,8 +98,8 @@ impl Log {
         let ahead = Ahead::start(shared.clone()).map_err(&io)?;
         let retention =
             Retention::new(shared.clone(), directory.clone(), options.retention_bytes, ages, patience);
-        let writer =
-            Writer::open(shared.clone(), directory, retention, Arc::new(disk), ending, patience).map_err(&io)?;
+        let writer = Writer::open(shared.clone(), directory, retention, Arc::new(disk), ending, patience)
+            .map_err(&io)?;
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_change)).map_err(&io)?;
         Ok(Self {

@@ -159,7 +159,8 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         damaged.push(start..to);
         state.position = to;
     }
-    let may_be_torn = |it: &mut Range<u64>| it.end == file_end && it.start >= torn_from.max(ages.end()).max(unreadable_to);
+    let may_be_torn =
+        |it: &mut Range<u64>| it.end == file_end && it.start >= torn_from.max(ages.end()).max(unreadable_to);
     state.position = damaged.pop_if(may_be_torn).map_or(state.position, |torn| torn.start);
     let damaged_to = damaged.last().map(|last| last.end);
     skipped.extend(damaged);

@@ -147,6 +147,9 @@ fn tape(tape: &TapeStatus) -> String {
     if tape.awaited > 0 {
         text += &format!("; it is still fetching {} of the earlier ones", tape.awaited);
     }
+    for lacked in &tape.missing {
+        text += &format!("; it lacks blocks {} to {}, until a peer has them", lacked.start, lacked.end - 1);
+    }
     if !tape.clerks_down.is_empty() {
         let up = tape.clerks - tape.clerks_down.len();
         text += &format!("; {up} of its {} clerks answer, and it needs {}", tape.clerks, tape.quorum);

@@ -30,7 +30,9 @@ struct Cached {
 impl Cached {
     fn put_back(&self, offset: u64, bytes: &[u8]) {
         let within = self.file.metadata().expect("it is open").len().saturating_sub(offset);
-        self.file.write_all_at(&bytes[..bytes.len().min(within as usize)], offset).expect("it has been written");
+        self.file
+            .write_all_at(&bytes[..bytes.len().min(within as usize)], offset)
+            .expect("it has been written");
     }
 }
 
@@ -81,7 +83,12 @@ impl Disk for FaultyDisk {
     fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (inode, files) = (file.metadata()?.ino(), &mut self.state().files);
         if files.iter().all(|it| it.inode != inode) {
-            files.push(Cached { inode, file: file.try_clone()?, dirty: Sectors::new(), dropped: Sectors::new() });
+            files.push(Cached {
+                inode,
+                file: file.try_clone()?,
+                dirty: Sectors::new(),
+                dropped: Sectors::new(),
+            });
         }
         let cached = files.iter_mut().find(|it| it.inode == inode).expect("it has been listed");
         for start in (offset / SECTOR * SECTOR..offset + bytes.len() as u64).step_by(SECTOR_BYTES) {
@@ -110,5 +117,8 @@ impl Disk for FaultyDisk {
 pub fn flip_bit(path: &Path, rng: &mut impl Rng) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let at = rng.random_range(0..bytes.len());
-    File::options().write(true).open(path)?.write_all_at(&[bytes[at] ^ 1 << rng.random_range(0..8)], at as u64)
+    File::options()
+        .write(true)
+        .open(path)?
+        .write_all_at(&[bytes[at] ^ 1 << rng.random_range(0..8)], at as u64)
 }

@@ -31,7 +31,8 @@ fn what_a_sync_has_counted_survives_failed_syncs_kills_and_a_power_cut() {
         let (rng, (faulty, disk)) = (&mut ChaCha8Rng::seed_from_u64(seed), disks());
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("file");
-        let (mut file, mut written, mut counted) = (DurableFile::create(&disk, &path).unwrap(), Vec::new(), 0);
+        let (mut file, mut written, mut counted) =
+            (DurableFile::create(&disk, &path).unwrap(), Vec::new(), 0);
         for _ in 0..40 {
             match rng.random_range(0..10) {
                 0 => faulty.fail_syncs(1),

@@ -93,14 +93,14 @@ impl<D: Disk> Log<D> {
                     (rest, checksum) = (after, next);
                 }
                 let sound = (bytes.len() - rest.len()) as u64;
-                if synced.is_some_and(|it| it <= sound) {
-                    Found::Whole
-                } else {
-                    Found::Damaged
-                }
+                if synced.is_some_and(|it| it <= sound) { Found::Whole } else { Found::Damaged }
             }
         };
-        (Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default(), turn: 0 }, store, found)
+        (
+            Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default(), turn: 0 },
+            store,
+            found,
+        )
     }
 
     /// When it succeeds, the store as it is now will survive a power cut.
@@ -114,7 +114,9 @@ impl<D: Disk> Log<D> {
             self.checksum = Checksum::default();
             self.add_record(&store.take_snapshot(), &mut bytes);
             self.length = bytes.len() as u64;
-            HEADS.into_iter().for_each(|at| bytes[at..][..HEAD_BYTES].copy_from_slice(&head(MAGIC, self.length)));
+            HEADS
+                .into_iter()
+                .for_each(|at| bytes[at..][..HEAD_BYTES].copy_from_slice(&head(MAGIC, self.length)));
             self.disk.replace(&bytes)?;
             self.is_sound = true;
             return Ok(());

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +9,13 @@ use anyhow::Context;
 use arc_swap::ArcSwap;
 use evencast_client::{Endpoint, Wanted};
 use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
-use evencast_replica::{Redraft, Vault};
+use evencast_replica::{Mender, Vault};
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::sleep;
 
-use super::source::{Download, is_lack};
+use super::source::{Download, goes_on_at, is_lack};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
@@ -32,7 +31,6 @@ pub struct Progress {
     /// Why no source has given the next block.
     pub trouble: Option<String>,
     pub roster_number: u32,
-    pub missing: Vec<Range<u64>>,
 }
 
 /// Its tasks share one thread, and none holds a cell while it waits.
@@ -162,47 +160,41 @@ impl Follower {
     async fn keep_whole(&self) {
         loop {
             sleep(MEND_EVERY).await;
-            if let Err(error) = self.vault.borrow_mut().note_damage() {
-                tracing::error!("cannot note a damaged block: {error}");
-            }
-            self.report(|_| ());
             for source in &self.config.sources {
-                let mut tried = 0;
-                while let Some(number) = self.missing(tried) {
-                    let outcome = self.mend(source, number).await;
-                    tried += usize::from(
-                        outcome.inspect_err(|why| tracing::debug!("block {number}: {why:#}")).is_err(),
-                    );
-                    self.report(|_| ());
+                let mut mender = Mender::default();
+                if let Err(why) = self.mend(source, &mut mender).await {
+                    tracing::debug!("old blocks from {}: {why:#}", source.api);
+                }
+                if mender.gained() > 0 {
+                    tracing::info!("fetched {} missing blocks from {}", mender.gained(), source.api);
                 }
             }
         }
     }
 
-    /// Writes one segment afresh, as far as the source can help.
-    async fn mend(&self, source: &SourceConfig, number: u64) -> anyhow::Result<()> {
-        // Usually no source has the block, and asking costs less than copying a segment.
-        self.download(source, Wanted::Entries { from: number }).await?.whole().await?;
-        let mut redraft = self.vault.borrow_mut().redraft(number, &self.venue.borrow().roster)?;
-        let filled = self.fill(source, &mut redraft).await;
-        if self.vault.borrow_mut().finish(redraft)? {
-            tracing::info!("fetched missing blocks from {number} on, from {}", source.api);
-        }
-        filled
-    }
-
-    async fn fill(&self, source: &SourceConfig, redraft: &mut Redraft) -> anyhow::Result<()> {
+    /// Fetches every old block that the source has and the vault lacks.
+    async fn mend(&self, source: &SourceConfig, mender: &mut Mender) -> anyhow::Result<()> {
         let mut open = None;
         loop {
-            let lacking = self.vault.borrow().lacks(redraft, &self.venue.borrow().roster)?;
-            let Some(from) = lacking else { return Ok(()) };
-            let mut download = match open.take() {
-                Some((next, download)) if next == from => download,
-                _ => self.download(source, Wanted::Entries { from }).await?,
+            let Some(from) = self.vault.borrow().wanted(mender) else { return Ok(()) };
+            let fetch = async {
+                let mut download = match open.take() {
+                    Some((next, download)) if next == from => download,
+                    _ => self.download(source, Wanted::Entries { from }).await?,
+                };
+                let entry = download.entry().await?;
+                open = Some((entry.numbers().end, download));
+                anyhow::Ok(entry)
             };
-            let entry = download.entry().await?;
-            open = Some((entry.certified.tip().blocks, download));
-            redraft.append(entry, &self.venue.borrow().roster)?;
+            match fetch.await {
+                Ok(entry) => {
+                    self.vault.borrow_mut().handle_old_entry(mender, entry, &self.venue.borrow().roster)?
+                }
+                Err(error) => {
+                    self.vault.borrow_mut().handle_lack(mender, goes_on_at(&error))?;
+                    anyhow::ensure!(is_lack(&error), error);
+                }
+            }
             yield_now().await;
         }
     }
@@ -214,6 +206,9 @@ impl Follower {
             if let Ok(Err(error)) = spawn_blocking(move || reader.sync()).await {
                 tracing::error!("the disk does not sync its blocks: {error}");
             }
+            if let Err(why) = self.vault.borrow_mut().tend(&self.venue.borrow().roster) {
+                tracing::error!("{why}");
+            }
         }
     }
 
@@ -224,10 +219,6 @@ impl Follower {
 
     fn next(&self) -> u64 {
         self.vault.borrow().ledger().blocks()
-    }
-
-    fn missing(&self, index: usize) -> Option<u64> {
-        self.vault.borrow().missing().get(index).map(|blocks| blocks.start)
     }
 
     fn announce_growth(&self, source: Option<&SourceConfig>) {
@@ -242,7 +233,6 @@ impl Follower {
     fn report(&self, change: impl FnOnce(&mut Progress)) {
         let mut progress = Progress {
             roster_number: self.venue.borrow().roster.number(),
-            missing: self.vault.borrow().missing().into(),
             ..Progress::clone(&self.progress.load())
         };
         change(&mut progress);

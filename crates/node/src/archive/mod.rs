@@ -21,7 +21,7 @@ use arc_swap::ArcSwap;
 use evencast_api::{Link, Query, Settings, TapeView};
 use evencast_client::Health;
 use evencast_config::{ArchiveConfig, Venue, keep_chain, keep_founding, kept_venue_file};
-use evencast_replica::{Reader, STOPPED_AFTER, Vault};
+use evencast_replica::{Reader, STOPPED_AFTER, Scrubber, Vault};
 use evencast_sys::host::{Request, Signals, WakeFd, clock, wait_readable};
 use evencast_types::{Instant, NodeId, Refusal};
 
@@ -43,6 +43,7 @@ pub fn run(config_file: &Path) -> anyhow::Result<()> {
     let venue = config.check_files()?;
     let _lock = claim(&config.data_dir, &venue).with_context(|| config.data_dir.display().to_string())?;
     let mut archive = Archive::start(config, ConfigWatch::open(config_file, Reading::of_archive)?, venue)?;
+    let _scrubber = Scrubber::new(archive.tape.clone()).spawn()?;
     crate::notify_systemd("READY=1");
     loop {
         archive.serve(clock::mono());
@@ -131,7 +132,7 @@ impl Archive {
     }
 
     fn status(&mut self, now: Instant) -> ArchiveStatus {
-        let Progress { source, trouble, roster_number, missing } = Progress::clone(&self.progress.load());
+        let Progress { source, trouble, roster_number } = Progress::clone(&self.progress.load());
         let (blocks, lag) = (self.tape.numbers(), self.tape.lag(now));
         let is_behind = blocks.is_empty() || lag > STOPPED_AFTER;
         ArchiveStatus {
@@ -141,7 +142,7 @@ impl Archive {
             roster_number,
             first: blocks.start,
             next: blocks.end,
-            missing,
+            missing: self.tape.missing(),
             oldest_ns: self.horizon.oldest(now).tape_ns,
             lag_ms: lag.as_millis() as u64,
             source,

@@ -61,3 +61,11 @@ impl Download {
 pub fn is_lack(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::TooOld { .. } | Error::UnreadableBlock { .. }))
 }
+
+/// The next block that the source has after one that it lacks, if it has named that.
+pub fn goes_on_at(error: &anyhow::Error) -> Option<u64> {
+    match error.downcast_ref() {
+        Some(&Error::TooOld { first }) => Some(first),
+        _ => None,
+    }
+}

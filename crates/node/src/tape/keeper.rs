@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::{Final, Production, SecretKey, TapePace};
-use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
+use evencast_replica::{Claims, Note, Peer, Reader, Replica, Scrubber, Stream, VenueTime};
 use evencast_sys::host::clock;
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
@@ -86,9 +86,10 @@ pub(super) fn run(
         let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
         let replica =
             Replica::open(clock::mono(), setup.me, reader, setup.retention_bytes, roster, rand::random())?;
-        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?))
+        let scrubber = Scrubber::new(setup.reader.clone()).spawn()?;
+        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?, scrubber))
     };
-    let (replica, sync) = loop {
+    let (replica, sync, _scrubber) = loop {
         let why = match open() {
             Ok(opened) => break opened,
             Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
@@ -138,7 +139,9 @@ pub(super) fn run(
     keeper.announce_growth();
     keeper.run(inbox);
     keeper.clerking.stop(&keeper.desk);
-    let _ = keeper.setup.reader.sync();
+    if let Err(error) = keeper.replica.sync() {
+        tracing::error!("the disk does not sync the tape's last blocks: {error}");
+    }
 }
 
 /// A sync can take long, and the clerk must have its batches meanwhile.

@@ -14,6 +14,9 @@ pub struct TapeStatus {
     pub next: u64,
     /// How many of those it is still fetching.
     pub awaited: u64,
+    /// Those that are damaged, or that no peer had. It goes on asking for them.
+    #[serde(default)]
+    pub missing: Vec<std::ops::Range<u64>>,
     /// What block `next` will name as its parent.
     pub hash: String,
     /// Too few of the clerks in office are left to go on from there.
@@ -93,6 +96,7 @@ impl TapeStatus {
         Self {
             first: numbers.start,
             awaited: tape.awaited().count() as u64,
+            missing: tape.missing(),
             needs_restart: self.needs_restart && is_stopped,
             lag_ms: lag.as_millis() as u64,
             stopped_because: is_stopped.then(|| self.stopped_because.clone().unwrap_or_else(no_quorum)),

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_disk::FaultyDisk;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::{Production, SecretKey, Suite};
-use evencast_replica::{Note, Peer, Reader, Replica, Stream};
+use evencast_replica::{Note, Peer, ReadError, Reader, Replica, Scrubber, Stream};
 use evencast_tape::{Ballot, Block, Certificate, Certified, Entry, Ledger, Tip, Vote};
 use evencast_types::{Instant, Member, NodeId, OrderId, Roster, Rules, Sequence, WallTime};
 use rand::{Rng, SeedableRng};
@@ -50,6 +51,9 @@ pub struct Node {
     pub stretch: usize,
     pub received_bytes: usize,
     pub syncs: bool,
+    pub disk: FaultyDisk,
+    /// With when its next step is due.
+    scrubber: Option<(Scrubber, Instant)>,
 }
 
 /// May change, drop or keep a note from the first node to the second.
@@ -101,6 +105,8 @@ impl Venue {
             stretch: 1,
             received_bytes: 0,
             syncs: true,
+            disk: FaultyDisk::default(),
+            scrubber: None,
         };
         let mut venue = Self {
             nodes: (0..members).map(node).collect(),
@@ -134,7 +140,7 @@ impl Venue {
     }
 
     pub fn start(&mut self, index: usize) {
-        let reader = Reader::new(&self.path(index), self.now);
+        let reader = Reader::on(Arc::new(self.nodes[index].disk.clone()), &self.path(index), self.now);
         let (node, roster) = (&mut self.nodes[index], Arc::clone(&self.roster));
         let mut replica = Replica::open(
             self.now,
@@ -152,6 +158,7 @@ impl Venue {
             is_clerk: self.roster.clerks().contains(&id),
         };
         replica.set_peers(others.map(peer).collect());
+        node.scrubber = Some((Scrubber::new(reader.clone()), self.now));
         (node.replica, node.reader) = (Some(replica), reader);
     }
 
@@ -170,8 +177,11 @@ impl Venue {
             }
             for (from, node) in self.nodes.iter_mut().enumerate() {
                 let Some(replica) = &mut node.replica else { continue };
-                if node.syncs {
-                    replica.handle_synced(node.reader.numbers().end);
+                if let Some(Ok(next)) = node.syncs.then(|| node.reader.sync()) {
+                    replica.handle_synced(next);
+                }
+                if let Some((scrubber, due)) = node.scrubber.as_mut().filter(|it| it.1 <= self.now) {
+                    *due = self.now + scrubber.step();
                 }
                 while replica.advance(self.now, &View(node.has_stream.then_some(&self.log))) {}
                 replica.take_appended();
@@ -263,21 +273,38 @@ impl Venue {
         self.blocks.len() as u64 - self.nodes[node].reader.numbers().end
     }
 
+    pub fn assert_all_whole(&mut self) {
+        self.assert_all_agree();
+        assert!(self.nodes.iter().all(|it| it.reader.numbers().start == 0 && it.reader.missing().is_empty()));
+    }
+
     /// Stops the clerks, lets the rest settle, and reads every running node's tape back.
     pub fn assert_all_agree(&mut self) {
         self.is_ticking = false;
         self.run(Duration::from_secs(4));
-        for (index, node) in self.nodes.iter().enumerate().filter(|(_, it)| it.replica.is_some()) {
-            let mut read: Vec<Block> = Vec::new();
-            let (first, next) = (node.reader.numbers().start, self.blocks.len() as u64);
-            while first + (read.len() as u64) < next {
-                let entry = node
-                    .reader
-                    .entry(first + read.len() as u64)
-                    .unwrap_or_else(|error| panic!("node {index}: {error}"));
-                read.extend(entry.certified.blocks);
+        let running = || self.nodes.iter().enumerate().filter(|(_, it)| it.replica.is_some());
+        for (index, node) in running() {
+            let mut next = node.reader.numbers().start;
+            while next < self.blocks.len() as u64 {
+                next = match node.reader.entry(next) {
+                    Ok(entry) => {
+                        let numbers = entry.numbers();
+                        let blocks = &self.blocks[numbers.start as usize..numbers.end as usize];
+                        assert!(
+                            numbers.contains(&next) && entry.certified.blocks == blocks,
+                            "node {index} has another tape"
+                        );
+                        numbers.end
+                    }
+                    // A node keeps what it had before blocks that every peer has retired.
+                    Err(ReadError::TooOld { first })
+                        if running().all(|it| it.0 == index || it.1.reader.numbers().start >= first) =>
+                    {
+                        first
+                    }
+                    Err(error) => panic!("node {index}, block {next}: {error}"),
+                };
             }
-            assert!(read == self.blocks[first as usize..], "node {index} has another tape");
             assert!(
                 node.replica.as_ref().unwrap().is_caught_up(),
                 "node {index} does not know that it has caught up"

@@ -79,10 +79,12 @@ proptest! {
         replay_among(&mut log, &script);
         // The core fetches what is lost at the end of a chain, and the log has asked for the rest.
         for (&publisher, batches) in &script.chains {
-            let head = log.head(publisher);
-            let held = batches.iter().rposition(|it| it.receipt().place() == head).map_or(0, |at| at + 1);
-            for batch in &batches[held..] {
-                prop_assert!(!batches_of(&sound, publisher).contains(batch), "a sound batch was cut off");
+            let last = batches_of(&sound, publisher).pop();
+            let held = batches.iter().rposition(|it| batches_of(&sound, publisher).contains(it));
+            if held.is_some_and(|at| last.as_ref() == Some(&batches[at])) {
+                prop_assert_eq!(log.last(publisher), last, "a sound batch was cut off");
+            }
+            for batch in &batches[held.map_or(0, |at| at + 1)..] {
                 log.append(Record::Batch { batch: batch.clone(), arrived: WallTime::ZERO, arrival: Arrival::Repaired });
             }
         }
@@ -90,7 +92,16 @@ proptest! {
         after.into_iter().for_each(|step| script.play(&mut log, step));
         drop(log);
         let mut log = open(dir.path(), AMPLE_BYTES);
-        (0..3).for_each(|_| answer_holes(&mut log, &script));
+        for batch in script.chains.values().flatten() {
+            let (publisher, end) = (batch.header().publisher, batch.header().end());
+            // A read that meets a hole has the peers asked for it.
+            let is_mended = (0..100).any(|_| {
+                answer_holes(&mut log, &script);
+                let back = |end| log.read_back(publisher, end, &mut |_| ControlFlow::Continue(()));
+                back(end).and(back(end - 1)).and(try_chain(&log, publisher, end - 1)).is_ok()
+            });
+            prop_assert!(is_mended);
+        }
         script.assert_whole(&log);
     }
 
