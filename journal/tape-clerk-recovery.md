@@ -21,6 +21,8 @@ That never ends if the epoch needs its vote, as it does in every venue of one to
 3. **Everyone.** A clerk that has lost votes waits for all the others, and for the longest tape among them. With up to three clerks a quorum is all of them, so one clerk with a memory prevents any conflict.
    With more, the clerk counts as one of the faults for the views that it forgot. If the others are a quorum without it, it gives them 10 s first.
 
+[An exhaustive test](quorums-that-share-a-third.md) has since tightened step 3, and removed those 10 s.
+
 What is left: a false third together with a lost disk, in step 3; more lost disks than that, if a final block survives only on a node that is away; and a machine that is restored with its memory, random number and all.
 
 **A slip.** The 10 s first ran from when the tape stopped. When the missing clerk came back after a longer stall, the forgetful one voted at once, and contradicted a vote. The test network checks every vote of every honest

@@ -16,6 +16,8 @@ Each time, clerks that shared no seat with some quorum concluded from silence th
 
 ## The rule
 
+It let one false clerk fork the tape, and [a stricter one](quorums-that-share-a-third.md) has replaced it.
+
 A seat is left when its member is removed or its key is replaced. A certificate needs a full quorum, or every seat that some roster left filled, if those are at least a third.
 Rosters form one chain, so the sets of the second kind are nested. A full quorum lacks fewer than a third, so it meets each of them. Any two certificates therefore share a clerk, whichever rosters their signers had heard of.
 The earlier rule took a quorum of the rest, and those sets need not meet.

@@ -6,8 +6,8 @@ A tester, a model, found it on real daemons at 971e8a31. It is fixed.
 
 **Cause.** Silence counted as an answer twice. The replica said that it had caught up once every offer of a checkpoint had timed out. And a lone clerk that had never voted was excused from hearing the members.
 
-**Fix.** A lone clerk now hears from every member at every start, its first included, and after a restart of the tape too. An offer that fails leaves the replica behind, unless a quorum of the clerks says that there is no more. Without that exception, one member could keep a stopped tape stopped with false offers.
+**Fix.** A lone clerk now hears from every member at every start, its first included, and after a restart of the tape too. Two founders among seven later clerks had the same bug, so the first block also needs the word of every clerk that the roster now names. An offer that fails leaves the replica behind, unless a quorum of the clerks says that there is no more. Without that exception, one member could keep a stopped tape stopped with false offers.
 
 **Cost.** A new venue that names one clerk among several members needs all of them for its first block.
 
-**Test.** `a_founder_with_a_new_disk_that_is_cut_off_begins_no_second_tape` in `testbed/clerks`, and `crates/replica/tests/replicas/silence.rs`.
+**Test.** `founders_with_new_disks_that_are_cut_off_begin_no_second_tape` in `testbed/clerks`, and `crates/replica/tests/replicas/silence.rs`.

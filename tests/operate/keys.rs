@@ -24,6 +24,7 @@ fn a_node_that_was_away_and_a_new_disk_get_what_a_revoked_key_and_a_leaver_signe
     fs::rename(venue.path("new.key"), venue.path("ams.key")).unwrap();
     fs::remove_dir_all(venue.path("ams")).unwrap();
     ["ams", "nyc"].iter().for_each(|name| venue.start(name));
+    venue.restart_tape("fra");
     venue.wait_until_healthy("ams");
     venue.publish("ams", "new-key");
     NAMES[..3]

@@ -53,6 +53,19 @@ fn a_signed_venue_of_the_second_release_goes_on_from_its_files() {
     const NAMES: [&str; 4] = ["ams", "fra", "nyc", "lon"];
     let mut venue = left_by("0.2.0");
     NAMES.iter().for_each(|name| venue.start(name));
+    venue.ok("venue sign --key s2.key --provider-asked");
+    venue.ok("venue submit");
+    NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 4));
+
+    // Two of the four founders have left their seats.
+    wait_until(|| venue.status("fra")["tape"]["needs_restart"] == true);
+    venue.ok(&format!(
+        "venue propose restart-tape 0 {}",
+        venue.status("fra")["tape"]["hash"].as_str().unwrap()
+    ));
+    ["sign --key s2.key", "sign --key s4.key", "submit"]
+        .iter()
+        .for_each(|it| _ = venue.ok(&format!("venue {it}")));
     NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
 
     let before = fs::read_to_string(venue.path("events.jsonl")).unwrap();
@@ -68,10 +81,6 @@ fn a_signed_venue_of_the_second_release_goes_on_from_its_files() {
     venue.start("nyc");
     venue.wait_until_healthy("nyc");
     venue.publish("fra", "upgraded");
-
-    venue.ok("venue sign --key s2.key --provider-asked");
-    venue.ok("venue submit");
-    NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 4));
     venue.publish("lon", "amended");
     let all = "old-key leaver old-holder new-key joiner new-holder not-final last upgraded amended";
     NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));

@@ -108,6 +108,8 @@ pub enum Standing {
     AwaitingSigners,
     /// Only these clerks hold all that was confirmed before the tape.
     AwaitingHolders(Vec<NodeId>),
+    /// The signers have given up blocks that it took for final, and that its node never had. It must be started again.
+    Overruled,
     Failed(String),
 }
 
@@ -125,7 +127,7 @@ impl fmt::Display for Standing {
             }
             Self::AwaitingFounders => "the first block needs every clerk, so start the others or remove them",
             Self::AwaitingMembers => {
-                "too many clerks have lost their disks, so it waits to hear from every member"
+                "too few clerks can vouch for its disk, so it waits to hear from every member"
             }
             Self::AwaitingSigners => "too few of the clerks in office are left, so it waits for the signers",
             Self::AwaitingHolders(holders) => {
@@ -136,6 +138,7 @@ impl fmt::Display for Standing {
                      name the nodes {holders} as the clerks, and then restart the tape"
                 );
             }
+            Self::Overruled => "it starts again where the signers have restarted the tape",
             Self::Failed(why) => why,
         })
     }

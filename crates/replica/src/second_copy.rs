@@ -1,5 +1,5 @@
 //! A block that one clerk has signed alone is final while it is on one disk. No node shows it, or confirms its orders,
-//! until a second disk has it too.
+//! until a second disk has it too. Nor does it show a block whose certificate is not conclusive, until a later one is.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,6 +18,8 @@ pub(crate) struct SecondCopy {
     me: NodeId,
     /// How many blocks this node has synced.
     pub synced: u64,
+    /// How many it had when it started.
+    at_start: u64,
     /// How many it knows to be on two disks, or to need no second.
     safe: u64,
     /// The peers that were last asked. They have run, so they are waited for even when their sessions have ended.
@@ -29,7 +31,15 @@ pub(crate) struct SecondCopy {
 
 impl SecondCopy {
     pub fn new(me: NodeId, synced: u64) -> Self {
-        Self { me, synced, safe: 0, asked: Vec::new(), asked_at: Instant::ZERO, awaits_sync: false }
+        Self {
+            me,
+            synced,
+            at_start: synced,
+            safe: 0,
+            asked: Vec::new(),
+            asked_at: Instant::ZERO,
+            awaits_sync: false,
+        }
     }
 
     /// A peer has synced the blocks before `next`, but for those that it has leapt over.
@@ -47,6 +57,10 @@ impl SecondCopy {
         follower: &mut Follower,
         out: &mut Outbox,
     ) -> u64 {
+        if !ledger.is_conclusive(roster) {
+            self.awaits_sync = false;
+            return self.safe.max(self.at_start).min(ledger.tip().disputed_from(roster).unwrap_or(u64::MAX));
+        }
         let signer = lone_signer(ledger, roster);
         match signer {
             Some(signer) if signer != self.me => self.safe = self.safe.max(self.synced),

@@ -105,19 +105,34 @@ impl Bench {
         quorum_of(self.seats.len())
     }
 
+    /// The fewest that share a third of the seats with every full quorum.
+    fn least_quorum(&self) -> usize {
+        2 * self.third() - 1
+    }
+
     /// How many of [`Self::ids`] must sign.
     pub fn quorum(&self) -> usize {
-        self.staying().clamp(self.third(), self.full_quorum())
+        self.staying().clamp(self.least_quorum(), self.full_quorum())
     }
 
-    /// The clerks that have left are a quorum by themselves, so the rest cannot tell where the tape ends.
+    /// The clerks that have left could have made a block with no honest one of the rest, so the rest cannot tell where
+    /// the tape ends.
     pub fn is_stranded(&self) -> bool {
-        self.staying() < self.third()
+        self.staying() < self.least_quorum()
     }
 
-    /// Whether these seats, which must be in rising order, are a full quorum, or all that some roster left if those were
-    /// a third. Any two such sets share a seat, whichever rosters their clerks have heard of.
+    /// Whether these seats, which must be in rising order, are a full quorum, or all that some roster left if that did not
+    /// strand them. Any two such sets share a third of the seats, whichever rosters their clerks have heard of.
     pub fn is_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
+        self.is_full_or_rest(seats, self.least_quorum())
+    }
+
+    /// Whether release 0.4.0 took them for a quorum. Its tapes have such certificates, but a false clerk can make one too.
+    pub(crate) fn was_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
+        self.is_full_or_rest(seats, self.third())
+    }
+
+    fn is_full_or_rest(&self, seats: impl Iterator<Item = usize>, least: usize) -> bool {
         let (mut seats, mut present, mut last_left_at) = (seats.peekable(), 0, 0);
         let left_at = |seat: &Seat| seat.left_at.unwrap_or(u32::MAX);
         for (at, seat) in self.seats.iter().enumerate() {
@@ -127,13 +142,16 @@ impl Bench {
             }
         }
         let staying_then = self.seats.iter().filter(|it| left_at(it) > last_left_at).count();
-        seats.next().is_none() && (present >= self.full_quorum() || staying_then >= self.third())
+        seats.next().is_none() && (present >= self.full_quorum() || staying_then >= least)
     }
 
     /// Whether a quorum has signed the digest.
     pub fn is_certified<S: Suite>(&self, digest: &Hash, signatures: &[(u8, Signature)]) -> bool {
-        self.is_quorum(signatures.iter().map(|it| it.0.into()))
-            && signatures.iter().all(|&(seat, it)| self.is_signed::<S>(seat.into(), digest, it))
+        self.is_quorum(signatures.iter().map(|it| it.0.into())) && self.are_signed::<S>(digest, signatures)
+    }
+
+    pub(crate) fn are_signed<S: Suite>(&self, digest: &Hash, signatures: &[(u8, Signature)]) -> bool {
+        signatures.iter().all(|&(seat, it)| self.is_signed::<S>(seat.into(), digest, it))
     }
 
     pub fn is_signed<S: Suite>(&self, seat: usize, digest: &Hash, signature: Signature) -> bool {

@@ -2,11 +2,11 @@
 
 use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
-use evencast_types::{Roster, TapeEnd, WallTime};
+use evencast_types::{Committee, Roster, TapeEnd, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode, hash_of};
-use crate::{Bench, Block, Rejection, RosterMark, Signature};
+use crate::{Bench, Block, Rejection, RosterMark, Signature, quorum_of};
 
 /// Ends an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,7 +147,7 @@ impl Certificate {
             return Err(Rejection::RosterBehind);
         }
         let bench = Bench::of(roster, self.tip().committee).ok_or(Rejection::Uncertified)?;
-        if !bench.is_certified::<S>(&self.digest(&bench), &self.signatures) {
+        if !bench.was_quorum(self.seats()) || !bench.are_signed::<S>(&self.digest(&bench), &self.signatures) {
             return Err(Rejection::Uncertified);
         }
         if self.tip().is_given_up(roster) { Err(Rejection::GivenUp) } else { Ok(()) }
@@ -155,7 +155,16 @@ impl Certificate {
 
     /// Whether it proves its block by itself, once it has passed [`Self::check`]. Otherwise only later blocks can.
     pub fn is_conclusive(&self, roster: &Roster) -> bool {
-        self.tip().disputed_from(roster).is_none()
+        let tip = self.tip();
+        let is_full = |it: &Committee| self.signatures.len() >= quorum_of(it.clerks.len());
+        tip.disputed_from(roster).is_none()
+            && (roster.committee_of(tip.committee).is_some_and(is_full)
+                || Bench::of(roster, tip.committee).is_some_and(|it| it.is_quorum(self.seats()))
+                || tip.is_named(roster))
+    }
+
+    fn seats(&self) -> impl Iterator<Item = usize> {
+        self.signatures.iter().map(|it| it.0.into())
     }
 
     /// Whether a third of its committee signed it with keys that `roster` still lists.

@@ -93,6 +93,11 @@ impl Ledger {
         self.certificate.as_ref()
     }
 
+    /// False if only later blocks can show that its last are final.
+    pub fn is_conclusive(&self, roster: &Roster) -> bool {
+        self.certificate().is_none_or(|it| it.is_conclusive(roster))
+    }
+
     /// The clerks who make the next block. None if `roster` is too old to name them, or restarts the tape elsewhere.
     pub fn bench(&self, roster: &Roster) -> Option<Bench> {
         match restarts(roster, self.tip.committee).next() {

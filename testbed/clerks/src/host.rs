@@ -47,6 +47,8 @@ pub struct Host {
     pub side: u8,
     /// Its node gives its clerk no batches, not even those that it had before a restart.
     pub is_deaf: bool,
+    /// Its node takes no block, as when it cannot get their batches.
+    pub drops_blocks: bool,
     /// The node's tape, and how many of its stretches are synced.
     pub tape: Vec<Arc<Certified>>,
     pub(crate) synced: usize,
@@ -79,6 +81,7 @@ impl Host {
             skew_ms: 0,
             side: 0,
             is_deaf: false,
+            drops_blocks: false,
             tape: Vec::new(),
             synced: 0,
             ledger: Ledger::genesis(&roster),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_clerk::{Clerk, Input, Output, Setup, Status, wiretap};
+use evencast_clerk::{Clerk, Input, Output, Setup, Standing, Status, wiretap};
 use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Certified, Hash, Rejection};
@@ -237,6 +237,9 @@ impl Venue {
             self.publish();
             for at in 0..self.hosts.len() {
                 if (self.now + at as u64).is_multiple_of(100) && self.hosts[at].is_up() {
+                    if self.status(at).is_some_and(|it| it.standing == Standing::Overruled) {
+                        self.start(at);
+                    }
                     self.repair(at);
                 }
                 self.step(at);
@@ -427,6 +430,9 @@ impl Venue {
 
     fn append(&mut self, at: usize, when: u64, certified: Arc<Certified>) {
         let host = &mut self.hosts[at];
+        if host.drops_blocks {
+            return;
+        }
         let blocks = match host.ledger.append::<Switched>(&certified, &host.roster) {
             Ok([])
             | Err(Rejection::Gap | Rejection::RosterBehind | Rejection::GivenUp | Rejection::Astray) => {

@@ -9,6 +9,7 @@ mod recall;
 mod reports;
 mod shelf;
 mod tempo;
+mod verdict;
 mod voting;
 
 use std::sync::Arc;
@@ -161,11 +162,12 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// Call [`Self::poll`] soon after.
     pub fn take(&mut self, input: Input, now: Now) {
         match input {
+            // The link has not acknowledged it, so it comes again.
+            Input::Note { from, .. } if !self.gate.is_open(from, now.mono) => {}
             Input::Note { from, bytes } => {
                 for message in self.links.receive(from, bytes, now.mono) {
-                    if self.gate.admits(from, now.mono)
-                        && let Some(message) = Message::decode(&message)
-                    {
+                    self.gate.charge(from, now.mono);
+                    if let Some(message) = Message::decode(&message) {
                         self.take_message(from, message, now);
                     }
                 }

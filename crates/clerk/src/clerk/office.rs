@@ -8,7 +8,6 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
 use super::Clerk;
-use super::recall::Wait;
 use crate::Standing;
 use crate::engine::{self, Engine, Start};
 use crate::message::Office;
@@ -18,7 +17,8 @@ use crate::store::Disk;
 const PAUSE: Duration = Duration::from_secs(1);
 /// The engine keeps each block until the node has stored it, so it is stopped if the node stores none for so long.
 const UNSTORED: Duration = Duration::from_secs(20);
-/// An engine that fails so often without making a block has files that it cannot use.
+/// An engine that fails so often without making a block may have files that it cannot use. They hold its votes, so
+/// they stay, and it asks for a new epoch.
 const MOST_FAILURES: u32 = 3;
 
 impl<S: Suite, D: Disk> Clerk<S, D> {
@@ -71,8 +71,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     fn seat(&mut self, now: Instant) -> Result<(Bench, usize), Standing> {
+        if self.ledger.tip().is_given_up(&self.roster) && !self.on_disk.tip().is_given_up(&self.roster) {
+            return Err(Standing::Overruled);
+        }
         let bench = self.bench.clone().ok_or(Standing::CatchingUp)?;
-        if bench.is_stranded() {
+        if bench.is_stranded() || !self.ledger.is_conclusive(&self.roster) {
             return Err(Standing::AwaitingSigners);
         }
         let is_mine =
@@ -88,16 +91,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         {
             return Err(Standing::AwaitingHolders(holders));
         }
-        let decided = self.recall.decide::<S>((&bench, seat), &self.ledger, idle, self.hears_everyone, now);
-        decided.map_err(|wait| match wait {
-            Wait::LostBlocks => Standing::LostBlocks,
-            Wait::NewEpoch => Standing::AwaitingEpoch,
-            Wait::Quorum => Standing::AwaitingQuorum,
-            Wait::Everyone => Standing::AwaitingEveryone,
-            Wait::Founders => Standing::AwaitingFounders,
-            Wait::Members => Standing::AwaitingMembers,
-            Wait::Signers => Standing::AwaitingSigners,
-        })?;
+        let heard = (self.roster.clerks(), self.hears_everyone);
+        self.recall.decide::<S>((&bench, seat), &self.ledger, idle, heard, now)?;
         // An engine starts from the ledger and forgets all before, so the node must have that on its disk.
         if self.stored < self.ledger.blocks() {
             return Err(if self.engine.is_some() { Standing::Voting } else { Standing::CatchingUp });
@@ -138,8 +133,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn engine_failed(&mut self, why: &str, now: Instant) {
         self.failures += 1;
         if self.failures >= MOST_FAILURES {
-            self.store.remove_folders(engine::FOLDERS);
-            self.recall.forget(self.rng.random());
+            self.recall.doubt(self.rng.random());
             self.failures = 0;
         }
         self.pause(format!("its consensus engine stopped: {why}"), now);

@@ -2,17 +2,18 @@
 //! own disk can rule that out, since the disk may be an old copy.
 //!
 //! So it asks the others for a new epoch, in which it cannot have voted. Only if they cannot go on without it does it
-//! vote in the old one: with a quorum's word that its disk lacks nothing, or else with every clerk present.
-//! journal/tape-clerk-recovery.md says why each of those is safe.
+//! vote in the old one, when [`Case::verdict`] allows it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::{Bench, Ledger, Tip, decode, encode};
+use evencast_tape::{Bench, Ledger, Seat, Tip, decode, encode};
 use evencast_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::verdict::{Case, Health, Stage};
+use crate::Standing;
 use crate::engine::SignedVote;
 use crate::link::SILENCE;
 use crate::message::{Hello, Office};
@@ -21,24 +22,12 @@ use crate::store::{Found, Store};
 const FOLDER: &str = "recall";
 /// A tape that has not moved for so long will not bring a new epoch.
 const STUCK: Duration = Duration::from_millis(1500);
-/// A clerk that has forgotten votes waits so long for the others, if they seem to be a quorum.
-const LAST_RESORT: Duration = Duration::from_secs(10);
 /// A clerk is caught up if it is within so many blocks.
 const NEAR: u64 = 40;
 /// A new epoch delays a few blocks, and a false clerk can ask for one. So they are granted at this pace, after a burst.
 /// Each serves every clerk that is waiting.
 const EPOCH_EVERY: Duration = Duration::from_secs(15);
 const EPOCH_BURST: Duration = EPOCH_EVERY.saturating_mul(6);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Health {
-    /// This disk has never voted.
-    #[default]
-    Fresh,
-    Whole,
-    /// It has lost votes, or may have.
-    Forgetful,
-}
 
 /// What a clerk keeps about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,19 +37,6 @@ struct Own {
     voted: (u64, u64),
     /// The committee of the last block that the node has said that it stored, and how many blocks that made.
     stored: (u32, u64),
-}
-
-/// Why a clerk does not vote yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wait {
-    /// Its node has fewer blocks than it once had.
-    LostBlocks,
-    NewEpoch,
-    Quorum,
-    Everyone,
-    Founders,
-    Members,
-    Signers,
 }
 
 pub struct Recall {
@@ -73,8 +49,6 @@ pub struct Recall {
     epochs_paid: Instant,
     /// The highest vote that has come from each other clerk.
     votes: BTreeMap<NodeId, SignedVote>,
-    /// Since when the other witnesses have been a quorum on their own.
-    spared_since: Option<Instant>,
 }
 
 fn rank(vote: &SignedVote) -> (u64, u64) {
@@ -86,8 +60,7 @@ impl Recall {
         let own = store.get(FOLDER, b"own").and_then(|it| decode(&it)).unwrap_or_default();
         let votes = store.get(FOLDER, b"votes").and_then(|it| decode(&it)).unwrap_or_default();
         let (hellos, epochs_paid) = (BTreeMap::new(), Instant::ZERO);
-        let mut recall =
-            Self { store, own, nonce: Some(nonce), hellos, epochs_paid, votes, spared_since: None };
+        let mut recall = Self { store, own, nonce: Some(nonce), hellos, epochs_paid, votes };
         if found == Found::Damaged {
             recall.forget(nonce);
         }
@@ -100,8 +73,13 @@ impl Recall {
         }
     }
 
+    /// Asks for a new epoch, as after a start.
+    pub fn doubt(&mut self, nonce: u64) {
+        self.nonce = Some(nonce);
+    }
+
     /// Votes have been lost.
-    pub fn forget(&mut self, nonce: u64) {
+    fn forget(&mut self, nonce: u64) {
         self.nonce = Some(nonce);
         self.change(Own { health: Health::Forgetful, ..self.own });
     }
@@ -210,24 +188,32 @@ impl Recall {
         self.epochs_paid = self.epochs_paid.clamp(now, now + EPOCH_BURST) + EPOCH_EVERY;
     }
 
-    /// Whether the clerk in `seat` may vote in the ledger's present office. The tape has not moved for `idle`.
+    /// Whether the clerk in `seat` may vote in the ledger's present office. The tape has not moved for `idle`, and
+    /// the roster has `named` these clerks.
     pub fn decide<S: Suite>(
         &mut self,
         (bench, seat): (&Bench, usize),
         ledger: &Ledger,
         idle: Duration,
-        hears_every_member: bool,
+        (named, hears_members): (&[NodeId], bool),
         now: Instant,
-    ) -> Result<(), Wait> {
+    ) -> Result<(), Standing> {
         if (bench.committee(), ledger.blocks()) < self.own.stored {
-            return Err(if self.lost_end(ledger).is_some() { Wait::Members } else { Wait::LostBlocks });
+            return Err(if self.lost_end(ledger).is_some() {
+                Standing::AwaitingMembers
+            } else {
+                Standing::LostBlocks
+            });
         }
         let Some(nonce) = self.nonce else { return Ok(()) };
         let office = Office { epoch: ledger.tip().epoch_of(bench.committee()), committee: bench.committee() };
-        let others = || bench.ids().filter(|&id| id != bench.seats()[seat].id);
-        let hellos = others().filter_map(|id| self.hello(id, now)).filter(|it| it.office == office);
-        let answers: Vec<_> =
-            hellos.filter(|it| it.answer.is_some_and(|it| it.0 == nonce)).cloned().collect();
+        let me = bench.seats()[seat].id;
+        let answer = |id| {
+            self.hello(id, now).filter(|it| it.office == office && it.answer.is_some_and(|it| it.0 == nonce))
+        };
+        let answers: Vec<_> = bench.ids().filter_map(answer).cloned().collect();
+        let is_level = |it: &Hello| it.blocks <= ledger.blocks();
+        let hears_named = named.iter().all(|&id| id == me || answer(id).is_some_and(is_level));
 
         let certificate = ledger.certificate().filter(|it| it.tip().epoch == office.epoch);
         let signed = certificate.filter(|it| it.signatures.iter().any(|it| usize::from(it.0) == seat));
@@ -240,41 +226,27 @@ impl Recall {
             self.forget(nonce);
         }
 
-        let count = |is_counted: fn(&Hello) -> bool| answers.iter().filter(|it| is_counted(it)).count();
-        let (witnesses, waiting) = (count(|it| it.is_witness), count(|it| it.nonce.is_some()));
-        self.spared_since = (witnesses >= bench.quorum()).then(|| self.spared_since.unwrap_or(now));
-        let is_level = answers.iter().all(|it| it.blocks <= ledger.blocks());
-        let is_needed = others().count() - waiting < bench.quorum();
-        if idle < STUCK && !(is_level && (is_needed || ledger.certificate().is_none())) {
-            return Err(Wait::NewEpoch);
-        }
-        let is_everyone = answers.len() == others().count() && is_level;
-        // A quorum that has lost its disks looks just like one that has never run. Any other clerk may have a tape.
-        if ledger.blocks() == 0 && office.committee == ledger.tip().committee && !is_everyone {
-            return Err(Wait::Founders);
-        }
-        if self.own.health == Health::Forgetful {
-            if self.spared_since.is_some_and(|it| idle.min(now - it) < LAST_RESORT) {
-                return Err(Wait::NewEpoch);
-            } else if !is_everyone {
-                return Err(Wait::Everyone);
-            }
-        } else if 1 + if certificate.is_some() { witnesses } else { answers.len() } < bench.quorum()
-            && !is_everyone
-        {
-            return Err(if answers.len() + 1 < bench.quorum() { Wait::Quorum } else { Wait::Everyone });
-        }
-        // A quorum may have signed a block that none of these clerks remembers. Any member could hold it, and so could
-        // a clerk that has left, whom nobody can ask. With no other clerk, only a member can show that this disk is old.
-        let has_voted = certificate.is_some() || self.own.health != Health::Fresh;
-        let are_few = has_voted
-            && office.committee == ledger.tip().term().1
-            && witnesses + usize::from(self.own.health == Health::Whole) < bench.third();
-        if are_few && bench.seats().iter().any(|it| it.has_left()) {
-            return Err(Wait::Signers);
-        } else if (are_few || answers.is_empty()) && !hears_every_member {
-            return Err(Wait::Members);
-        }
+        let stage = match (office.committee == ledger.tip().committee, ledger.blocks()) {
+            (false, _) => Stage::NewCommittee,
+            (true, 0) => Stage::NoBlock,
+            (true, _) => Stage::UnderWay,
+        };
+        let case = Case {
+            quorum: bench.quorum(),
+            third: bench.third(),
+            others: bench.ids().count() - 1,
+            has_vacancy: bench.seats().iter().any(Seat::has_left),
+            stage,
+            health: self.own.health,
+            answers: answers.len(),
+            witnesses: answers.iter().filter(|it| it.is_witness).count(),
+            waiting: answers.iter().filter(|it| it.nonce.is_some()).count(),
+            is_level: answers.iter().all(is_level),
+            is_stuck: idle >= STUCK,
+            hears_named,
+            hears_members,
+        };
+        case.verdict()?;
         self.assure();
         Ok(())
     }

@@ -19,7 +19,7 @@ use commonware_utils::iter::NonEmpty;
 use commonware_utils::ordered::Set;
 use commonware_utils::{N3f1, Participant};
 use evencast_proto::{SecretKey, Suite};
-use evencast_tape::{Ballot, Bench, Certificate, Hash, Signature, Vote};
+use evencast_tape::{Ballot, Bench, Certificate, Hash, Seat, Signature, Vote};
 use evencast_types::MAX_CLERKS;
 use rand_core::CryptoRng;
 
@@ -204,6 +204,8 @@ impl<S: Suite> certificate::Scheme for Scheme<S> {
         let seat = usize::from(attestation.signer);
         match attestation.signature.get() {
             Some(&BLANK) => self.stand_ins().any(|it| it == seat),
+            // The engine would count it, and then find that the votes make no certificate.
+            Some(_) if self.bench().seats().get(seat).is_none_or(Seat::has_left) => false,
             Some(&signature) => self.bench().is_signed::<S>(seat, &self.digest(subject), signature.into()),
             None => false,
         }

@@ -24,8 +24,9 @@ const ROUNDS: u8 = 2;
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
 
-#[derive(Default)]
 pub(super) struct Clerking {
+    /// The tape as far as it is synced, which is all that a clerk may rely on.
+    stored: Ledger,
     office: Option<Office>,
     /// Where each member last said that its tape ends, in this round.
     ends: BTreeMap<NodeId, u64>,
@@ -36,6 +37,8 @@ pub(super) struct Clerking {
 struct Office {
     clerk: Arc<Running>,
     roster: Arc<Roster>,
+    /// How many blocks the replica had when it had caught up, and whether the clerk has been given those.
+    caught_up_at: Option<u64>,
     is_caught_up: bool,
     accused: Vec<NodeId>,
     inheritance: Vec<Row>,
@@ -48,6 +51,10 @@ struct Office {
 }
 
 impl Clerking {
+    pub fn new(stored: &Ledger) -> Self {
+        Self { stored: stored.clone(), office: None, ends: BTreeMap::new(), failure: None }
+    }
+
     /// A clerk that does not vote follows the tape by what has been synced.
     pub fn awaits_blocks(&self) -> bool {
         self.office.as_ref().is_some_and(|it| !it.clerk.status().is_voting())
@@ -78,20 +85,12 @@ impl Clerking {
             .or(failed)
     }
 
-    /// `ledger` must be synced.
-    pub fn start(
-        &mut self,
-        now: Instant,
-        setup: &Setup,
-        desk: &Arc<Desk>,
-        roster: &Arc<Roster>,
-        ledger: &Ledger,
-    ) {
+    pub fn start(&mut self, now: Instant, setup: &Setup, desk: &Arc<Desk>, roster: &Arc<Roster>) {
         if let Some(office) = &mut self.office {
-            if !matches!(office.clerk.status().standing, Standing::Failed(_)) {
-                office.sound_at = now;
-            } else if now >= office.sound_at + START_AGAIN {
-                self.stop(desk);
+            match office.clerk.status().standing {
+                Standing::Failed(_) if now < office.sound_at + START_AGAIN => {}
+                Standing::Failed(_) | Standing::Overruled => self.stop(desk),
+                _ => office.sound_at = now,
             }
         }
         if self.office.is_some() || self.failure.as_ref().is_some_and(|(_, again_at)| now < *again_at) {
@@ -108,8 +107,9 @@ impl Clerking {
                 Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
             }),
         };
-        let inheritance = ledger.cut().to_inherit(roster, |id| setup.log.last(id));
-        let (me, secret, ledger, seed) = (setup.me, setup.secret.clone(), ledger.clone(), rand::random());
+        let inheritance = self.stored.cut().to_inherit(roster, |id| setup.log.last(id));
+        let (me, secret, ledger, seed) =
+            (setup.me, setup.secret.clone(), self.stored.clone(), rand::random());
         let clerk = evencast_clerk::Setup {
             me,
             secret,
@@ -127,6 +127,7 @@ impl Clerking {
                 self.office = Some(Office {
                     clerk,
                     roster,
+                    caught_up_at: None,
                     is_caught_up,
                     accused,
                     inheritance,
@@ -158,14 +159,15 @@ impl Clerking {
         }
     }
 
-    /// `is_synced` says that the clerk has been given every block that the replica has.
-    pub fn tend(&mut self, roster: &Arc<Roster>, replica: &Replica<Production>, is_synced: bool) {
+    pub fn tend(&mut self, roster: &Arc<Roster>, replica: &Replica<Production>) {
         let Some(office) = &mut self.office else { return };
         if !Arc::ptr_eq(&office.roster, roster) {
             office.roster = Arc::clone(roster);
             office.clerk.tell(ToClerk::Roster(Arc::clone(roster)));
         }
-        if !office.is_caught_up && replica.is_caught_up() && is_synced {
+        office.caught_up_at =
+            office.caught_up_at.or(replica.is_caught_up().then(|| replica.ledger().blocks()));
+        if !office.is_caught_up && office.caught_up_at.is_some_and(|it| it <= self.stored.blocks()) {
             office.is_caught_up = true;
             office.clerk.tell(ToClerk::CaughtUp(true));
         }
@@ -173,7 +175,8 @@ impl Clerking {
 
     /// While the clerk waits for every member, asks each where its tape ends. A session proves nothing, since it outlives
     /// a partition.
-    pub fn poll_members(&mut self, now: Instant, me: NodeId, blocks: u64, desk: &Desk) {
+    pub fn poll_members(&mut self, now: Instant, me: NodeId, desk: &Desk) {
+        let blocks = self.stored.blocks();
         let Some(office) = self.office.as_mut() else { return };
         let others = || office.roster.ids().iter().copied().filter(|&id| id != me);
         let is_waiting = office.clerk.status().standing == Standing::AwaitingMembers;
@@ -222,7 +225,14 @@ impl Clerking {
         }
     }
 
-    pub fn handle_stored(&self, certified: Arc<Certified>) {
+    /// The replica has gone on from a checkpoint.
+    pub fn handle_jump(&mut self, desk: &Desk, ledger: &Ledger) {
+        self.stop(desk);
+        self.stored = ledger.clone();
+    }
+
+    pub fn handle_stored(&mut self, certified: Arc<Certified>) {
+        let _ = self.stored.replay(&certified);
         if let Some(office) = &self.office {
             office.clerk.tell(ToClerk::Stored(certified));
         }

@@ -121,7 +121,7 @@ pub(super) fn run(
         herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
         time_to_final: TimeToFinal::default(),
         lateness: Lateness::default(),
-        clerking: Clerking::default(),
+        clerking: Clerking::new(replica.ledger()),
         time_awaited_since: (replica.ledger().blocks() == 0).then(clock::mono),
         setup,
         desk,
@@ -252,7 +252,7 @@ impl Keeper {
         self.desk.send(Voice::Replica, self.replica.take_notes());
         if self.replica.take_jump() {
             self.unsynced.clear();
-            self.clerking.stop(&self.desk);
+            self.clerking.handle_jump(&self.desk, self.replica.ledger());
         }
         let appended = self.replica.take_appended();
         let is_handover = appended.iter().any(|it| it.tip().next.is_some());
@@ -392,15 +392,11 @@ impl Keeper {
         if !self.terms.clerks.contains(&setup.me) {
             return clerking.stop(desk);
         }
-        if self.unsynced.is_empty() {
-            clerking.start(now, setup, desk, &outlook.roster, replica.ledger());
-        }
-        clerking.tend(&outlook.roster, replica, self.unsynced.is_empty());
+        clerking.start(now, setup, desk, &outlook.roster);
+        clerking.tend(&outlook.roster, replica);
         clerking.bequeath(&setup.log, replica.ledger());
         clerking.accuse(&outlook.accused);
-        if self.unsynced.is_empty() {
-            clerking.poll_members(now, setup.me, replica.ledger().blocks(), desk);
-        }
+        clerking.poll_members(now, setup.me, desk);
     }
 
     fn publish_status(&mut self, now: Instant) {

@@ -124,6 +124,7 @@ fn shrink_and_replace_a_disk(nodes: usize, left: usize) -> Net {
     let (mut net, _) = confirm_past_a_stray(nodes, 2);
     (left..nodes).for_each(|node| net.kill(node));
     net.set_roster(roster((0..left).map(member).collect(), Rules::default()));
+    net.restart_tape_if_stranded();
     net.kill(left - 1);
     net.nodes[left - 1].disk.clear();
     net.start(left - 1);

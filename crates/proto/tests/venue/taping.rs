@@ -57,6 +57,16 @@ impl Net {
         self.tape.get_or_insert_with(|| Tape::new(roster, Habits::PROMPT, 0))
     }
 
+    /// As if the last roster had named the tape's end.
+    pub fn restart_tape_if_stranded(&mut self) {
+        let (ledger, mut committees) = (self.tape().ledger().clone(), self.roster.committees().to_vec());
+        if ledger.bench(&self.roster).is_some_and(|it| it.is_stranded()) {
+            committees.last_mut().unwrap().restart = Some(ledger.tip().place());
+            self.roster = Roster::clone(&self.roster).with_committees(committees).into();
+            self.newest_roster = Some(self.roster.clone());
+        }
+    }
+
     /// A disk that a test has cut has lost its tape too.
     pub(crate) fn start_tape(&mut self, node: usize) {
         self.tape().handle_start(id(node));

@@ -122,11 +122,12 @@ fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
     let append = |seats: &[usize]| {
         let certified = tape.certify(&one_block(&tape), seats.iter().copied());
         assert!(join(&after_blocks(&tape, &certified), &now).is_err());
+        assert!(!certified.certificate.is_conclusive(&now));
         let is_taken = tape.ledger.clone().append::<Production>(&certified, &now).is_ok();
         assert_eq!(certified.check::<Production>(&now).is_ok(), is_taken);
         is_taken
     };
-    // The two that roster 2 left are in every quorum of the four.
+    // Release 0.4.0 let the two that roster 2 left go on, so later blocks may build on theirs.
     assert_eq!([&[0, 1][..], &[0, 2], &[0]].map(append), [true, false, false]);
 }
 
@@ -180,4 +181,35 @@ fn no_ledger_leaps_onto_a_tape_that_was_begun_again() {
     new.decide(&[], &[], &Held::default());
     assert_eq!(leap(&held, &open(&mut old, 2 << 20), &new.roster), Ok(()));
     assert_eq!(leap(&held, &open(&mut new, 2 << 20), &old.roster), Err(Rejection::Fork));
+}
+
+#[test]
+fn any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats() {
+    for seats in 1..=10usize {
+        let founding = roster("venue", seats as u16);
+        // Seats are alike, so they leave in turn. Each bit says whether the next one waits for another roster.
+        for pauses in 0..1u32 << (seats - 1) {
+            let left_at = |seat: usize| 1 + (pauses & ((1 << seat) - 1)).count_ones();
+            let mut is_quorum = vec![false; 1 << seats];
+            for number in 0..=left_at(seats - 1) {
+                let span = |seat: usize| KeySpan {
+                    end: Some(KeyEnd {
+                        roster: left_at(seat),
+                        cause: [Ending::Removed, Ending::Replaced][seat % 2],
+                    })
+                    .filter(|it| it.roster <= number),
+                    ..KeySpan::open(NodeId(seat as u16), founding.committees()[0].clerks[seat].keys[0], 0)
+                };
+                let then = founding.clone().with_history(number, (0..seats).map(span).collect());
+                let bench = Bench::of(&then, 0).unwrap();
+                assert_eq!(bench.is_quorum(bench.ids().map(NodeId::index)), !bench.is_stranded());
+                for (set, is_so) in is_quorum.iter_mut().enumerate() {
+                    *is_so |= bench.is_quorum((0..seats).filter(|seat| set >> seat & 1 == 1));
+                }
+            }
+            let quorums = Vec::from_iter((0..1usize << seats).filter(|&set| is_quorum[set]));
+            let shared = quorums.iter().flat_map(|a| quorums.iter().map(move |b| (a & b).count_ones())).min();
+            assert!(shared >= Some(seats.div_ceil(3) as u32), "{seats} seats, {pauses:b}");
+        }
+    }
 }

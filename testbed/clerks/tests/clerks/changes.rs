@@ -66,7 +66,7 @@ fn a_power_cut_at_any_moment_of_a_handover_costs_only_time() {
 
 #[test]
 fn the_rest_go_on_once_the_signers_remove_dead_clerks() {
-    for (clerks, dead) in [(2, 1), (3, 1), (3, 2), (4, 2), (7, 4)] {
+    for (clerks, dead) in [(2, 1), (3, 1), (3, 2), (5, 2), (6, 3), (9, 4)] {
         let mut venue = running(33, clerks, clerks);
         (0..dead).for_each(|at| venue.kill(at));
         venue.run(3000);
@@ -96,8 +96,8 @@ fn assert_needs_restart(venue: &mut Venue, at: usize) {
 }
 
 #[test]
-fn only_the_signers_restart_a_tape_whose_removed_clerks_are_a_quorum() {
-    for (clerks, removed) in [(1, 1), (3, 3), (4, 3), (7, 5)] {
+fn only_the_signers_restart_a_tape_whose_removed_clerks_may_have_made_more_blocks() {
+    for (clerks, removed) in [(1, 1), (3, 3), (4, 2), (4, 3), (7, 3), (7, 4), (7, 5)] {
         let mut venue = running(34, clerks, clerks + 2);
         (0..removed).for_each(|id| venue.signers.remove(id));
         venue.signers.set_clerks(removed..clerks as u16 + 2);
@@ -206,4 +206,55 @@ fn a_clerk_that_is_cut_off_does_not_go_on_alone_when_its_signers_remove_the_othe
     venue.run(30_000);
     venue.hosts[0].side = 0;
     assert_needs_restart(&mut venue, 0);
+}
+
+#[test]
+fn one_false_clerk_of_four_makes_no_second_tape_while_two_are_removed() {
+    let mut venue = running(40, 4, 4);
+    // Clerk 1 goes on with 2 and 3, who never hear of the roster, and with 0, who does.
+    venue.hosts[0].side = 1;
+    let twin = venue.add_twin(1);
+    (venue.hosts[1].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
+    (venue.hosts[twin].tape, venue.hosts[twin].side) = (venue.hosts[1].tape.clone(), 1);
+    venue.hosts[twin].cut_tape(usize::MAX);
+    venue.swap_disk(twin, venue.hosts[1].disk.copy());
+    (2..4).for_each(|id| venue.signers.remove(id));
+    venue.sign_roster_for([0]);
+    venue.start(twin);
+    venue.run(15_000);
+    assert!(venue.hosts[2].ledger.blocks() > venue.hosts[0].ledger.blocks() + 100);
+    assert_eq!(venue.status(0).unwrap().standing, Standing::AwaitingSigners);
+}
+
+#[test]
+fn votes_under_a_revoked_key_do_not_stop_the_engine() {
+    let mut venue = running(41, 3, 3);
+    venue.signers.replace_key(1);
+    venue.sign_roster_for([0, 2]);
+    for _ in 0..500 {
+        venue.run(10);
+        for status in [0, 2].map(|at| venue.status(at).unwrap()) {
+            assert!(!matches!(status.standing, Standing::Failed(_)), "{status:?}");
+        }
+    }
+    venue.start(1);
+    assert_live(&mut venue, 6000);
+}
+
+#[test]
+fn a_restart_frees_a_clerk_that_waits_for_the_batch_of_a_block_that_is_given_up() {
+    let mut venue = running(42, 4, 4);
+    venue.hosts[0].drops_blocks = true;
+    venue.run(1000);
+    (1..4).for_each(|at| venue.kill(at));
+    venue.run(1000);
+    let end = venue.hosts[0].ledger.tip().place();
+    assert!(venue.status(0).unwrap().blocks > end.next);
+    // The record would take its new blocks for a fork.
+    (venue.hosts[0].drops_blocks, venue.hosts[0].conduct) = (false, Conduct::Slow(0));
+    (1..4).for_each(|id| venue.signers.remove(id));
+    venue.signers.restart = Some(end);
+    venue.sign_roster();
+    venue.run(4000);
+    assert!(venue.hosts[0].ledger.blocks() > end.next + 10);
 }

@@ -211,15 +211,58 @@ fn a_lone_clerk_waits_for_the_member_that_may_hold_its_last_blocks() {
 }
 
 #[test]
-fn a_founder_with_a_new_disk_that_is_cut_off_begins_no_second_tape() {
-    let mut venue = running(17, 1, 4);
-    venue.signers.set_clerks(0..4);
-    venue.sign_roster();
-    let since = spoil(&mut venue, 0..1, 0..1, Loss::Wiped);
-    venue.hosts[0].side = 1;
+fn founders_with_new_disks_that_are_cut_off_begin_no_second_tape() {
+    for (founders, clerks) in [(1, 4), (2, 7)] {
+        let mut venue = running(17, founders, clerks);
+        venue.signers.set_clerks(0..clerks as u16);
+        venue.sign_roster();
+        let since = spoil(&mut venue, 0..founders, 0..founders, Loss::Wiped);
+        (0..founders).for_each(|at| venue.hosts[at].side = 1);
+        (0..founders).for_each(|at| venue.start(at));
+        venue.run(20_000);
+        assert!(venue.hosts[0].ledger.blocks() == 0 && venue.record.last_vote[&NodeId(0)] < since);
+        (0..founders).for_each(|at| venue.hosts[at].side = 0);
+        assert_live(&mut venue, 6000);
+    }
+}
+
+#[test]
+fn an_engine_that_keeps_failing_erases_no_vote() {
+    let mut venue = running(16, 4, 4);
+    (0..4).for_each(|at| venue.kill(at));
+    let at = (0..4).max_by_key(|&at| venue.hosts[at].ledger.blocks()).unwrap();
+    let sound = venue.hosts[at].tape.last().unwrap().clone();
+    let mut spoiled = Certified::clone(&sound);
+    spoiled.certificate.signatures[0].1 = Default::default();
+    (1..3).for_each(|step| venue.start((at + step) % 4));
+    venue.hosts.iter_mut().for_each(|it| it.drops_blocks = true);
+    let start_after = |venue: &mut Venue, last| {
+        *venue.hosts[at].tape.last_mut().unwrap() = last;
+        venue.hosts[at].cut_tape(usize::MAX);
+        venue.start(at);
+    };
+    start_after(&mut venue, spoiled.into());
+    let has_failed = |_: &u32| {
+        venue.run(100);
+        matches!(venue.status(at).unwrap().standing, Standing::Failed(_))
+    };
+    assert!((0..80).filter(has_failed).count() > 25);
+    venue.hosts.iter_mut().for_each(|it| it.drops_blocks = false);
+    // Without its votes, it would have to wait for the fourth clerk.
+    start_after(&mut venue, sound);
+    assert_live(&mut venue, 8000);
+}
+
+#[test]
+fn a_clerk_that_stalls_cannot_make_a_forgetful_one_vote() {
+    let mut venue = running(15, 4, 4);
+    let since = spoil(&mut venue, 0..1, 0..1, Loss::Flipped);
+    venue.hosts[1].drops_blocks = true;
+    venue.orders_per_s = 5.0;
+    venue.run(25_000);
     venue.start(0);
-    venue.run(20_000);
-    assert!(venue.hosts[0].ledger.blocks() == 0 && venue.record.last_vote[&NodeId(0)] < since);
-    venue.hosts[0].side = 0;
-    assert_live(&mut venue, 6000);
+    venue.run(30_000);
+    assert!(venue.record.last_vote[&NodeId(0)] < since);
+    venue.hosts[1].drops_blocks = false;
+    assert_live(&mut venue, 20_000);
 }
