@@ -85,6 +85,8 @@ def main() -> None:
     )
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--lab", default="", help="more arguments for `lab up`")
+    parser.add_argument("--publishers", type=int, default=4)
     parser.add_argument("--one-city", action="store_true")
     parser.add_argument(
         "--loopback",
@@ -115,6 +117,7 @@ def start_lab(
 ) -> list[dict[str, Any]]:
     lab = folder / "lab"
     venue = f"--nodes {options.nodes} --colluders 0 --listed --seed {options.seed} --dir {lab}"
+    venue += f" {options.lab}"
     if options.one_city:
         (folder / "city.csv").write_text(",East,West\nEast,0,1\nWest,1,0\n")
         venue += f" --rtt-matrix {folder}/city.csv"
@@ -164,7 +167,7 @@ def measure(
     nodes: list[dict[str, Any]],
     stack: ExitStack,
 ) -> str:
-    publishers = nodes[: 1 if options.kill else 4]
+    publishers = nodes[: 1 if options.kill else options.publishers]
     watched = publishers if options.kill else nodes[:7] + nodes[31:]
     from_ns = time.time_ns() + WARM_UP_S * 10**9
     until_ns = from_ns + options.seconds * 10**9

@@ -1,6 +1,6 @@
 # 38.1: Once the clerks' clocks have been fast, every order is late, and nothing says so
 
-The tape's first tester, a model, found it. Its grade is Wrong, and `status` now tells of it. The rest is [a stated limit](../../docs/known-issues.md#a-client-can-get-a-wrong-answer).
+The tape's first tester, a model, found it. Its grade is Wrong. Orders are now on time again within seconds. A small part is open, as the last section says.
 
 ## The promise
 
@@ -24,7 +24,7 @@ Since 7cbe2836, `status` says that the clerks' clocks were ahead, and for how ma
 
 ## Doubting a leap
 
-A clerk that votes now keeps its steady time through a leap of over 5 s. It follows only once the leap has lasted for its own length, or for ten minutes, or once the tape has (`crates/clerk/src/clerk/leaps.rs`). Orders are late meanwhile, and on time as soon as the clocks are right.
+A clerk that votes then kept its steady time through a leap of over 5 s. It follows only once the leap has lasted for its own length, or for ten minutes, or once the tape has. Orders are late meanwhile, and on time as soon as the clocks are right.
 
 | Option | Verdict |
 |---|---|
@@ -34,5 +34,13 @@ A clerk that votes now keeps its steady time through a leap of over 5 s. It foll
 | Never follow a leap | Clocks that were slow and are put right would make every order late until the clerks restart |
 | **Only the clerk doubts it, for a while** | Kept. After a true leap, or a pause of all clerks, orders are late for up to ten minutes |
 
-**What is left.** A clerk that starts has no steady time to go by, so it cannot tell fast clocks from a venue that was down for an hour. Nor can one tell a lasting error from a correction.
-In `testbed/clerks/tests/clerks/outages.rs`, `clocks_that_were_an_hour_fast_for_a_while_make_no_later_order_late` shows the mend, and the test after it is expected to fail.
+**What that left.** A clerk that starts has no steady time to go by, so it cannot tell fast clocks from a venue that was down for an hour. Nor can one tell a lasting error from a correction.
+
+## The doubt is deleted
+
+It gave the clerk a time of its own, and [a stale quote then counted](77.2-stale-quote-counts-after-a-step.md). The second option above won after all, once the lead could fade and owners of posts could follow it: [one time](../one-time.md).
+
+The two tests in `testbed/clerks/tests/clerks/outages.rs` now drive the clerks' and publishers' clocks through the real `VenueTime`, with the same leap, spans and limit. The second was an expected failure, and passes.
+
+**What is open.** Clerks that all restart while the venue's time is ahead go on from the tape's end. That stop is not counted, so a quote that was held up across it can still count. Saving the lead would mend that, but it would also take away the only quick way to end a lead, and I have not tried it.
+`the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks` in `crates/replica/src/venue_time/tests.rs` is expected to fail.

@@ -70,6 +70,9 @@ pub struct UpArgs {
     /// The roster lists every member's site
     #[arg(long)]
     listed: bool,
+    /// Hold an auction every so many ms
+    #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=i64::from(evencast_types::TapeRules::LONGEST_AUCTION_MS)))]
+    auction_ms: u32,
     /// Give each of the five busiest honest publishers up to this many posts
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     posts: u8,
@@ -108,6 +111,7 @@ impl UpArgs {
             workload,
             scenario,
             listed,
+            auction_ms,
             posts,
             borrow,
             lenders,
@@ -119,6 +123,7 @@ impl UpArgs {
         } = self;
         let options = RunOptions {
             nodes,
+            auction_ms,
             seed,
             profile,
             colluders,
