@@ -121,15 +121,6 @@ impl Bundle {
         bench.third().min(self.reports.len().div_ceil(2))
     }
 
-    /// How many more reports it needs before any row can be on time, if some call one so. Clerks that were away cover a
-    /// backlog with one empty report each, and so make a quorum before the others' reports have come.
-    pub fn lacking_reports(&self, bench: &Bench) -> Option<usize> {
-        let vouches =
-            |it: &&Packed| matches!(&it.rows, Rows::Named { on_time, .. } if ones(on_time).next().is_some());
-        let vouching = self.reports.iter().filter(vouches).count();
-        (1..self.third(bench)).contains(&vouching).then(|| self.third(bench) - vouching)
-    }
-
     /// The rows that count, in rising order. The bundle must be sound.
     pub fn tally(&self, bench: &Bench) -> Vec<Counted> {
         let mut votes = vec![(0, 0); self.rows.len()];

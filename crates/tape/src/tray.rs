@@ -89,6 +89,14 @@ impl Tray {
         self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
     }
 
+    /// How many more reports `slot` needs before any row can be on time, if some call one so. Clerks that were away cover
+    /// a backlog with one empty report each, and so make a quorum before the others' reports have come.
+    pub fn lacking_reports(&self, bench: &Bench, own: &Series, slot: Slot) -> Option<usize> {
+        let all = bench.ids().filter_map(|id| self.0.get(&id)).chain([own]);
+        let vouching = all.filter_map(|it| it.reports.get(&slot)?.sighting.on_time.first()).count();
+        (1..bench.third()).contains(&vouching).then(|| bench.third() - vouching)
+    }
+
     /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report of over twice the
     /// median size is used only if there is no quorum without it, and only when `is_pressed`.
     pub fn bundles(

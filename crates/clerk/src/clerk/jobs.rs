@@ -130,16 +130,17 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// yet to send. A false clerk could slow the tape by that, so a leader waits in vain only once in its term.
     fn await_witnesses(&mut self, bundles: &mut Vec<Bundle>, bench: &Bench, task: &mut Task, now: Now) {
         let term = Some(term_of(task.job.view));
+        let lacking = |it: &Bundle| self.reports.tray.lacking_reports(bench, &self.reports.own, it.slot());
         let is_premature = |bundle: &Bundle| {
             let is_unheard = |&id: &NodeId| {
                 self.links.is_live(id, now.mono) && !self.reports.tray.covers(id, bundle.slot())
             };
-            bundle.lacking_reports(bench).is_some_and(|it| it <= bench.ids().filter(is_unheard).count())
+            lacking(bundle).is_some_and(|it| it <= bench.ids().filter(is_unheard).count())
         };
         let may_wait = self.reports.waited_in_vain != term && now.mono < task.began + self.usual_age();
         let held = bundles.iter().position(is_premature).filter(|_| may_wait);
         let held = bundles.split_off(held.unwrap_or(bundles.len()));
-        if bundles.iter().any(|it| Some(it.slot()) == task.awaited && it.lacking_reports(bench).is_some()) {
+        if bundles.iter().any(|it| Some(it.slot()) == task.awaited && lacking(it).is_some()) {
             self.reports.waited_in_vain = term;
         }
         task.awaited = held.first().map(Bundle::slot);
