@@ -26,3 +26,21 @@ What is left: batches that a clerk fetches because a third of the reports name t
 The cut falls on the publishers that have the most, so a light publisher keeps its place. What is cut comes in the next blocks, marked `late`. I chose 32 MiB because an auction of 1 s puts a whole second into one block, and 20,000 orders of 1.6 KB then still fit.
 
 **The cost.** Clerks of 0.4.0 work out an uncut block. If a backlog of over 32 MiB falls into one slot while neither release has a quorum, the tape waits until the upgrade has reached a quorum. No block can be final in two forms.
+
+## Readers
+| Option | Verdict |
+|---|---|
+| A reader waits until there is room for its entry | Slow readers would hold up quick ones. |
+| Map the file into memory | A bad sector would kill the node. |
+| **Share one copy of each entry over 512 KiB, and drop the least used past 256 MiB** | A reader keeps only its place. |
+
+**The cost.** If readers are spread over more large entries than fit, each part that they take can cost a read of its whole entry. A reader whose entry was dropped, and has been retired since, is told `unreadable` in the middle of a block.
+
+## The door
+| Option | Verdict |
+|---|---|
+| Weigh the rations by the tape's lag | [That is built](starved-tape.md), and acts only where batches wait too. |
+| Refuse after 5 s with no confirmation, whatever the tape does | A clerk's restart in a small committee would refuse orders that are confirmed seconds later. |
+| **Refuse after 5 s if blocks still come, and after 20 s if none does** | It needs no message and no count of peers. |
+
+It ends the growth of a backlog. It does not make the tape faster, so a tape that runs at a sixth of real time still takes 30 s for the 5 s of orders that it let in.

@@ -28,6 +28,7 @@ pub struct Context {
     pub is_archive: bool,
     pub rosters_file: PathBuf,
     pub tape: evencast_replica::Reader,
+    pub passages: Arc<crate::passages::Passages>,
     pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,
     pub outcomes: Outcomes,

@@ -184,6 +184,11 @@ fn is_beyond_dns(host: &str) -> bool {
 }
 
 pub fn respond(out: &mut Vec<u8>, status: &str, content_type: &str, body: &str, wants_body: bool) {
+    respond_with_head(out, status, content_type, body.len());
+    out.extend_from_slice(if wants_body { body.as_bytes() } else { b"" });
+}
+
+pub fn respond_with_head(out: &mut Vec<u8>, status: &str, content_type: &str, body_bytes: usize) {
     let hint = match &status[..3] {
         "400" => "Sec-WebSocket-Version: 13\r\n",
         "401" => "WWW-Authenticate: Bearer\r\n",
@@ -191,11 +196,9 @@ pub fn respond(out: &mut Vec<u8>, status: &str, content_type: &str, body: &str, 
     };
     let _ = write!(
         out,
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n{hint}\
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {body_bytes}\r\n{hint}\
          Allow: GET, HEAD, OPTIONS\r\nX-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n\
-         Connection: close\r\n\r\n{}",
-        body.len(),
-        if wants_body { body } else { "" }
+         Connection: close\r\n\r\n"
     );
 }
 

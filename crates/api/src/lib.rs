@@ -20,6 +20,7 @@ mod mail;
 mod old_orders;
 mod outcomes;
 mod pages;
+mod passages;
 mod restarts;
 mod room;
 mod server;

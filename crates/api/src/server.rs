@@ -74,6 +74,7 @@ impl Server {
             old_orders: OldOrders::new(log.clone(), settings.node),
             outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone()),
             silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
+            passages: crate::passages::Passages::new(settings.tape.reader.clone()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
             is_archive,

@@ -5,21 +5,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use evencast_client::{Block, BlockHash, BlockProof, Message, TapeMessage, TapeOrder, Wanted};
-use evencast_replica::{Entry, Proof, ReadError, Reader, STOPPED_AFTER};
+use evencast_client::{Block, BlockHash, Message, TapeMessage, TapeOrder, Wanted};
+use evencast_replica::{ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::{Judge, Placed};
-use evencast_types::{Lapse, NodeId, Now, WriterName};
+use evencast_types::{NodeId, Now, WriterName};
 
 use crate::context::Context;
 use crate::http;
+use crate::passages::{Form, Passage, Passages, pieces};
 use crate::wire::Wire;
-
-/// As JSON, whose worst escape takes six bytes for one, a part is still under the limit of a frame.
-const PART_BYTES: usize = 96 * 1024;
-/// What an order takes beyond its own bytes, in the same measure.
-const ORDER_OVERHEAD_BYTES: usize = 48;
-const PART_LAPSES: usize = 1024;
 
 /// The node's tape, and the venue's time. That dates the orders, so it is the only time that clients are told.
 #[derive(Clone)]
@@ -54,6 +49,9 @@ pub struct Reading {
     /// The firm and the name of the only writer that is shown.
     writer: Option<(NodeId, WriterName)>,
     parts: VecDeque<TapeMessage>,
+    passages: Arc<Passages>,
+    /// The entry that is being sent, and the block that it has come to.
+    passage: Option<(Passage, u64)>,
     /// The reader is an archive, and gets entries as they are stored.
     is_copying: bool,
     /// Nothing follows the parts.
@@ -61,9 +59,11 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn new(tape: Reader, from: Option<u64>) -> Self {
+    pub fn new(context: &Context, from: Option<u64>) -> Self {
         Self {
-            tape,
+            tape: context.tape.clone(),
+            passages: Arc::clone(&context.passages),
+            passage: None,
             next: None,
             from,
             writer: None,
@@ -74,7 +74,7 @@ impl Reading {
     }
 
     pub fn copying(wanted: Wanted, context: &Context) -> Self {
-        let mut reading = Self { is_copying: true, ..Self::new(context.tape.clone(), None) };
+        let mut reading = Self { is_copying: true, ..Self::new(context, None) };
         let (number, bytes) = match wanted {
             Wanted::Entries { from } => return Self { next: Some(from), ..reading },
             Wanted::Checkpoint { after } => {
@@ -83,7 +83,7 @@ impl Reading {
             Wanted::Rosters => (0, std::fs::read(&context.rosters_file).ok().map(Bytes::from)),
         };
         match bytes {
-            Some(bytes) => reading.queue_pieces(bytes),
+            Some(bytes) => reading.parts.extend(pieces(bytes)),
             None => reading.parts.push_back(TapeMessage::Unreadable { number }),
         }
         Self { has_ended: true, ..reading }
@@ -95,15 +95,39 @@ impl Reading {
 
     pub fn can_be_fed(&self) -> bool {
         !self.parts.is_empty()
+            || self.passage.is_some()
             || !self.has_ended && self.tape.is_open() && self.next.is_none_or(|next| self.tape.has_come(next))
     }
 
     /// Reads one entry at most, and sends one part's worth of it.
     pub fn feed(&mut self, wire: &mut Wire) {
-        if self.parts.is_empty() {
+        if self.parts.is_empty() && self.passage.is_none() {
             self.read();
         }
-        self.parts.pop_front().into_iter().for_each(|part| wire.send(&Message::Tape(part)));
+        let part = self.parts.pop_front().or_else(|| self.take_part());
+        part.into_iter().for_each(|part| wire.send(&Message::Tape(part)));
+    }
+
+    /// None if the passage's next part has nothing for this reader.
+    fn take_part(&mut self) -> Option<TapeMessage> {
+        let (mut passage, mut number) = self.passage.take()?;
+        let Some(mut part) = passage.take_part() else {
+            self.has_ended = true;
+            return Some(TapeMessage::Unreadable { number });
+        };
+        let mut is_empty = false;
+        if let TapeMessage::Block(block) = &mut part {
+            if let Some((firm, name)) = self.writer {
+                block.lapsed.retain(|it| (it.firm, it.name) == (firm, name));
+                block.orders.retain(|it| {
+                    it.firm == Some(firm) && it.conditions.writer.is_some_and(|it| it.name == name)
+                });
+            }
+            is_empty = block.more && block.lapsed.is_empty() && block.orders.is_empty();
+            number += u64::from(!block.more);
+        }
+        self.passage = (!passage.is_over()).then_some((passage, number));
+        (!is_empty).then_some(part)
     }
 
     fn read(&mut self) {
@@ -113,12 +137,13 @@ impl Reading {
             let next = *self.next.insert(self.from.unwrap_or(present));
             return self.parts.push_back(TapeMessage::Taping { next });
         };
-        match self.tape.stored_entry(next) {
-            Ok((entry, bytes)) if self.is_copying => {
-                self.next = Some(entry.certified.tip().blocks);
-                self.queue_pieces(bytes);
-            }
-            Ok((entry, _)) => self.queue(entry, next),
+        let form = match self.writer {
+            _ if self.is_copying => Form::Stored,
+            Some(_) => Form::Writers,
+            None => Form::Orders,
+        };
+        match self.passages.open(form, next) {
+            Ok(passage) => (self.next, self.passage) = (Some(passage.numbers().end), Some((passage, next))),
             Err(ReadError::NotYet) => {}
             Err(error) => {
                 self.has_ended = true;
@@ -131,47 +156,6 @@ impl Reading {
                     _ => TapeMessage::Unreadable { number: next },
                 });
             }
-        }
-    }
-
-    fn queue_pieces(&mut self, mut whole: Bytes) {
-        while !whole.is_empty() {
-            let bytes = whole.split_to(whole.len().min(PART_BYTES));
-            self.parts.push_back(TapeMessage::Piece { more: !whole.is_empty(), bytes });
-        }
-    }
-
-    fn queue(&mut self, mut entry: Entry, next: u64) {
-        entry.start_at(next);
-        self.next = Some(entry.certified.tip().blocks);
-        for (block, mut batches) in entry.blocks() {
-            batches.retain(|it| self.writer.is_none() || it.batch.has_writers());
-            let mut whole = client_block(block, &batches);
-            let (mut lapsed, mut orders) =
-                (std::mem::take(&mut whole.lapsed), std::mem::take(&mut whole.orders));
-            if let Some((firm, name)) = self.writer {
-                lapsed.retain(|it| (it.firm, it.name) == (firm, name));
-                orders.retain(|it| {
-                    it.firm == Some(firm) && it.conditions.writer.is_some_and(|it| it.name == name)
-                });
-            }
-            let with_lapses =
-                |lapsed: &[Lapse]| Block { more: true, lapsed: lapsed.to_vec(), ..whole.clone() };
-            let mut lapses = lapsed.chunks(PART_LAPSES);
-            let (mut part, mut bytes) =
-                (Block { more: false, ..with_lapses(lapses.next_back().unwrap_or_default()) }, 0);
-            self.parts.extend(lapses.map(with_lapses).map(TapeMessage::Block));
-            for order in orders {
-                if bytes >= PART_BYTES {
-                    let full = std::mem::replace(&mut part, whole.clone());
-                    self.parts.push_back(TapeMessage::Block(Block { more: true, ..full }));
-                    bytes = 0;
-                }
-                bytes +=
-                    order.bytes.len() + ORDER_OVERHEAD_BYTES * if order.conditions.is_none() { 1 } else { 2 };
-                part.orders.push(order);
-            }
-            self.parts.push_back(TapeMessage::Block(part));
         }
     }
 
@@ -213,21 +197,20 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
     }
 }
 
-/// The status and body of the answer.
-pub fn proof_page(tape: &Reader, number: u64) -> (&'static str, String) {
-    match tape.entry(number).and_then(|entry| Proof::of(entry, number).ok_or(ReadError::NotYet)) {
-        Ok(proof) => (http::OK, format!("{}\n", BlockProof(proof.encode()))),
-        Err(ReadError::TooOld { first }) => (
+/// The status and body of the answer, when the proof of this block cannot be had.
+pub fn no_proof_page(tape: &Reader, number: u64, error: ReadError) -> (&'static str, String) {
+    match error {
+        ReadError::TooOld { first } => (
             http::NOT_FOUND,
             format!("That block is past this node's retention, which begins at block {first}.\n"),
         ),
-        Err(ReadError::NotYet) if tape.numbers().contains(&number) => {
+        ReadError::NotYet if tape.numbers().contains(&number) => {
             (http::ACCEPTED, "This node is still fetching that block, or waits for its second copy.\n".into())
         }
-        Err(ReadError::NotYet) => {
+        ReadError::NotYet => {
             (http::NOT_FOUND, format!("This node's tape has only come to block {}.\n", tape.numbers().end))
         }
-        Err(ReadError::Unreadable(_)) => {
+        ReadError::Unreadable(_) => {
             (http::UNAVAILABLE, "This node cannot read that block from its disk. Ask another node.\n".into())
         }
     }

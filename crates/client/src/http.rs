@@ -11,7 +11,7 @@ use crate::connection::{TLS_ALERT, WANTS_TLS};
 use crate::{Endpoint, Target, Trust, tls};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_RESPONSE_BYTES: u64 = 64 << 20;
+const MAX_RESPONSE_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {

@@ -13,7 +13,7 @@ use super::{NodeArgs, unless_closed};
 use crate::commands::operate::files::VenueArgs;
 
 /// The longest proof of a block that a node gives.
-const MAX_FILE_BYTES: u64 = 64 << 20;
+const MAX_FILE_BYTES: u64 = 1 << 30;
 const KEY_ENDED: u8 = 3;
 
 #[derive(clap::Args)]

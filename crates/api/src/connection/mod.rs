@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::counters::Tally;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
+use crate::passages::{Form, Passage, piece_bytes};
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
@@ -91,6 +92,8 @@ pub struct Connection {
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
     tape: Option<crate::tape::Reading>,
+    /// What is left of the answer's body.
+    proof: Option<Passage>,
     /// What a writer was last told of the node's firm.
     firm: Option<NodeId>,
 }
@@ -120,6 +123,7 @@ impl Connection {
             wanted_start: None,
             subscription: None,
             tape: None,
+            proof: None,
             firm: None,
         })
     }
@@ -188,9 +192,12 @@ impl Connection {
                 self.close(reason, context);
             }
         }
+        if self.is_proof_due() {
+            self.feed_proof(context.now);
+        }
         let was_full = !self.wants_input(context);
         self.write(context.now)?;
-        if self.phase == Phase::Closing && !self.has_output() {
+        if self.phase == Phase::Closing && !self.has_output() && self.proof.is_none() {
             self.stream.end_output();
             if !self.has_output() {
                 self.enter(Phase::Draining, context.now);
@@ -201,12 +208,41 @@ impl Connection {
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
+        has_more |= self.is_proof_due();
         Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
     }
 
     /// True if there is more to do at once.
     fn tell_outcomes(&mut self, context: &mut Context) -> bool {
         self.acks.release(context.marks, &mut context.outcomes, |message| self.wire.send(&message))
+    }
+
+    fn respond_with_proof(&mut self, number: u64, context: &Context) {
+        match context.passages.open(Form::Proof(number), number) {
+            Ok(proof) => {
+                http::respond_with_head(&mut self.wire.buffers.output, http::OK, http::TEXT, proof.bytes());
+                self.proof = self.wants_body.then_some(proof);
+                self.enter(Phase::Closing, context.now);
+            }
+            Err(error) => {
+                let (status, body) = crate::tape::no_proof_page(&context.tape, number, error);
+                self.respond(status, http::TEXT, &body, context);
+            }
+        }
+    }
+
+    fn is_proof_due(&self) -> bool {
+        self.phase == Phase::Closing
+            && self.proof.is_some()
+            && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
+    }
+
+    /// If the block can no longer be read, the client sees that the answer was cut short.
+    fn feed_proof(&mut self, now: Instant) {
+        let part = self.proof.as_mut().and_then(Passage::take_part);
+        self.proof.take_if(|it| it.is_over() || part.is_none());
+        self.wire.buffers.output.extend_from_slice(part.as_ref().map_or(&[], piece_bytes));
+        self.enter(Phase::Closing, now);
     }
 
     fn is_tape_due(&self) -> bool {

@@ -159,10 +159,7 @@ impl Connection {
                 };
                 self.respond(status, http::TEXT, &body, context);
             }
-            Route::Block(number) => {
-                let (status, body) = tape::proof_page(&context.tape, number);
-                self.respond(status, http::TEXT, &body, context);
-            }
+            Route::Block(number) => self.respond_with_proof(number, context),
             Route::Upgrade(..) if !room::for_stream(context.streams, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(
@@ -231,14 +228,14 @@ impl Connection {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
-                self.tape = Some(tape::Reading::new(context.tape.clone(), from))
+                self.tape = Some(tape::Reading::new(context, from))
             }
             (Incoming::Request(Request::Copy(wanted)), _) => {
                 self.tape = Some(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::Writer { name, from }), _) => {
                 let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
-                let reading = tape::Reading::new(context.tape.clone(), from);
+                let reading = tape::Reading::new(context, from);
                 let firm = Some(firm.unwrap_or(own)).filter(|&it| it == own || self.pass.allows(Scope::Read));
                 self.tape = firm.map(|firm| reading.of_writer(firm, name));
             }

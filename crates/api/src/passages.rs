@@ -1,0 +1,300 @@
+//! Entries of the tape, cut into parts for clients. All readers of a large entry share one copy, and the copies together
+//! have a limit. Past it the one that was used longest ago is dropped, and read again if its readers ever go on.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use evencast_client::{Block, BlockProof, TapeMessage, TapeOrder};
+use evencast_replica::{Proof, ReadError, Reader};
+use evencast_types::Lapse;
+
+use crate::tape::client_block;
+
+/// As JSON, whose worst escape takes six bytes for one, a part is still under the limit of a frame.
+const PART_BYTES: usize = 96 * 1024;
+/// What an order takes beyond its own bytes, in the same measure.
+const ORDER_OVERHEAD_BYTES: usize = 48;
+const PART_LAPSES: usize = 1024;
+/// A reader keeps its own copy of an entry up to this size.
+const MOST_OWN_BYTES: usize = 512 << 10;
+const MOST_SHARED_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    Orders,
+    /// Only the batches that have a writer's orders.
+    Writers,
+    /// As it is on the disk, in pieces.
+    Stored,
+    /// The text of this block's proof, in pieces.
+    Proof(u64),
+}
+
+type Parts = Arc<[TapeMessage]>;
+
+/// What readers keep of an entry while its parts may be dropped.
+#[derive(PartialEq, Eq)]
+struct Outline {
+    form: Form,
+    numbers: Range<u64>,
+    /// The first part of each block, unless the entry is in pieces.
+    starts: Vec<usize>,
+    parts: usize,
+    /// Of a shared entry. One that has been fetched again may have another certificate.
+    hash: Option<blake3::Hash>,
+}
+
+struct Loaded {
+    outline: Arc<Outline>,
+    parts: Parts,
+    bytes: usize,
+}
+
+pub struct Passages {
+    tape: Reader,
+    most_bytes: usize,
+    /// The last was used last.
+    shared: Mutex<Vec<Loaded>>,
+}
+
+/// One reader's way through one entry.
+pub struct Passage {
+    passages: Arc<Passages>,
+    outline: Arc<Outline>,
+    own: Option<Parts>,
+    at: usize,
+}
+
+impl Passages {
+    pub fn new(tape: Reader) -> Arc<Self> {
+        Arc::new(Self { tape, most_bytes: MOST_SHARED_BYTES, shared: Mutex::default() })
+    }
+
+    /// The entry that has this block, from that block on.
+    pub fn open(self: &Arc<Self>, form: Form, number: u64) -> Result<Passage, ReadError> {
+        let has_it = |it: &&Loaded| it.outline.form == form && it.outline.numbers.contains(&number);
+        let known = self.lock().iter().find(has_it).map(|it| Arc::clone(&it.outline));
+        let (outline, own) = match known.filter(|_| self.tape.has_come(number)) {
+            Some(outline) => (outline, None),
+            None => match self.load(form, number)? {
+                small if small.bytes <= MOST_OWN_BYTES => (small.outline, Some(small.parts)),
+                large => {
+                    let outline = Arc::clone(&large.outline);
+                    self.share(large);
+                    (outline, None)
+                }
+            },
+        };
+        let at = outline.starts.get((number - outline.numbers.start) as usize).copied().unwrap_or(0);
+        Ok(Passage { passages: Arc::clone(self), outline, own, at })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<Loaded>> {
+        self.shared.lock().expect("no thread panics with the lock")
+    }
+
+    fn share(&self, loaded: Loaded) {
+        let mut shared = self.lock();
+        shared.push(loaded);
+        while shared.len() > 1 && shared.iter().map(|it| it.bytes).sum::<usize>() > self.most_bytes {
+            shared.remove(0);
+        }
+    }
+
+    fn parts_of(&self, outline: &Arc<Outline>) -> Option<Parts> {
+        let kept = self.lock().extract_if(.., |it| it.outline == *outline).next();
+        let loaded = kept.or_else(|| {
+            let again = self.load(outline.form, outline.numbers.end - 1).ok()?;
+            (again.outline == *outline).then(|| Loaded { outline: Arc::clone(outline), ..again })
+        })?;
+        let parts = Arc::clone(&loaded.parts);
+        self.share(loaded);
+        Some(parts)
+    }
+
+    fn load(&self, form: Form, number: u64) -> Result<Loaded, ReadError> {
+        let (entry, stored) = self.tape.stored_entry(number)?;
+        let end = entry.certified.tip().blocks;
+        let numbers = end - entry.certified.blocks.len() as u64..end;
+        let (mut parts, mut starts, mut bytes) = (Vec::new(), Vec::new(), stored.len());
+        match form {
+            Form::Stored => parts.extend(pieces(stored.clone())),
+            Form::Proof(number) => {
+                let proof = BlockProof(Proof::of(entry, number).ok_or(ReadError::NotYet)?.encode());
+                let text = format!("{proof}\n");
+                bytes = text.len();
+                parts.extend(pieces(text.into()));
+            }
+            Form::Orders | Form::Writers => {
+                for (block, mut batches) in entry.blocks() {
+                    batches.retain(|it| form == Form::Orders || it.batch.has_writers());
+                    let whole = client_block(block, &batches);
+                    bytes += whole.orders.len() * size_of::<TapeOrder>();
+                    starts.push(parts.len());
+                    cut_block(whole, &mut parts);
+                }
+            }
+        }
+        let hash = (bytes > MOST_OWN_BYTES).then(|| blake3::hash(&stored));
+        let outline = Arc::new(Outline { form, numbers, starts, parts: parts.len(), hash });
+        Ok(Loaded { outline, parts: parts.into(), bytes })
+    }
+}
+
+impl Passage {
+    pub fn numbers(&self) -> Range<u64> {
+        self.outline.numbers.clone()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.at >= self.outline.parts
+    }
+
+    fn parts(&self) -> Option<Parts> {
+        self.own.clone().or_else(|| self.passages.parts_of(&self.outline))
+    }
+
+    /// Of all its pieces.
+    pub fn bytes(&self) -> usize {
+        self.parts().map_or(0, |parts| parts.iter().map(|it| piece_bytes(it).len()).sum())
+    }
+
+    /// None if it is over, or the entry can no longer be read.
+    pub fn take_part(&mut self) -> Option<TapeMessage> {
+        let part = self.parts()?.get(self.at)?.clone();
+        self.at += 1;
+        Some(part)
+    }
+}
+
+impl Drop for Passage {
+    fn drop(&mut self) {
+        let has_other_readers = |it: &Loaded| {
+            Arc::strong_count(&it.outline) > 1 + usize::from(Arc::ptr_eq(&it.outline, &self.outline))
+        };
+        self.passages.lock().retain(has_other_readers);
+    }
+}
+
+pub fn piece_bytes(part: &TapeMessage) -> &[u8] {
+    if let TapeMessage::Piece { bytes, .. } = part { bytes } else { &[] }
+}
+
+pub fn pieces(mut whole: Bytes) -> impl Iterator<Item = TapeMessage> {
+    std::iter::from_fn(move || {
+        let bytes = whole.split_to(whole.len().min(PART_BYTES));
+        (!bytes.is_empty()).then_some(TapeMessage::Piece { more: !whole.is_empty(), bytes })
+    })
+}
+
+fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
+    let (lapsed, orders) = (std::mem::take(&mut whole.lapsed), std::mem::take(&mut whole.orders));
+    let with_lapses = |lapsed: &[Lapse]| Block { more: true, lapsed: lapsed.to_vec(), ..whole.clone() };
+    let mut lapses = lapsed.chunks(PART_LAPSES);
+    let (mut part, mut bytes) =
+        (Block { more: false, ..with_lapses(lapses.next_back().unwrap_or_default()) }, 0);
+    parts.extend(lapses.map(with_lapses).map(TapeMessage::Block));
+    for order in orders {
+        if bytes >= PART_BYTES {
+            let full = std::mem::replace(&mut part, whole.clone());
+            parts.push(TapeMessage::Block(Block { more: true, ..full }));
+            bytes = 0;
+        }
+        bytes += order.bytes.len() + ORDER_OVERHEAD_BYTES * if order.conditions.is_none() { 1 } else { 2 };
+        part.orders.push(order);
+    }
+    parts.push(TapeMessage::Block(part));
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::batch::{Batch, Draft, Header};
+    use evencast_proto::{Production, SecretKey, Suite};
+    use evencast_replica::{Entry, Vault};
+    use evencast_tape::{
+        Bundle, Certificate, Certified, Links, Parent, Proposal, Report, Row, Sighting, Stance, Vote,
+    };
+    use evencast_types::{Instant, Member, NodeId, OrderId, Roster, Rules, WallTime};
+
+    use super::*;
+
+    const ORDERS: usize = 280;
+
+    struct Held(Vec<Batch>);
+
+    impl Links for Held {
+        fn batch(&self, row: &Row) -> Option<&Batch> {
+            self.0.iter().find(|it| it.header().end() == row.end)
+        }
+    }
+
+    /// A lone clerk's tape of four blocks, each of 1.1 MB.
+    fn tape(dir: &std::path::Path) -> Vault {
+        let (publisher, key) = (NodeId(0), SecretKey::from_bytes([1; 32]));
+        let (keys, address) = (vec![key.public()], "127.0.0.1:7400".parse().unwrap());
+        let member = Member { id: publisher, name: "m".into(), keys, address, gateway: None };
+        let roster = Roster::new("v".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let mut vault = Vault::open(Instant::ZERO, dir, &roster).unwrap();
+        for slot in 100..104 {
+            let ledger = vault.ledger();
+            let (bench, mut previous) =
+                (ledger.bench(&roster).unwrap(), ledger.cut().head(publisher).unwrap_or_default());
+            let held = Held(Vec::from_iter((0..ORDERS / 7).map(|_| {
+                let mut draft = Draft::default();
+                (0..7).for_each(|id| draft.push(OrderId(id), &[0; 4000]));
+                let header =
+                    Header { publisher, previous, first: previous.end, count: 0, instant: WallTime::ZERO };
+                let batch = draft.sign::<Production>(header, &key, "v");
+                previous = batch.receipt().place();
+                batch
+            })));
+            let late = vec![Row { publisher, end: previous.end, hash: previous.hash }];
+            let sighting = Sighting { since: 0, slot, on_time: Vec::new(), late };
+            let report = Report::sign::<Production>(sighting, Stance::default(), &bench, &key);
+            let ballot = Proposal::opening(ledger, &bench);
+            let parent = Parent { bench: &bench, ballot: &ballot, roster: &roster, cut: ledger.cut() };
+            let proposal = Proposal::build(parent, &[Bundle::of(&[(0, &report)])], &[], &held).unwrap();
+            let (blocks, ballot) = (proposal.blocks().cloned().collect(), proposal.ballot);
+            let digest = Vote::Finalize { view: 1, parent_view: 0, ballot: ballot.digest() }
+                .digest(&bench, ballot.tip.epoch);
+            let signatures = [(0, Production::sign(&key, &digest).into())].into();
+            let certificate = Certificate { ballot, view: 1, parent_view: 0, signatures };
+            vault.append(Entry::new(Certified { blocks, certificate }, held.0).unwrap(), &roster).unwrap();
+        }
+        vault
+    }
+
+    fn orders(passage: &mut Passage) -> Vec<TapeOrder> {
+        let Some(TapeMessage::Block(part)) = passage.take_part() else { panic!("no part") };
+        part.orders
+    }
+
+    #[test]
+    fn readers_of_a_large_block_share_one_copy_until_the_last_has_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = tape(dir.path());
+        let passages = Passages::new(vault.reader().clone());
+        let mut readers = [0, 1].map(|_| passages.open(Form::Orders, 1).unwrap());
+        let [one, other] = readers.each_mut().map(orders);
+        assert_eq!(one[0].bytes.as_ptr(), other[0].bytes.as_ptr());
+        drop(readers);
+        assert!(passages.lock().is_empty());
+    }
+
+    #[test]
+    fn readers_of_more_blocks_than_fit_each_get_every_order() {
+        let (dir, most_bytes) = (tempfile::tempdir().unwrap(), 3 << 20);
+        let vault = tape(dir.path());
+        let passages =
+            Arc::new(Passages { tape: vault.reader().clone(), most_bytes, shared: Mutex::default() });
+        let mut readers = [0, 1, 2, 3].map(|it| (passages.open(Form::Orders, it).unwrap(), Vec::new()));
+        while !readers[0].0.is_over() {
+            for (passage, got) in &mut readers {
+                got.extend(orders(passage).iter().map(|it| it.sequence));
+                assert!(passage.own.is_none() && passages.lock().len() == 2);
+            }
+        }
+        assert!(readers.iter().flat_map(|it| it.1.iter().copied()).eq(0..4 * ORDERS as u64));
+    }
+}
