@@ -142,6 +142,7 @@ impl Chores {
             succession.handle_block(age, roster);
         }
         succession.read_letters(now, &mut self.letters, &letters);
+        self.shared.signed_roster.store(self.letters.signed(), Ordering::Relaxed);
         while let Some((to, letter)) = self.letters.poll_letter() {
             self.shared.wire.socket.send([(to, &letter[..])]);
         }

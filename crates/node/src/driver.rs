@@ -243,6 +243,7 @@ impl Driver {
             link.set_roster(&roster);
             core.set_roster(now, roster);
         }
+        core.handle_signed_roster(shared.signed_roster.load(Ordering::Relaxed));
         for (to, note) in shared.roster_notes_out.take() {
             core.send_roster_note(now.mono, to, &note);
         }

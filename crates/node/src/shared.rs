@@ -1,7 +1,7 @@
 //! What the daemon's threads share.
 
 use std::net::SocketAddrV4;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -31,6 +31,8 @@ pub struct Shared {
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
     pub roster_passed_on: ArcSwapOption<u32>,
+    /// See [`evencast_roster::Letters::signed`].
+    pub signed_roster: AtomicU32,
     /// The age of the tape's last block, and the number of the roster that it names.
     pub last_block: ArcSwapOption<(std::time::Duration, u32)>,
     /// Where the roster lists this node, if it was started elsewhere.
@@ -65,6 +67,7 @@ impl Shared {
             config_error: Default::default(),
             roster_number: Default::default(),
             roster_passed_on: Default::default(),
+            signed_roster: Default::default(),
             last_block: Default::default(),
             moved_to: Default::default(),
             roster_alarm: Default::default(),

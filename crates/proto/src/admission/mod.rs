@@ -10,6 +10,7 @@
 
 pub(crate) mod assessors;
 pub(crate) mod cost;
+pub(crate) mod door;
 pub(crate) mod fair_queue;
 pub(crate) mod intake;
 pub(crate) mod pace;

@@ -34,6 +34,7 @@ use evencast_types::{Conditions, Instant, NodeId, Now, OrderId, PublicKey, Refus
 use rand::Rng;
 
 use crate::admission::assessors::{Assessor, assessors_of};
+use crate::admission::door::Door;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
 use crate::fairness::Fairness;
@@ -128,6 +129,7 @@ pub struct Core<S: Suite, L> {
     assessors: Vec<NodeId>,
     start: opening::Start,
     offers: Offers,
+    door: Door,
     confirmed: Sequence,
     is_confirming: bool,
     /// Only a test network can set it.
@@ -196,6 +198,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             assessors: Vec::new(),
             start: Default::default(),
             offers: Offers::default(),
+            door: Door::default(),
             confirmed: Sequence::ZERO,
             is_confirming: true,
             skips_first_opening: false,
@@ -270,8 +273,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         let outcome = known.flatten().unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
             let (confirmed, durable) = (self.confirmed, self.durable);
+            if self.door.is_shut(now.mono, confirmed) {
+                return Err(Refusal::Overloaded);
+            }
             let (publisher, mut signing) = self.signing(now);
-            publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order, conditions)
+            let taken = publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order, conditions);
+            taken.inspect(|&sequence| self.door.handle_taken(now.mono, sequence))
         });
         self.context.counters.orders_refused += u64::from(outcome.is_err());
         outcome

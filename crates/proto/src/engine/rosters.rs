@@ -23,6 +23,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.roster_notes.pop_front()
     }
 
+    /// The signers that this node knows have signed a roster with this number, which it has not taken.
+    pub fn handle_signed_roster(&mut self, number: u32) {
+        self.anti_entropy.rosters.signed = number;
+    }
+
     /// Most notes are answers, so each is charged to the peer that it goes to.
     pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8]) {
         if self.context.is_up(to) {

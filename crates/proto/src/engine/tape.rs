@@ -38,7 +38,7 @@ pub enum TapeNews {
 #[derive(Default)]
 pub(super) struct Carried {
     news: VecDeque<(Now, TapeNews)>,
-    /// The last that the tape has said of each chain, while that waits for a roster.
+    /// The farthest that the tape has taken each chain, while that waits for a roster.
     deferred: BTreeMap<NodeId, Link>,
     closed: BTreeMap<NodeId, Closure>,
     /// The number of the newest roster that a final block has named.
@@ -46,6 +46,13 @@ pub(super) struct Carried {
 }
 
 impl Carried {
+    /// A node that is far behind hears of the tape's end before the blocks that lead there.
+    fn defer(&mut self, link: &Link) {
+        if self.deferred.get(&link.publisher).is_none_or(|it| it.place.end <= link.place.end) {
+            self.deferred.insert(link.publisher, link.clone());
+        }
+    }
+
     fn push(&mut self, arrived: Now, news: TapeNews) {
         if self.news.len() < MOST_WAITING {
             self.news.push_back((arrived, news));
@@ -77,10 +84,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        self.door.handle_blocks(now.mono);
         self.context.final_blocks = Some(news.blocks).filter(|&blocks| blocks > 0);
         self.tape.roster = self.tape.roster.max(news.roster);
         // Subscribers are told of a new holder before its first order, and only the roster knows of one.
-        let lacks_roster = news.roster > self.context.roster.number();
+        let lacks_roster = self.lacks_roster();
         while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
             self.streams.settle::<S>(now, &mut self.context, &link);
         }
@@ -88,8 +96,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);
-            } else if lacks_roster {
-                self.tape.deferred.insert(link.publisher, link.clone());
+            } else if news.roster > self.context.roster.number() {
+                self.tape.defer(link);
             } else {
                 self.streams.settle::<S>(now, &mut self.context, link);
             }

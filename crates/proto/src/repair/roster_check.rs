@@ -32,13 +32,22 @@ pub(crate) struct RosterCheck {
     listens_until: Instant,
     /// When a datagram last named a sender that was never a member. It may be forged, so it is seldom heeded.
     stranger_at: Option<Instant>,
+    /// The number of the last roster whose signatures this node has seen.
+    pub signed: u32,
     /// How many of the answers differed in any way, at the last ping.
     others: usize,
 }
 
 impl RosterCheck {
     pub fn new(now: Instant, is_blank: bool) -> Self {
-        Self { answers: VecDeque::new(), is_blank, listens_until: now + LISTEN, stranger_at: None, others: 0 }
+        Self {
+            answers: VecDeque::new(),
+            is_blank,
+            listens_until: now + LISTEN,
+            stranger_at: None,
+            signed: 0,
+            others: 0,
+        }
     }
 
     /// What peers said before tells nothing of the roster that this node has just taken up.
@@ -86,8 +95,11 @@ impl RosterCheck {
         }
     }
 
+    /// Anybody can forge a stranger. So once a node that has signers has started, it takes their signatures to stop it.
     pub fn hears_strangers(&self, context: &Context) -> bool {
-        self.stranger_at.is_some() && self.listens(context)
+        let needs_proof = context.roster.has_signers() && context.roster_print.is_sure;
+        (self.signed > context.roster.number() || self.stranger_at.is_some() && !needs_proof)
+            && self.listens(context)
     }
 
     /// Whether a starting node has listened for long enough, and heard no stranger.

@@ -138,3 +138,44 @@ fn clerks_that_have_yet_to_take_the_publishers_roster_still_confirm() {
     let (order, _) = net.publish(0, 1, 10, ms(500))[0];
     assert!(net.core(0).confirmed() > order);
 }
+
+/// How many orders, at ten a second, the node takes before it refuses one as overloaded.
+fn taken_until_refused(net: &mut Net) -> usize {
+    let is_refused = |order: &usize| {
+        net.run(ms(100));
+        net.submit(0, *order as u128, b"order")
+            .inspect_err(|it| assert_eq!(*it, Refusal::Overloaded))
+            .is_err()
+    };
+    (0..600).find(is_refused).expect("it took orders for a minute")
+}
+
+fn assert_door_opens(net: &mut Net) {
+    net.run(ms(10_000));
+    assert_eq!(net.core(0).confirmed(), net.core(0).accepted());
+    assert!(net.submit(0, u128::MAX, b"order").is_ok());
+}
+
+#[test]
+fn a_tape_that_moves_and_is_five_seconds_behind_has_orders_refused_until_it_has_caught_up() {
+    let mut net = Net::new(5, 2).with_clerks(1..5).started();
+    net.tape_passes = Some(Box::new(|from, to| from.min(to) != 0));
+    net.submit(0, 1000, b"order").unwrap();
+    for (wait_ms, outcome) in [(4000, None), (1500, Some(Refusal::Overloaded))] {
+        net.run(ms(wait_ms));
+        let now = net.clock(0);
+        net.core(0).handle_final(now, &evencast_proto::Final { blocks: 1, ..Default::default() });
+        assert_eq!(net.submit(0, wait_ms.into(), b"order").err(), outcome);
+    }
+    net.tape_passes = None;
+    assert_door_opens(&mut net);
+}
+
+#[test]
+fn a_tape_that_has_stopped_has_orders_refused_after_twenty_seconds() {
+    let mut net = Net::new(4, 2).started();
+    split(&mut net, &[&[0, 1]]);
+    assert_eq!(taken_until_refused(&mut net), 200);
+    heal(&mut net);
+    assert_door_opens(&mut net);
+}

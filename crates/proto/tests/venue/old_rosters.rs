@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use evencast_proto::Store;
+use evencast_proto::{Closure, Final, Link, Store};
 use evencast_types::{Departure, Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
 
 use crate::faults::{heal, replace_disk, split};
@@ -88,7 +88,7 @@ fn a_new_disk_whose_file_lists_it_alone_takes_no_order_while_it_is_cut_off() {
 }
 
 #[test]
-fn a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members() {
+fn a_sole_founder_starts_and_stops_taking_orders_once_it_has_proof_of_later_members() {
     let mut net = Net::new(3, 3);
     net.roster = signed(0, 1);
     net.start(0);
@@ -96,6 +96,8 @@ fn a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members(
     net.roster = signed(1, 3);
     net.start(1);
     net.run(ms(1000));
+    assert!(net.submit(0, 2, b"order").is_ok(), "anybody could have sent those datagrams");
+    net.core(0).handle_signed_roster(1);
     assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
 }
 
@@ -185,4 +187,25 @@ fn a_revocation_withdraws_what_a_thief_had_published() {
     net.wait_until_open();
     net.run(ms(5000));
     assert!(net.core(1).store().jump_over(id(0), stolen.0 + 1).is_some(), "open bug 4.4");
+}
+
+#[test]
+fn an_older_block_does_not_move_the_end_of_a_chain_that_waits_for_a_roster() {
+    let mut net = Net::new(4, 9).started();
+    let links = [(); 2].map(|()| {
+        net.publish(0, 1, 10, ms(1000));
+        Link { publisher: id(0), place: net.core(1).store().head(id(0)), batch: None }
+    });
+    net.kill(1);
+    net.nodes[1].disk = net.core(2).store().records.clone();
+    net.start(1);
+    let ([earlier, last], now) = (links, net.clock(1));
+    let (end, closed) = (last.place, vec![(id(0), Closure::Left)]);
+    let news = |links, closed| Final { roster: 1, blocks: 1, links, closed, seams: Vec::new() };
+    // A node that is far behind hears of the tape's end before the blocks that lead there.
+    net.core(1).handle_final(now, &news(vec![last], closed));
+    net.core(1).handle_final(now, &news(vec![earlier], Vec::new()));
+    net.set_roster(roster((1..4).map(member).collect(), Rules::default()));
+    net.core(1).handle_final(now, &news(Vec::new(), Vec::new()));
+    assert_eq!(net.core(1).store().head(id(0)), end);
 }

@@ -75,6 +75,7 @@ pub struct Letters {
     /// Who has offered other rosters in this round, and up to which.
     offers: Vec<(Contact, Tip)>,
     recall: Option<Recall>,
+    signed: u32,
     out: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
 
@@ -82,11 +83,16 @@ impl Letters {
     pub fn new(secret: SecretKey, seed: [u8; 32]) -> Self {
         let (posts, spent, offers, recall, out) = Default::default();
         let (rng, next_round) = (ChaCha8Rng::from_seed(seed), Instant::ZERO);
-        Self { secret, posts, rng, next_round, spent, offers, recall, out }
+        Self { secret, posts, rng, next_round, spent, offers, recall, signed: 0, out }
     }
 
     pub fn poll_letter(&mut self) -> Option<(SocketAddrV4, Vec<u8>)> {
         self.out.pop_front()
+    }
+
+    /// The number of the last well-signed roster that a letter has brought, whether or not members vouched for it.
+    pub fn signed(&self) -> u32 {
+        self.signed
     }
 
     /// Call it after letters have come, and at least twice a second.
@@ -152,6 +158,9 @@ impl Letters {
             Ok(answer) => {
                 let Some(recall) = self.recall.take_if(|it| it.token == token) else { return Ok(()) };
                 self.recall = recall.handle_answer(now, gossip, key, answer)?;
+                if let Some(Recall { step: Step::Polling(poll, _), .. }) = &self.recall {
+                    self.signed = self.signed.max(poll.tip().number);
+                }
             }
             Err(_) => {}
         }

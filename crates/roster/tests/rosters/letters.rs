@@ -187,3 +187,13 @@ fn a_node_that_was_away_while_every_peers_key_was_revoked_catches_up() {
     run(&mut hosts);
     assert_eq!(hosts[0].gossip.chain().digest(), new.digest(), "open bug 4.11");
 }
+
+#[test]
+fn a_sole_founder_learns_of_a_later_roster_though_nobody_can_vouch_for_it() {
+    let old = founded(1);
+    let mut new = old.clone();
+    amend(&mut new, vec![admit(1)]);
+    let mut hosts = [host(&old, 0, 0), host(&new, 1, 1)];
+    run(&mut hosts);
+    assert_eq!((hosts[0].gossip.chain().number(), hosts[0].letters.signed()), (0, 1));
+}
