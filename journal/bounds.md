@@ -1,4 +1,4 @@
-# Bounds on desks and blocks
+# Bounds on desks, blocks, readers and backlogs
 
 ## The problem
 Several buffers had no limit, or one that all shared. One member could stop all confirmation ([75.1](bugs/75.1-one-member-fills-every-desk.md)), and a stall of 8 s made a block of 150 MB ([75.5](bugs/75.5-a-block-has-no-limit-in-bytes.md)). In each table only the option in bold was built.
