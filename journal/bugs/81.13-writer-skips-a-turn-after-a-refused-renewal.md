@@ -1,6 +1,6 @@
 # 81.13: After a refused renewal, a writer skips a turn, and all its later orders are void
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** A writer waits out refusals, and the libraries reconnect without losing an order.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** All renewals have one id, and a writer finds a refused turn by its id. If the tape has settled the refused renewal meanwhile, the search finds a later renewal instead. The writer goes back only to that one, though the node has refused every turn between the two. The search is in `Turns.handle` in `_turns.py`, and in `Turns::handle_refusal` in `publisher/turns.rs`. Neither library acts on its own turns that the tape marks `out_of_turn`.
 
-**Test.** `tests/open_bugs/client_finds/writer-skips-a-turn-after-a-refused-renewal.py` shows it, and passes with `CONTROL=1`.
+**Fix.** After a refused renewal, a writer goes back to its first turn that the tape has not settled.
+
+**Test.** `a_refused_renewal_that_the_tape_has_settled_makes_it_skip_no_turn` in `crates/client/src/publisher/writer_tests.rs`, and its twin in `clients/python/tests/test_turns.py`.

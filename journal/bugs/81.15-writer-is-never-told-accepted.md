@@ -1,6 +1,6 @@
 # 81.15: `publish --writer --wait accepted` waits for the tape
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** The help says that `--wait accepted` waits until the order is on the node's own disk.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `Turns::handle_message` in `publisher/turns.rs` uses `Accepted` only to widen its window. That may be the safer meaning for a writer, but the command takes both options and the manual says nothing of it. By reading, Python's `Pending.accepted` does the same for a writer.
 
-**Test.** `tests/open_bugs/client_finds/writer-is-never-told-accepted.py` shows it, and passes with `CONTROL=1`.
+**Fix.** Both libraries now tell a writer's order as accepted when its node does. If the writer then moves, the copy that is confirmed may have another number.
+
+**Test.** `an_order_is_accepted_before_it_is_on_the_tape` in `crates/client/src/publisher/writer_tests.rs`, and its twin in `clients/python/tests/test_turns.py`.

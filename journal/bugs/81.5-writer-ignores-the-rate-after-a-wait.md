@@ -1,6 +1,6 @@
 # 81.5: `publish --writer --rate` sends all the lines that have waited at once
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** The help says of `--rate`: "Send at most this many lines a second."
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `Turns` in `publisher/turns.rs` ignores an order's spacing, and its `is_backed_up` is always false. The command takes both options together, and relies on those two.
 
-**Test.** `tests/open_bugs/client_finds/writer-ignores-the-rate-after-a-wait.py` shows it, and passes with `CONTROL=1`.
+**Fix.** A writer keeps each order's spacing, by the same code as a publisher. Turns that it sends again on a new connection are not spaced, since its renewals must follow them, and its lease could lapse meanwhile.
+
+**Test.** `orders_that_were_held_up_keep_their_spacing` in `crates/client/src/publisher/writer_tests.rs`.

@@ -31,7 +31,10 @@ async fn trade(venue: &mut Venue) {
         match number {
             1000 => venue.signal("a", "STOP"),
             2000 => {
-                pending[number].accepted().await.unwrap();
+                for order in pending.drain(..) {
+                    published
+                        .push(order.confirmed().await.map(|it| (it.id, it.publisher, it.sequence)).unwrap());
+                }
                 venue.signal("a", "CONT");
                 venue.stop("b", "KILL");
             }

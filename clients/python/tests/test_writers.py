@@ -48,7 +48,7 @@ def test_every_client_moves_to_its_next_node_and_no_order_is_doubled_or_out_of_t
         Subscriber(",".join(nodes)) as live,
     ):
         receipts = [writer.submit(text, timeout_s=60) for text in texts[:1000]]
-        receipts[-1 if fault == signal.SIGKILL else 0].accepted()
+        receipts[-1 if fault == signal.SIGKILL else 0].confirmed()
         receipts += [writer.submit(text, timeout_s=60) for text in texts[1000:1500]]
         venue.processes[0].send_signal(fault)
         receipts += [writer.submit(text, timeout_s=60) for text in texts[1500:]]
@@ -213,6 +213,7 @@ def test_a_cursor_learns_which_of_a_writers_orders_are_final_and_writers_have_ma
     with Subscriber(venue.unix(0), start="beginning") as subscriber:
         assert any(order.data == b"end" for order in subscriber.orders())
         saved = subscriber.save(brief=True)
+    assert "unconfirmed" not in saved
     marks = [it["mark"] for it in saved["writers"][str(venue.ids[0])]]
     assert marks == [id >> 40 & 0xFF_FFFF for id in ids] and len(set(marks)) > 1
 
@@ -228,3 +229,15 @@ def test_the_command_takes_a_copy_of_a_handled_line_for_a_repeat(venue):
     command = f"subscribe --from beginning --until-live --cursor {cursor} --after {handled}".split()
     handled.write_text(run(venue, 0, *command)[1][0] + "\n")
     assert [line.split()[-1] for line in run(venue, 0, *command)[1]] == ["end"]
+
+
+def test_a_writer_from_a_longer_tape_is_told_that_no_block_will_come(venue):
+    with stream(venue, 0) as socket:
+        socket.send(json.dumps({"type": "writer", "name": "m", "firm": venue.ids[0], "from": 10**9}))
+        assert any(hear(socket, "too_old", "heartbeat")["type"] == "too_old" for _ in range(120))
+
+
+def test_a_pipes_quotes_age_while_they_wait_for_the_rate(venue):
+    words = [venue.binary, "publish", "--api", venue.unix(0), "--json", "--rate=2", "--expires-in=1"]
+    told = subprocess.run(words, input=b"quote\n" * 20, capture_output=True).stdout.splitlines()
+    assert [json.loads(line)["type"] for line in told[10:]] == ["not_sent"] * 10

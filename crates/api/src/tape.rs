@@ -9,7 +9,7 @@ use evencast_client::{Block, BlockHash, Message, TapeMessage, TapeOrder, Wanted}
 use evencast_replica::{ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::{Judge, Placed};
-use evencast_types::{NodeId, Now, WriterName};
+use evencast_types::{Instant, NodeId, Now, WriterName};
 
 use crate::context::Context;
 use crate::http;
@@ -56,6 +56,7 @@ pub struct Reading {
     is_copying: bool,
     /// Nothing follows the parts.
     has_ended: bool,
+    began: Instant,
 }
 
 impl Reading {
@@ -70,6 +71,7 @@ impl Reading {
             parts: VecDeque::new(),
             is_copying: false,
             has_ended: false,
+            began: clock::mono(),
         }
     }
 
@@ -159,8 +161,14 @@ impl Reading {
         }
     }
 
-    pub fn handle_tick(&self, wire: &mut Wire) {
+    pub fn handle_tick(&mut self, wire: &mut Wire) {
         let lag = self.tape.lag(clock::mono());
+        // A writer has read the block before its next. If this tape has come past that time without it, it is another.
+        let is_short = self.writer.is_some() && self.next > Some(self.tape.numbers().end);
+        if is_short && !self.has_ended && lag + STOPPED_AFTER < clock::mono() - self.began {
+            self.has_ended = true;
+            self.parts.push_back(TapeMessage::TooOld { first: self.tape.numbers().start });
+        }
         if lag > STOPPED_AFTER && self.tape.is_still(clock::mono()) && !self.has_ended && !self.can_be_fed() {
             wire.send(&Message::Tape(TapeMessage::TapeStopped { lag_ms: lag.as_millis() as u64 }));
         }

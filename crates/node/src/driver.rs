@@ -152,7 +152,7 @@ impl Driver {
                 self.pieces.core.handle_timeout(now);
             }
             self.visit_peers(now.mono);
-            has_more |= self.pieces.tape.exchange(&mut self.pieces.core, now);
+            has_more |= self.pieces.tape.exchange(&mut self.pieces.core, &self.pieces.link, now);
             self.pieces.core.check_release(now.mono)?;
             self.drain_outputs();
             self.report(now.mono);

@@ -80,7 +80,7 @@ pub struct Args {
     /// Give up on an order at its first refusal
     #[arg(long)]
     fail_fast: bool,
-    /// Send at most this many lines a second
+    /// Send at most this many lines a second. With --expires-in, a pipe's lines age while they wait
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
     /// Print each outcome as a line of JSON
@@ -98,7 +98,8 @@ enum Wait {
     Confirmed,
 }
 
-type Orders = mpsc::Receiver<anyhow::Result<Vec<u8>>>;
+/// Each with the time at which it was read.
+type Orders = mpsc::Receiver<(anyhow::Result<Vec<u8>>, Instant)>;
 
 impl Args {
     pub async fn run(self) -> anyhow::Result<ExitCode> {
@@ -192,11 +193,12 @@ impl Args {
         }
     }
 
-    fn orders(&self) -> Orders {
-        let (sender, orders) = mpsc::channel(1024);
+    /// It reads so many lines ahead.
+    fn orders(&self, room: usize) -> Orders {
+        let (sender, orders) = mpsc::channel(room);
         let (order, file) = (self.order.clone(), self.file.clone());
         std::thread::spawn(move || {
-            let send = |order| sender.blocking_send(order).is_ok();
+            let send = |order| sender.blocking_send((order, Instant::now())).is_ok();
             match (order, file) {
                 (Some(order), _) => send(Ok(order.into_vec())),
                 (_, Some(path)) => send(read_order(&path).with_context(|| path.display().to_string())),
@@ -213,18 +215,14 @@ impl Args {
         submitted: mpsc::Sender<Pending>,
         retry_deadline: Instant,
     ) -> anyhow::Result<()> {
-        let (mut orders, mut due, is_live) = (self.orders(), Instant::now(), has_producer());
-        while let Some(order) = orders.recv().await {
-            let submission = Submission::new(order?).with_timeout(self.timeout());
-            let mut submission = match (self.id, self.retry) {
-                (Some(id), _) => submission.with_id(id),
-                (_, Some(id)) => submission.retry_of(id).with_timeout(retry_deadline - Instant::now()),
-                _ => submission,
-            };
-            if let Some(expiry) = self.expires_in {
-                submission = submission.expires_in(expiry);
-            }
-            if let Some(rate) = self.rate {
+        let (mut due, is_live) = (Instant::now(), has_producer());
+        // A producer's quotes age while they wait for their turn, so none may wait unread.
+        let life = self.expires_in.filter(|_| is_live).map(|it| it.min(self.timeout()));
+        let mut orders = self.orders(if life.is_some() { MAX_UNREPORTED_ORDERS } else { 1024 });
+        while let Some((order, read_at)) = orders.recv().await {
+            let is_stale = life.is_some_and(|life| read_at + life <= due.max(Instant::now()));
+            let mut submission = Submission::new(order?);
+            if let Some(rate) = self.rate.filter(|_| !is_stale) {
                 let now = Instant::now();
                 if due > now {
                     sleep_until(due).await;
@@ -237,6 +235,17 @@ impl Args {
                 if !is_live {
                     publisher.backlog_gone().await;
                 }
+            }
+            let age =
+                if is_stale { Duration::MAX } else { life.map_or(Duration::ZERO, |_| read_at.elapsed()) };
+            let submission = submission.with_timeout(self.timeout().saturating_sub(age));
+            let mut submission = match (self.id, self.retry) {
+                (Some(id), _) => submission.with_id(id),
+                (_, Some(id)) => submission.retry_of(id).with_timeout(retry_deadline - Instant::now()),
+                _ => submission,
+            };
+            if let Some(expiry) = self.expires_in {
+                submission = submission.expires_in(expiry.saturating_sub(age));
             }
             let Ok(place) = submitted.reserve().await else { break };
             place.send(publisher.submit(submission).await);

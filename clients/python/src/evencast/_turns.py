@@ -8,7 +8,7 @@ begins with every turn that the tape has yet to show. The Rust library's `turns.
 import math
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
@@ -57,6 +57,8 @@ class _Link:
     # The last turn that it has been sent.
     sent: int = 0
     unanswered: int = 0
+    # The turns of those, by id. All renewals have one id, so they are left out.
+    turns: dict[int, int] = field(default_factory=dict)
     # An auction accepts its orders only as it closes, so a fixed limit would also limit each auction.
     window: float = math.inf
     # Nothing has been refused since the last order that followed none.
@@ -78,6 +80,8 @@ class Turns:
         self._firm, self._opening, self._opening_id = firm, opening, new_id()
         self._has_other_nodes = has_other_nodes
         self._next_block: int | None = None
+        # Of the last whole block.
+        self._hash: str | None = None
         self._unsent: deque[Pending] = deque()
         # By number, the turns after the last that the tape has shown.
         self._turns: dict[int, _OpenTurn] = {}
@@ -137,7 +141,10 @@ class Turns:
                 )
             elif turn := self._turns.get(next_turn):
                 fresh = turn.order if turn.order and now < turn.order._stale_at() else None
-                send(turn.id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
+                id = turn.id if fresh else _stand_in_for(turn.id)
+                if id != RENEWAL:
+                    link.turns[id] = next_turn
+                send(id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
                 turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
@@ -161,13 +168,16 @@ class Turns:
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
         match message:
-            case _wire.Acknowledgement():
+            case _wire.Acknowledgement(id, sequence):
+                if link.turns.pop(id, None) and (order := self.open.get(id)):
+                    order._accept(self._node, sequence)
                 link.unanswered, link.window = link.unanswered - 1, link.window + 1
-            case _wire.Refusing(reason=Refusal.OUT_OF_TURN):
+            case _wire.Refusing(id, Refusal.OUT_OF_TURN):
+                link.turns.pop(id, None)
                 link.unanswered -= 1
             case _wire.Refusing(id, reason):
                 # The node refuses all that follows it as out of turn.
-                refused = next((number for number, turn in self._turns.items() if turn.id == id), 1)
+                refused = link.turns.pop(id, 1)
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
                 link.follows, link.window = False, _WINDOW_AFTER_A_REFUSAL
                 # An order that came after its timeout has its turn sent again at once, empty.
@@ -198,6 +208,10 @@ class Turns:
 
     def _handle_part(self, now: float, part: Part) -> None:
         block = part.columns.block()
+        # The venue has begun a new tape, or has restarted its tape from an earlier block.
+        if self._hash not in (None, block.parent):
+            self._give_up(_LAPSED)
+        self._hash = block.parent if part.has_more else block.hash
         if any(lapse.number == self.number for lapse in block.lapsed):
             self._end(_LAPSED)
         for order in block.orders:
@@ -228,12 +242,12 @@ class Turns:
             self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
     def _settle(self, number: int, taped: TapeOrder) -> None:
-        if number not in self._turns or self._turns[number].id != taped.id:
+        if number not in self._turns or self._turns[number].id not in (taped.id, _stand_in_for(taped.id)):
             # Another program of the firm's has used this writer's number, so the later turns are unknown.
             self._give_up(_FENCED)
         elif order := self._turns.pop(number).order:
             order.publisher = taped.publisher
-            if stands := not taped.void and taped.data == order._data:
+            if stands := not taped.void and (taped.id, taped.data) == (order.id, order._data):
                 order._accept(taped.publisher, taped.sequence)
             self._finish(order, None if stands else Expired(taped.sequence))
         self._settled = number
@@ -269,3 +283,8 @@ class Turns:
     def _finish(self, order: Pending, error: EvencastError | None) -> None:
         del self.open[order.id]
         order._finish(error)
+
+
+def _stand_in_for(id: int) -> int:
+    """Of the empty turn in a stale order's place. Under the order's own id, it would pass for that order."""
+    return id if id == RENEWAL else id ^ 1 << 127

@@ -354,7 +354,7 @@ impl Connection {
                 if self.firm.is_some() {
                     self.tell_firm(context);
                 }
-                self.tape.iter().for_each(|it| it.handle_tick(&mut self.wire));
+                self.tape.iter_mut().for_each(|it| it.handle_tick(&mut self.wire));
                 let behind_since =
                     self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));
                 if [self.blocked_since, behind_since]

@@ -20,6 +20,11 @@ pub fn new_writers_id(mark: u32) -> OrderId {
     OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(mark) << 40 | u128::from(MARKED))
 }
 
+/// Of the empty turn that takes a stale order's place. Under the order's own id, it would pass for that order.
+pub fn stand_in_for(id: OrderId) -> OrderId {
+    if id == RENEWAL { id } else { OrderId(id.0 ^ 1 << 127) }
+}
+
 pub fn writers_mark(id: OrderId) -> Option<u32> {
     (id.0 as u64 % (1 << 40) == MARKED).then_some((id.0 as u64 >> 40) as u32)
 }

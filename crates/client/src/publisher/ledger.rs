@@ -12,12 +12,11 @@ use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, State};
 use super::ids::tells_its_age;
+use super::spacing::{Spacing, is_held_up};
 use super::submission::{Outcome, PublishError, Published, Submission};
 use super::window::Window;
 use crate::{Message, Request, Terms};
 
-/// Timers are coarse, so spaced orders make up so much lost time.
-const SPACING_SLACK: Duration = Duration::from_millis(10);
 /// A node allows for so much in the time that an id tells.
 const CLOCK_LEAD: Duration = Duration::from_secs(1);
 
@@ -58,8 +57,7 @@ pub struct Ledger {
     run: Run,
     /// How many attempts under each id the connection has yet to accept or refuse. A retry has its first attempt's id.
     unanswered: FxHashMap<OrderId, usize>,
-    /// The end of the last order's spacing.
-    next_send: Option<Instant>,
+    spacing: Spacing,
     doubts: Doubts,
     /// An answer that the connection still owes would be taken for that of another order.
     pub must_reconnect: bool,
@@ -239,8 +237,8 @@ impl Account for Ledger {
         while run.window.has_room(run.in_flight.len())
             && let Some(&turn) = self.waiting.first()
         {
-            if self.next_send.is_some_and(|next| now < next) {
-                return self.next_send;
+            if let Some(due) = self.spacing.holds_until(now) {
+                return Some(due);
             }
             self.waiting.pop_first();
             let Some(entry) = self.entries.get_mut(&turn) else { continue };
@@ -250,8 +248,8 @@ impl Account for Ledger {
             }
             // Past its expiry, only an order that says that it is a retry is looked up.
             entry.submission.is_retry |= entry.is_in_doubt && entry.expires().is_some();
-            let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
-            self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
+            let Submission { id, ref bytes, is_retry, .. } = entry.submission;
+            self.spacing.handle_sent(now, entry);
             let take_by = entry.take_by(self.is_ahead);
             let deadline = Some(if now < take_by { clock.at_node(take_by) } else { WallTime::ZERO });
             let conditions =
@@ -265,10 +263,9 @@ impl Account for Ledger {
         None
     }
 
-    /// Whether the next order has waited for longer than a coarse timer explains.
     fn is_backed_up(&self, now: Instant) -> bool {
         let next = self.waiting.first().and_then(|turn| self.entries.get(turn));
-        next.is_some_and(|entry| entry.submitted + 2 * SPACING_SLACK < now)
+        next.is_some_and(|entry| is_held_up(entry, now))
     }
 
     fn handle_message(&mut self, now: Instant, message: &Message) {

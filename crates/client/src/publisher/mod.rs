@@ -6,12 +6,15 @@ mod entry;
 mod ids;
 mod inquiries;
 mod ledger;
+mod spacing;
 mod submission;
 #[cfg(test)]
 mod tests;
 mod turns;
 mod window;
 mod writer;
+#[cfg(test)]
+mod writer_tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use super::entry::{Entry, Waiter};
 use super::ids;
 use super::ledger::Ledger;
 use super::submission::{Outcome, PublishError, Submission};
-use crate::{Event, Message, Request, TapeMessage, Terms};
+use crate::{Event, Message, Request, Terms};
 
 const SECOND: Duration = Duration::from_secs(1);
 const NODE_TIME: WallTime = WallTime::from_nanos(7_000_000_000_000);
@@ -207,65 +207,6 @@ fn an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() {
     desk.hear(Message::Accepted { id: OrderId(0), sequence: 7 });
     desk.hear(Message::Unknown { id: OrderId(0), sequence: 7 });
     assert_eq!(order.try_recv(), Ok(unknown(0, None)));
-}
-
-#[test]
-fn a_writers_order_has_its_timeout_for_a_deadline_and_its_turn_is_then_sent_empty() {
-    let (firm, now, name) = (NodeId(1), Instant::now(), "m".parse().unwrap());
-    let (mut turns, _standing) = super::turns::Turns::new((firm, name), Default::default(), true);
-    let sent = |turns: &mut super::turns::Turns, now| {
-        let (mut terms, mut orders) = (Terms::default(), Vec::new());
-        turns.send_waiting(WallTime::ZERO, now, |request| match request {
-            Request::Terms(it) => terms = it,
-            Request::Publish { id, order } => orders.push((id, order, terms)),
-            _ => {}
-        });
-        orders.swap_remove(0)
-    };
-    turns.handle_message(now, &Message::Event(Event::Heartbeat { time: NODE_TIME }));
-    turns.handle_message(now, &Message::Firm { firm, auction_ms: 0 });
-    turns.handle_message(now, &Message::Tape(TapeMessage::Taping { next: 5 }));
-    let (id, bytes, Terms { conditions, .. }) = sent(&mut turns, now);
-    let opening = crate::TapeOrder {
-        publisher: firm,
-        sequence: 0,
-        id,
-        instant: NODE_TIME,
-        time: NODE_TIME,
-        late: false,
-        void: None,
-        firm: Some(firm),
-        conditions,
-        bytes,
-    };
-    let hash = crate::BlockHash([0; 32]);
-    let block = crate::Block {
-        number: 5,
-        end: NODE_TIME,
-        hash,
-        parent: hash,
-        roster: 0,
-        more: false,
-        lapsed: Vec::new(),
-        orders: vec![opening],
-    };
-    turns.handle_message(now, &Message::Tape(TapeMessage::Block(block)));
-    let _room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-    let waiter = Waiter { on_accepted: None, on_confirmed: oneshot::channel().0, _room };
-    turns.add(Entry::new(
-        Submission::new("buy").with_timeout(SECOND),
-        (now, WallTime::ZERO),
-        Duration::ZERO,
-        waiter,
-    ));
-    let (id, _, first) = sent(&mut turns, now);
-    assert!(first.deadline.is_some_and(|it| NODE_TIME < it && it <= NODE_TIME + SECOND));
-    turns.handle_message(now + SECOND, &Message::Refused { id, reason: Refusal::Expired });
-    assert_eq!(
-        sent(&mut turns, now + SECOND),
-        (id, "".into(), Terms { deadline: None, follows: false, ..first })
-    );
-    assert!(!turns.wants_another_node(now + SECOND));
 }
 
 #[test]

@@ -11,15 +11,17 @@ use bytes::Bytes;
 use evencast_types::{
     Act, Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName, WriterTag,
 };
+use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::deadlines::NodeTime;
 use super::entry::{Entry, State};
-use super::ids::{RENEWAL, new_mark, new_writers_id};
+use super::ids::{RENEWAL, new_mark, new_writers_id, stand_in_for};
+use super::spacing::{Spacing, is_held_up};
 use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
-use crate::{Block, Event, Message, Request, TapeMessage, TapeOrder, Terms};
+use crate::{Block, BlockHash, Event, Message, Request, TapeMessage, TapeOrder, Terms};
 
 /// A beat is this part of the lease. An idle writer renews at each, and one that the tape has not shown for three
 /// moves on. That leaves a beat in which to reach the next node.
@@ -63,6 +65,8 @@ struct Link {
     /// How many of the open turns it has been sent.
     sent: usize,
     unanswered: usize,
+    /// The turns of those, by id. All renewals have one id, so they are left out.
+    turns: FxHashMap<OrderId, u64>,
     window: Window,
     /// Nothing has been refused since the last order that followed none.
     follows: bool,
@@ -78,6 +82,9 @@ pub struct Turns {
     opening: OrderId,
     standing: watch::Sender<Standing>,
     next_block: Option<u64>,
+    /// Of the last whole block.
+    hash: Option<BlockHash>,
+    spacing: Spacing,
     unsent: VecDeque<Entry>,
     /// The turns after the last that the tape has shown.
     open: VecDeque<Turn>,
@@ -114,6 +121,8 @@ impl Turns {
             open,
             settled,
             beat_at,
+            hash: None,
+            spacing: Spacing::default(),
             holder_heard: [None; 2],
             is_hurried: false,
             node,
@@ -157,13 +166,14 @@ impl Turns {
         self.link.unanswered += 1;
     }
 
-    /// The next order that is still worth a turn.
+    /// The next order that is still worth a turn. Only first copies are spaced, since renewals wait behind open turns.
     fn take_unsent(&mut self, wall: WallTime, now: Instant) -> Option<Entry> {
         loop {
-            let mut entry = self.unsent.pop_front()?;
+            let mut entry = self.unsent.pop_front_if(|_| self.spacing.holds_until(now).is_none())?;
             entry.count_sleep(wall, now);
-            if now < entry.give_up_at() {
+            if now < entry.send_by() {
                 entry.state = State::InFlight;
+                self.spacing.handle_sent(now, &entry);
                 return Some(entry);
             }
             entry.fail();
@@ -171,6 +181,11 @@ impl Turns {
     }
 
     fn handle_block(&mut self, now: Instant, block: &Block) {
+        // The venue has begun a new tape, or has restarted its tape from an earlier block.
+        if self.hash.is_some_and(|it| it != block.parent) {
+            return self.give_up(WriterEnd::Lapsed);
+        }
+        self.hash = Some(if block.more { block.parent } else { block.hash });
         if block.lapsed.iter().any(|it| self.standing() == Standing::Open(it.number)) {
             self.end(WriterEnd::Lapsed);
         }
@@ -210,12 +225,12 @@ impl Turns {
 
     fn settle(&mut self, &TapeOrder { id, publisher, sequence, void, ref bytes, .. }: &TapeOrder) {
         // Another program of the firm's has used this writer's number, so nothing is known of the later turns.
-        let Some(turn) = self.open.pop_front_if(|it| it.id == id) else {
+        let Some(turn) = self.open.pop_front_if(|it| [it.id, stand_in_for(it.id)].contains(&id)) else {
             return self.give_up(WriterEnd::Fenced);
         };
         (self.settled, self.link.sent) = (self.settled + 1, self.link.sent.saturating_sub(1));
         if let Some(entry) = turn.entry {
-            let stands = void.is_none() && *bytes == entry.submission.bytes;
+            let stands = void.is_none() && id == turn.id && *bytes == entry.submission.bytes;
             entry.finish(
                 stands
                     .then_some(Published { id, publisher, sequence })
@@ -224,9 +239,14 @@ impl Turns {
         }
     }
 
+    /// The place among the open turns of the one that the node has answered, if that is known.
+    fn take_answered(&mut self, id: OrderId) -> Option<usize> {
+        Some(self.link.turns.remove(&id)?.checked_sub(self.settled + 1)? as usize)
+    }
+
     fn handle_refusal(&mut self, now: Instant, id: OrderId, reason: Refusal) {
         // The node refuses all that follows it as out of turn.
-        let refused = self.open.iter().position(|it| it.id == id).unwrap_or(0);
+        let refused = self.take_answered(id).unwrap_or(0);
         (self.link.sent, self.link.follows) = (self.link.sent.min(refused), false);
         self.link.window = Window::NARROW;
         // It came after its timeout, so its turn is sent again, empty.
@@ -326,8 +346,11 @@ impl Account for Turns {
                         |it: &Entry| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
                     let order = fresh.map(with_deadline).unwrap_or_default();
                     self.link.sent += 1;
-                    let act = Act::Write { number, turn: self.settled + self.link.sent as u64 };
-                    self.send(*id, order, *expires, act, &mut send);
+                    let (id, turn) =
+                        (fresh.map_or(stand_in_for(*id), |_| *id), self.settled + self.link.sent as u64);
+
+                    self.link.turns.extend((id != RENEWAL).then_some((id, turn)));
+                    self.send(id, order, *expires, Act::Write { number, turn }, &mut send);
                 }
                 (Standing::Open(_), None) => {
                     let turn = match self.take_unsent(wall, now) {
@@ -344,11 +367,15 @@ impl Account for Turns {
                 }
             }
         }
-        [self.beat_at, self.leave_at()].into_iter().flatten().filter(|&at| at > now).min()
+        [self.beat_at, self.leave_at(), self.spacing.holds_until(now)]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
     }
 
-    fn is_backed_up(&self, _: Instant) -> bool {
-        false
+    fn is_backed_up(&self, now: Instant) -> bool {
+        self.unsent.front().is_some_and(|it| is_held_up(it, now))
     }
 
     fn held_by(&self) -> Option<Refusal> {
@@ -367,13 +394,19 @@ impl Account for Turns {
                 self.link.is_of_firm = false;
                 self.link.is_unfit = true;
             }
-            Message::Accepted { .. } => {
+            Message::Accepted { id, sequence } => {
+                let turn =
+                    self.take_answered(id).and_then(|at| self.open.get_mut(at)).filter(|it| it.id == id);
+                turn.and_then(|it| it.entry.as_mut())
+                    .into_iter()
+                    .for_each(|it| it.accept(self.node, sequence));
                 self.link.window.widen();
                 self.held_by.take_if(|_| self.link.follows);
             }
             Message::Refused { id, reason } if reason != Refusal::OutOfTurn => {
                 self.handle_refusal(now, id, reason)
             }
+            Message::Refused { id, .. } => drop(self.take_answered(id)),
             Message::Event(Event::Health(health)) => {
                 self.link.is_healthy = !health.is_unfit();
                 self.link.is_unfit |= health.is_unfit();

@@ -53,7 +53,7 @@ pub enum WriterEnd {
 }
 
 /// It publishes as a [`Publisher`] does. The tape counts each of its orders once, in the order of the calls, through
-/// whichever of the target's nodes they went. It waits out refusals, and ignores an order's spacing. A retry is of no
+/// whichever of the target's nodes they went. It waits out refusals. A retry is of no
 /// use to it, and ends as unknown.
 ///
 /// It renews its lease until the last clone is dropped and every order has its outcome.

@@ -164,9 +164,15 @@ impl Tape {
     }
 
     /// True if there may be more to do at once.
-    pub fn exchange(&mut self, core: &mut Core<Production, Log>, now: Now) -> bool {
+    pub fn exchange(
+        &mut self,
+        core: &mut Core<Production, Log>,
+        link: &evencast_api::Link,
+        now: Now,
+    ) -> bool {
         let news = core.store().has_room().then(|| self.finals.try_recv().ok()).flatten();
         news.iter().for_each(|news| core.handle_final(now, news));
+        news.iter().for_each(|news| link.handle_final(news));
         let desk = &self.desk;
         if let Some(terms) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
             core.set_tape_terms(terms.clerks, terms.reach);
