@@ -334,3 +334,33 @@ fn mute_routers_do_not_pay_and_harm_only_by_a_lapse() {
         assert_eq!(faults, [""; 0], "{attack}");
     }
 }
+
+/// Judged at every second from the start, since a warm-up hides the time in which no route has been seen.
+#[test]
+fn no_route_that_is_hidden_from_the_start_is_credited_by_a_node_that_takes_orders() {
+    let forms = "anchor-left-in-silence+anchor-left-unseen+anchors-left-for-one-router";
+    for nodes in [60, 200] {
+        let options =
+            RunOptions { nodes, ..listed(&format!("hide-shortening+false-watch:lie=30ms:form={forms}")) };
+        let (venue, coalition) = cast(&options, Variant::Attacked).unwrap();
+        let (liars, config) = (venue.colluders(), Config::new(&venue));
+        let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+        let honest: Vec<_> = simulation.nodes().filter(|id| !liars.contains(id)).collect();
+        let mut seconds = Vec::new();
+        for _ in 0..100 {
+            simulation.warm_up_within(1..=1, |_, _| ());
+            let credits = honest.iter().map(|&id| simulation.core(id).unwrap()).flat_map(|core| {
+                let takes_orders = core.health().refusal.is_none();
+                liars.iter().map(move |&liar| core.estimator().one_way(liar).filter(|_| takes_orders))
+            });
+            seconds.push(credits.map(|it| it.map(|it| it.as_micros())).collect::<Vec<_>>());
+        }
+        let settled: Vec<_> =
+            seconds.pop().unwrap().into_iter().map(|it| it.expect("it has a credit by now")).collect();
+        for (second, credits) in seconds.iter().enumerate() {
+            let lead_us =
+                credits.iter().zip(&settled).filter_map(|(us, &due)| us.as_ref()?.checked_sub(due)).max();
+            assert!(lead_us <= Some(300), "{nodes} nodes, after {second} s: {lead_us:?} us");
+        }
+    }
+}

@@ -158,6 +158,11 @@ pub trait Estimator: Send {
         self.verdict(peer).cause == Some(crate::Cause::Waiting)
     }
 
+    /// Whether `peer` keeps a credit though nothing that it rests on answers any more.
+    fn is_stale(&self, _peer: NodeId) -> bool {
+        false
+    }
+
     /// Whether it is checking a fact of the roster that another member, or its own probes, have put in doubt.
     fn is_checking(&self) -> bool {
         false

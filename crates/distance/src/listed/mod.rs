@@ -9,6 +9,7 @@ pub mod direction;
 pub mod exit;
 mod fall;
 mod hearing;
+mod locate;
 pub mod note;
 mod pace;
 mod places;
@@ -48,6 +49,7 @@ use pace::{Pace, Sweeps};
 use places::{Key, Place, Station, timed_anchors};
 use table::Table;
 use uplink::{Errand, Uplink};
+use watch::Backing;
 use watch::word::Parting;
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -86,12 +88,14 @@ struct Peer {
     is_next_door: bool,
     /// By a post.
     is_followed: bool,
+    /// Since this node started.
+    has_been_up: bool,
     strikes: u8,
     /// Its orders of about the last `FLOW_MEMORY` reviews.
     orders: f32,
     /// Its own last round trip, while its gateway answers nothing. It caps only its own credit.
     own: Option<Micros>,
-    /// The same by its node's last answer, which no firewall stops, if that came sooner than its credit.
+    /// The same by its node's last answer, which no firewall stops.
     by_node: Option<Micros>,
     /// Where its route parts from its subnet's: by its watchers' word, and by that or this node's own proof.
     told_astray: Option<Parting>,
@@ -134,11 +138,15 @@ pub struct Listed {
     races: ports::Races,
     outputs: VecDeque<Output>,
     tally: standing::Tally,
+    /// It has timed nearly all of its peers. It takes orders once their routes have been seen, too.
     has_started: bool,
+    has_taken_orders: bool,
     needs_regrouping: bool,
     readiness: Readiness,
     /// What the uplink had shown when the credits last changed: the margin for its queue, and the access link.
     published: (Micros, Micros),
+    /// And whether the other sites behind this host's anchor were taken for neighbours.
+    has_spared_siblings: bool,
     revision: u64,
     review_at: Instant,
     /// Silent gateways are not asked out of turn until then.
@@ -163,11 +171,7 @@ impl Listed {
     /// The margin of the peers that lie past this host's exit.
     pub fn margin_outside(&self) -> Duration {
         // Copies that leave sooner than a queue needs would be early against those of posts.
-        if self.tally.has_neighbours() && self.sends_alone() {
-            self.published.0.whole()
-        } else {
-            Duration::ZERO
-        }
+        if self.has_neighbours() && self.sends_alone() { self.published.0.whole() } else { Duration::ZERO }
     }
 
     /// Whether a member with a listed site is reached without passing this host's exit.
@@ -176,7 +180,17 @@ impl Listed {
     }
 
     fn is_outside(&self, peer: NodeId) -> bool {
-        self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(|it| !self.places[&it].is_inside())
+        let place = self.peers.get(peer.index()).and_then(|it| it.place).map(|key| &self.places[&key]);
+        place.is_some_and(|it| !self.is_spared(it))
+    }
+
+    /// Whether copies to the place may miss the queue that the checks meet.
+    fn is_spared(&self, place: &Place) -> bool {
+        place.is_inside() || (self.has_spared_siblings && place.facts.shares_anchor)
+    }
+
+    fn has_neighbours(&self) -> bool {
+        self.tally.has_neighbours() || self.has_spared_siblings
     }
 
     fn sends_alone(&self) -> bool {
@@ -222,9 +236,11 @@ impl Listed {
             outputs: VecDeque::new(),
             tally: standing::Tally::new(now),
             has_started: false,
+            has_taken_orders: false,
             needs_regrouping: false,
             readiness: Readiness::Surveying,
             published: Default::default(),
+            has_spared_siblings: false,
             revision: 0,
             review_at: now,
             recall_at: now,
@@ -311,6 +327,7 @@ impl Listed {
         if self.now < self.uplink.poll_timeout() || self.places.is_empty() {
             return;
         }
+        self.uplink.may_leave_anchor = self.tally.unlisted == 0;
         // A search for a nearer way out goes through the places in turn, so that it misses none.
         let count = self.places.len();
         let first = self.uplink.search().map_or_else(|| self.rng.random_range(0..count), |nth| nth % count);
@@ -388,6 +405,13 @@ impl Listed {
                     self.offer_to_uplink(query, heard);
                 }
             }
+            Task::Uplink(Errand::Locate(sent)) => {
+                heard
+                    .filter(Heard::expired)
+                    .into_iter()
+                    .for_each(|it| self.uplink.handle_hop(sent, query, it));
+                self.locate_delay();
+            }
             Task::Uplink(Errand::Recall) => {
                 let had_queue = self.uplink.queue(self.now) > Micros::ZERO;
                 if heard.is_some_and(|it| it.arrived()) && self.uplink.handle_recall(self.now) && had_queue {
@@ -413,6 +437,8 @@ impl Listed {
         let queue = self.uplink.queue(self.now).min(self.direction.outward(self.now));
         let uplink = (queue.max(self.uplink.faint_queue()), self.proven_access());
         self.revision += u64::from(std::mem::replace(&mut self.published, uplink) != uplink);
+        let spares = self.tally.siblings > 0 && self.uplink.may_spare_siblings();
+        self.revision += u64::from(std::mem::replace(&mut self.has_spared_siblings, spares) != spares);
         self.review_readiness();
         let Sweeps { stations, gateways, traces } = &self.sweeps;
         let turns = [
@@ -442,7 +468,8 @@ impl Estimator for Listed {
         let old = std::mem::replace(&mut self.roster, roster);
         let seat = |roster: &Roster, id| Some((roster.member(id)?.address, roster.site(id)?.gateway));
         for &id in old.ids().iter().filter(|&&id| seat(&old, id) != seat(&self.roster, id)) {
-            (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (None, None);
+            let peer = &mut self.peers[id.index()];
+            (peer.told_astray, peer.astray, peer.own, peer.by_node) = Default::default();
         }
         self.follow_own_site();
         self.regroup();
@@ -463,6 +490,7 @@ impl Estimator for Listed {
     }
 
     fn handle_peer_up(&mut self, _now: Instant, peer: NodeId) {
+        self.peers.get_mut(peer.index()).into_iter().for_each(|it| it.has_been_up = true);
         self.forget_races_of(peer);
         if self.has_started && !self.places.is_empty() {
             self.tell(peer, Note::Started);
@@ -514,9 +542,7 @@ impl Estimator for Listed {
 
     fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
         let place = self.peers.get(peer.index()).and_then(|peer| peer.place);
-        if let Some(key) =
-            place.filter(|key| self.places[key].misses > 0 || self.places[key].fall.may_be_cut())
-        {
+        if let Some(key) = place {
             self.advance(now);
             self.handle_node(key, peer, Micros::of(rtt));
             self.settle();
@@ -544,6 +570,7 @@ impl Estimator for Listed {
             self.review_at = self.now + REVIEW_GAP;
             self.pace.budget.tick(self.now);
             self.call_roll();
+            self.count_absent_watchers();
             self.find_stand_in();
             self.count_busy_fellows();
             self.hasten_stragglers();
@@ -573,8 +600,10 @@ impl Estimator for Listed {
             return Some(self.published.1.one_way());
         }
         let place = &self.places[&known.place?];
-        let credit = self.unless_astray(peer, place, place.standing.credit?);
-        let own = known.own.into_iter().chain(known.by_node).min();
+        let credit =
+            self.unless_astray(peer, place, place.standing.credit.filter(|_| !place.standing.is_withheld())?);
+        let own =
+            known.own.into_iter().chain(known.by_node.filter(|_| place.standing.is_capped_by_nodes)).min();
         Some(own.filter(|&own| own + scouts::NEWS < credit).unwrap_or(credit).one_way())
     }
 
@@ -611,7 +640,10 @@ impl Estimator for Listed {
     }
 
     fn lead(&self, peer: NodeId) -> Option<Vec<u8>> {
-        Some(self.lead_to(peer))
+        let place = self.peers.get(peer.index()).and_then(|peer| peer.place);
+        place
+            .is_none_or(|key| self.backing(&self.places[&key]) != Backing::Awaited)
+            .then(|| self.lead_to(peer))
     }
 
     fn lend(&mut self, share: f64, is_new: bool) -> f64 {
@@ -642,6 +674,17 @@ impl Estimator for Listed {
     fn is_rough(&self, peer: NodeId) -> bool {
         let place = self.peers.get(peer.index()).and_then(|peer| peer.place).map(|key| &self.places[&key]);
         place.is_some_and(|place| self.doubt(place) > Micros::NOISE)
+    }
+
+    fn is_stale(&self, peer: NodeId) -> bool {
+        let place = self.peers.get(peer.index()).and_then(|peer| peer.place).map(|key| &self.places[&key]);
+        let is_silent = |place: &Place| {
+            let station = place.station.map(|key| &self.stations[&key]);
+            place.misses > 1 && station.is_none_or(|it| it.has_died() || it.misses >= timing::MOST_MISSES)
+        };
+        place.is_some_and(|place| {
+            place.standing.credit.is_some() && (self.hearing.is_deaf() || is_silent(place))
+        })
     }
 
     fn is_checking(&self) -> bool {

@@ -151,6 +151,11 @@ impl Place {
         self.facts.is_inside || self.standing.is_beside || self.is_past_a_router == Some(false)
     }
 
+    /// Whether its members' nodes stand in for its gateway as caps.
+    pub fn is_capped_by_nodes(&self) -> bool {
+        self.misses > 0 || self.fall.may_be_cut()
+    }
+
     /// The round trip to its gateway, by the quickest branch that has been met.
     pub fn cap(&self) -> Option<Micros> {
         self.gateway.get().into_iter().chain(self.flows.least()).min()
@@ -205,6 +210,8 @@ pub(super) struct Station {
     pub spoilt: u8,
     /// Its last round trip was shorter than the queue that it should have met.
     pub has_beaten_queue: bool,
+    /// Or it was plainly longer than its shortest.
+    pub has_grown: bool,
     /// Its shortest round trip ever, with no queue taken off.
     pub nearest: Option<Micros>,
     /// The same since the route last changed, by an echo that can be repeated.
@@ -297,9 +304,7 @@ impl Listed {
         let mut groups: FxHashMap<Key, (Facts, SmallVec<[NodeId; 8]>)> = FxHashMap::default();
         let mut by_router: FxHashMap<Ipv4Addr, Key> = FxHashMap::default();
         self.peers.resize(self.peers.len().max(roster.id_limit()), Default::default());
-        self.peers
-            .iter_mut()
-            .for_each(|peer| (peer.place, peer.is_next_door, peer.by_node) = (None, false, None));
+        self.peers.iter_mut().for_each(|peer| (peer.place, peer.is_next_door) = (None, false));
         for member in roster.members().filter(|member| Some(member.id) != self.me) {
             let (id, address) = (member.id, *member.address.ip());
             let is_wanted = self.me.is_some() || self.peers[id.index()].is_followed;

@@ -89,6 +89,11 @@ impl Queue {
         self.checks.iter().rev().any(|check| check.sent == sent && check.own.is_none())
     }
 
+    /// How much longer that check took than it would with the link empty, if it has been answered.
+    pub fn excess_of(&self, sent: Instant) -> Option<Micros> {
+        self.checks.iter().rfind(|check| check.sent == sent)?.own?
+    }
+
     fn latest_of(&self, part: fn(&Check) -> Excess, count: usize) -> SmallVec<[Micros; KEPT]> {
         self.checks.iter().rev().filter_map(|check| part(check).flatten()).take(count).collect()
     }

@@ -110,12 +110,16 @@ impl Listed {
     /// answers are minutes apart, and a cap could long outlive its way.
     pub(super) fn handle_node(&mut self, key: Key, id: NodeId, rtt: Micros) {
         self.bear_out_fall(key, rtt);
-        let caps = self.pace.is_small() && self.credit_of(id).is_some_and(|credit| rtt + NEWS < credit);
-        self.cap_by_node(id, caps.then_some(rtt));
+        let new = self.pace.is_small().then_some(rtt);
+        let old = std::mem::replace(&mut self.peers[id.index()].by_node, new);
+        self.revise_for_cap(id, [old, new]);
     }
 
-    pub(super) fn cap_by_node(&mut self, id: NodeId, cap: Option<Micros>) {
-        self.revision += u64::from(std::mem::replace(&mut self.peers[id.index()].by_node, cap) != cap);
+    /// A member's own answer has replaced an earlier one.
+    fn revise_for_cap(&mut self, id: NodeId, answers: [Option<Micros>; 2]) {
+        let least = answers.into_iter().flatten().min();
+        self.revision +=
+            u64::from(least.zip(self.credit_of(id)).is_some_and(|(rtt, credit)| rtt + NEWS < credit));
     }
 
     /// A gateway that answers nothing caps nothing, so its members are asked in its place. That stops no liar, but an
@@ -132,10 +136,7 @@ impl Listed {
     pub(super) fn handle_member(&mut self, id: NodeId, heard: Option<Heard>) {
         let own = heard.filter(Heard::arrived).map(|heard| heard.rtt);
         let old = std::mem::replace(&mut self.peers[id.index()].own, own);
-        let caps = |own: Option<Micros>| {
-            own.zip(self.credit_of(id)).is_some_and(|(own, credit)| own + NEWS < credit)
-        };
-        self.revision += u64::from(caps(old) || caps(own));
+        self.revise_for_cap(id, [old, own]);
     }
 
     /// How long this node and the others that share its routes need to send one router a probe each.

@@ -12,6 +12,7 @@ use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
 use super::uplink::{MOST_ACCESS, ROUNDING};
+use super::watch::Backing;
 use crate::gauge::RUN_TO_DOUBT;
 use crate::liars::liars_among;
 use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
@@ -34,6 +35,9 @@ const FIRST_SCREENING: Duration = Duration::from_secs(6);
 /// By then watchers have found most routes that were hidden. Colluders can keep their own sites unconfirmed for far longer,
 /// by packing them behind one flooded anchor, so in a large venue as many as may collude no longer hold back `fair`.
 const FIRST_WATCH: Duration = Duration::from_secs(50);
+/// Floods at the anchors can keep honest sites unseen, and so late, for minutes. For this long a node does not say `fair`
+/// while more than this share of its peers wait for that.
+const FIRST_SIGHTS: (Duration, f64) = (Duration::from_secs(300), 0.005);
 /// One sender in a few hundred has no luck for a whole lease. After this long its route may rather pass a silent router.
 const LONGEST_FLOOD: Duration = Duration::from_secs(75);
 const SHORTEST_SWEEP: Duration = Duration::from_secs(1);
@@ -60,18 +64,29 @@ pub(super) struct Standing {
     pub is_beside: bool,
     /// It is far nearer than its anchor. Its members would gain the difference by answering late.
     is_contradicted: bool,
+    backing: Backing,
+    pub is_capped_by_nodes: bool,
+}
+
+impl Standing {
+    pub fn is_withheld(&self) -> bool {
+        self.backing == Backing::Awaited
+    }
 }
 
 /// How many peers stand each way, and how many have moved lately.
 #[derive(Default)]
 pub(super) struct Tally {
     by_progress: [usize; 4],
+    by_backing: [usize; 3],
     next_door: usize,
     /// Those that are reached without passing the link that is checked, and are not next door.
     inside: usize,
     contradicted: usize,
     /// The members with no site. Any of them may be next door.
-    unlisted: usize,
+    pub unlisted: usize,
+    /// The places behind this host's own anchor.
+    pub siblings: usize,
     moved: (usize, Instant),
     /// How many sweeps have passed since the start.
     sweeps: (f64, Instant),
@@ -221,6 +236,12 @@ impl Listed {
         {
             return Some(Cause::AnchorSilent);
         }
+        let anchor = place.anchor().and_then(|it| self.stations[&it.address].floor());
+        if place.gateway.is_outdated
+            && place.cap().zip(anchor).is_some_and(|(cap, anchor)| cap + NEWS < anchor)
+        {
+            return Some(Cause::Waiting);
+        }
         place.fall.may_be_cut().then_some(Cause::Silent).or(place.finding.doubt())
     }
 
@@ -279,13 +300,18 @@ impl Listed {
             Some(evidence) => Some(credit(evidence)),
             None => old.credit.map(|credit| place.cap().map_or(credit, |cap| credit.min(cap))),
         };
+        let backing = new.map_or(Backing::Seen, |_| self.backing(place));
+        self.tally.by_backing[old.backing as usize] -= members;
+        self.tally.by_backing[backing as usize] += members;
+        let is_capped_by_nodes = self.pace.is_small() && place.is_capped_by_nodes();
+        self.revision += u64::from((backing, is_capped_by_nodes) != (old.backing, old.is_capped_by_nodes));
         self.tally.by_progress[old.progress as usize] -= members;
         self.tally.by_progress[progress as usize] += members;
         self.tally.contradicted =
             self.tally.contradicted + usize::from(is_contradicted) - usize::from(old.is_contradicted);
         let has_moved = new.zip(old.credit).map_or(new != old.credit, |(new, old)| (new - old).abs() > STEP);
         let standing = &mut self.place(key).standing;
-        (standing.progress, standing.is_contradicted) = (progress, is_contradicted);
+        *standing = Standing { progress, is_contradicted, backing, is_capped_by_nodes, ..old };
         if has_moved {
             standing.credit = new;
             self.revision += 1;
@@ -317,14 +343,16 @@ impl Listed {
 
     /// After a change of roster, or of who is behind this host's own router.
     pub(super) fn recount(&mut self) {
-        self.tally.by_progress = [0; 4];
+        (self.tally.by_progress, self.tally.by_backing) = Default::default();
         for place in self.places.values() {
+            self.tally.by_backing[place.standing.backing as usize] += place.members.len();
             self.tally.by_progress[place.standing.progress as usize] += place.members.len();
         }
         self.tally.next_door = self.peers.iter().filter(|peer| peer.is_next_door).count();
         self.tally.contradicted = self.places.values().filter(|it| it.standing.is_contradicted).count();
         let inside = self.places.values().filter(|place| place.is_inside());
         self.tally.inside = inside.map(|place| place.members.len()).sum();
+        self.tally.siblings = self.places.values().filter(|it| it.facts.shares_anchor).count();
         let is_unlisted =
             |&&id: &&NodeId| self.me.is_some_and(|me| me != id) && self.roster.site(id).is_none();
         self.tally.unlisted = self.roster.ids().iter().filter(is_unlisted).count();
@@ -353,13 +381,18 @@ impl Listed {
 
     /// Whether it has yet to start, or has only just. Its peers' ways are then screened faster.
     pub(super) fn is_new(&self) -> bool {
-        !self.has_started || self.now < self.tally.began + FIRST_SCREENING
+        !self.has_started || self.is_screening()
+    }
+
+    pub(super) fn is_screening(&self) -> bool {
+        self.now < self.tally.began + FIRST_SCREENING
     }
 
     /// Whether the first findings may still be to come.
     pub(super) fn awaits_watchers(&self) -> bool {
         let is_early = self.now < self.tally.began + FIRST_WATCH * 2;
         self.watch.has_grave_audit
+            || self.tally.by_backing[Backing::Awaited as usize] > 0
             || (is_early
                 && (self.watch.unconfirmed > 0
                     || self.watch.has_a_lead
@@ -383,6 +416,11 @@ impl Listed {
             self.pace.budget.fair = true;
             self.retime();
         }
+        let withheld =
+            self.tally.by_backing[Backing::Awaited as usize] as f64 / self.tally.peers().max(1) as f64;
+        let is_blind = deaf_to >= BLIND_SHARE || (withheld > 0.0 && withheld + unproven >= BLIND_SHARE);
+        self.has_taken_orders |=
+            self.has_started && (withheld <= stragglers || now > self.tally.began + FIRST_WATCH);
         let excused = if now > self.tally.began + FIRST_WATCH && !self.pace.is_small() {
             self.watch.unconfirmed
         } else {
@@ -397,6 +435,14 @@ impl Listed {
             (
                 waiting + unproven + (doubted - excused).max(0.0) > FAIR_DESPITE,
                 "over a twentieth of its peers have yet to be timed, or cannot be",
+            ),
+            (
+                self.tally.by_backing[Backing::Roster as usize] > 0,
+                "too few members are up to watch the route to a peer",
+            ),
+            (
+                withheld > FIRST_SIGHTS.1 && now < self.tally.began + FIRST_SIGHTS.0,
+                "the routes to some of its peers have yet to be seen",
             ),
             (self.is_new() && !self.places.is_empty(), "it has only just started"),
             (
@@ -416,7 +462,7 @@ impl Listed {
             (self.unmet_queue().one_way() > LATE_AFTER, LONG_UPLINK),
         ];
         self.tally.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
-        self.readiness = match self.has_started && deaf_to < BLIND_SHARE {
+        self.readiness = match self.has_taken_orders && !is_blind {
             false => Readiness::Surveying,
             true if self.tally.trouble.is_some() => Readiness::Degraded,
             true => Readiness::Fair,
@@ -461,6 +507,9 @@ impl Listed {
             let is_waiting = place.standing.progress == Progress::Waiting;
             return Some(if is_waiting { Cause::Waiting } else { Cause::AnchorSilent });
         };
+        if place.standing.is_withheld() {
+            return Some(Cause::Waiting);
+        }
         let timed = place.station.map(|it| &self.stations[&it]);
         let may_have_grown = place.flows.is_in_doubt()
             || timed.is_some_and(|it| {
@@ -480,7 +529,7 @@ impl Listed {
             _ if place.anchor().is_some() && place.finding.has_left_its_anchor() => Some(Cause::AnchorLeft),
             _ if place.standing.progress == Progress::Doubted => self.doubted(place),
             _ if self.hearing.is_deaf() => Some(Cause::AnchorSilent),
-            _ if place.is_inside() && queue > NOTICEABLE => Some(Cause::Uplink),
+            _ if self.is_spared(place) && queue > NOTICEABLE => Some(Cause::Uplink),
             _ if place.has_unseen_link() => Some(Cause::Silent),
             _ if is_capped && place.anchor().is_some() => Some(Cause::FalseLink),
             _ if is_short && place.hint.flatten() > place.way.map(|way| way.depth) => Some(Cause::Silent),

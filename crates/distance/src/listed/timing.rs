@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::branches::Flows;
-use super::places::{Key, Least, Place, Station};
+use super::places::{Key, Place, Station};
 use super::queue::During;
 use super::scouts::NEWS;
 use super::uplink::{Sight, Uplink};
@@ -286,12 +286,19 @@ impl Listed {
     pub(super) fn weigh_check(&mut self, sent: Instant, end: impl FnOnce(&mut Uplink) -> Option<Sight>) {
         let was_wary = self.uplink.is_wary(self.now);
         if let Some(sight) = end(&mut self.uplink) {
-            self.direction.handle_check(self.now, sent, sight.believed, self.pace.members);
+            self.direction.handle_check(self.now, sent, sight.reading, sight.believed, self.pace.members);
         }
         if !was_wary && self.uplink.is_wary(self.now) {
             self.distrust_samples();
         }
         self.release_held();
+        self.locate_delay();
+    }
+
+    pub(super) fn locate_delay(&mut self) {
+        if self.uplink.locate() {
+            self.forget_false_queue();
+        }
     }
 
     /// Takes in the replies that waited to learn what the uplink had added to them.
@@ -337,12 +344,14 @@ impl Listed {
 
     /// What is taken off a round trip to the station, during which the checks have shown `queue`.
     fn without_detour(&mut self, key: Key, rtt: Micros, queue: Micros) -> Micros {
+        let is_alone = rtt + Micros::NOISE < queue && self.stations.values().all(|it| !it.has_grown);
         let Some(station) = self.stations.get_mut(&key) else { return queue };
         let is_inside = station.places.iter().chain(&station.capped).any(|it| self.places[it].is_inside());
-        // One that has not grown at all may lie before the queue, or past another uplink.
+        // One that has not grown at all may lie before the queue, or past another uplink, unless no other has grown either.
         let has_grown =
             station.nearest.is_some_and(|nearest| rtt > nearest + NEWS + self.census.widest(nearest));
-        let is_shorter = rtt + Micros::NOISE < queue && has_grown && !is_inside;
+        station.has_grown = has_grown && Some(key) != self.exit.anchor;
+        let is_shorter = rtt + Micros::NOISE < queue && (has_grown || is_alone) && !is_inside;
         // One probe can slip between two pulses.
         let is_sure = std::mem::replace(&mut station.has_beaten_queue, is_shorter) && is_shorter;
         self.detour.take_if(|it| it.station == key || queue + NEWS < it.queue);
@@ -354,7 +363,7 @@ impl Listed {
 
     /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin.
     pub(super) fn unmet_queue(&self) -> Micros {
-        if self.tally.has_neighbours() || !self.sends_alone() {
+        if self.has_neighbours() || !self.sends_alone() {
             return Micros::ZERO;
         }
         (self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length)).max(Micros::ZERO)
@@ -400,7 +409,8 @@ impl Listed {
     /// all that exposes a slow hop, so that cap stays until it has been asked again.
     pub(super) fn renew_caps(&mut self, key: Key) {
         let place = self.place(key);
-        (place.flows, place.gateway.is_outdated) = (Default::default(), true);
+        std::mem::take(&mut place.flows).least().into_iter().for_each(|rtt| place.gateway.sample(rtt));
+        place.gateway.is_outdated = true;
         self.hasten_gateway(key, self.pace.joiner_spread());
     }
 
@@ -460,14 +470,13 @@ impl Listed {
             moved += place.members.len();
             // Caps from a shorter route would hold its members late. The station's own samples may have missed that route.
             if new > old || place.standing.credit.is_some_and(|credit| credit + NEWS < new) {
-                place.members.iter().for_each(|id| self.peers[id.index()].own = None);
                 place.rivals = Default::default();
                 place.way.iter_mut().for_each(|way| way.rtt = None);
                 if new > old {
-                    (place.gateway, place.depth, place.flows) = Default::default();
-                } else {
-                    self.renew_caps(key);
+                    place.depth = None;
+                    self.hasten_gateway(key, self.pace.joiner_spread().min(self.sweeps.gateways.period / 4));
                 }
+                self.renew_caps(key);
             }
         }
         if (new - old).abs() > NEWS {
@@ -497,7 +506,7 @@ impl Listed {
         let Some(heard) = heard.filter(Heard::arrived) else {
             place.misses = place.misses.saturating_add(1);
             if place.gateway.is_outdated && place.misses > 2 {
-                place.gateway = Least::default();
+                (place.gateway, place.flows) = Default::default();
             }
             // A member's closed port would tell nothing that its echo does not.
             let is_telling = query.echo == place.by_echo && (place.depth.is_none() || place.misses > 1);
@@ -507,7 +516,12 @@ impl Listed {
         let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
         let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
+        let before = place.gateway.get();
         place.gateway.sample_or_rise(heard.rtt);
+        // Its datagrams are remembered for far longer than its echoes, and took the same shorter route.
+        if before.zip(place.gateway.get()).is_some_and(|(before, after)| before + NEWS < after) {
+            place.flows = Default::default();
+        }
         self.sample_gateway(key, heard.rtt);
         let place = self.places.get_mut(&key).expect("it has just been found");
         place.heard_at = self.now;
@@ -524,7 +538,6 @@ impl Listed {
             self.recount();
         }
         if misses > 0 {
-            self.places[&key].members.clone().into_iter().for_each(|id| self.cap_by_node(id, None));
             self.trace_afresh(key);
         }
         self.notice_healing(query, misses);

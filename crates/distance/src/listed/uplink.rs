@@ -9,6 +9,7 @@ use std::time::Duration;
 use evencast_types::Instant;
 
 use super::exit::Exit;
+use super::locate::Locator;
 pub use super::queue::{CHECKS_TO_STAND, QUEUE_LASTS, Sight};
 use super::queue::{During, Queue, SHORTEST_GAP, SLIGHT};
 use crate::probe::{Heard, Query};
@@ -49,6 +50,8 @@ pub enum Errand {
     /// How deep the exit's router is.
     Depth,
     OtherWay,
+    /// The hop past the exit on the way to the anchor, along with the check that left then.
+    Locate(Instant),
     /// Whether a router that was given up at the start was silent only because of a cut.
     Recall,
 }
@@ -81,6 +84,11 @@ pub struct Uplink {
     access: Option<Micros>,
     least: Option<Micros>,
     queue: Queue,
+    /// How deep the router that is asked by a plain echo lies.
+    anchor_depth: Ttl,
+    locator: Locator,
+    /// The hop's answer, while the check that left with it is away.
+    located: Option<(Instant, Query, Heard)>,
     /// A check has found the link empty, or enough have met a queue to believe it.
     is_settled: bool,
     sent: u32,
@@ -101,6 +109,8 @@ pub struct Uplink {
     pub is_vigilant: bool,
     /// The other busy senders that may check the same router.
     pub fellows: u32,
+    /// Every member's site is listed, so none can hold a queue between the exit and the anchor.
+    pub may_leave_anchor: bool,
 }
 
 impl Uplink {
@@ -128,6 +138,19 @@ impl Uplink {
     /// The link works, but no check of it is answered. A queue there would pass for distance.
     pub fn is_unchecked(&self) -> bool {
         self.lone_misses >= MOST_LONE_MISSES
+    }
+
+    /// A delay stands, and other routers lie between the exit and the anchor.
+    fn has_delay_to_locate(&self) -> bool {
+        let is_far = self.is_anchor
+            && self.router == self.exit.anchor
+            && self.anchor_depth > self.depth.unwrap_or(SECOND_HOP);
+        is_far && self.exit.length.is_some() && self.standing_queue() > Micros::ZERO
+    }
+
+    /// Whether copies to the other sites behind this host's anchor may turn off before the delay that the checks meet.
+    pub fn may_spare_siblings(&self) -> bool {
+        !self.locator.is_before_exit() && self.has_delay_to_locate()
     }
 
     /// How many other ways out have been tried, if more are to be.
@@ -288,6 +311,14 @@ impl Uplink {
         };
         self.queue.begin_check(now);
         probes.push((check, Errand::Check(now)));
+        if !self.has_delay_to_locate() {
+            self.locator = Locator::default();
+        } else if self.locator.take_turn(now, self.rest) {
+            probes.extend(match self.depth {
+                Some(depth) => Some((check.at(depth), Errand::Locate(now))),
+                None => self.exit.router.map(|router| (Query::echo(router), Errand::Depth)),
+            });
+        }
         if let Some((outside, depth)) =
             outside.zip(self.depth).filter(|_| self.stood_in_for.is_some() && now >= self.other_way_at)
         {
@@ -309,8 +340,8 @@ impl Uplink {
 
     /// If that router says nothing, this host's own uplink is checked instead.
     pub fn handle_depth(&mut self, now: Instant, heard: Option<Heard>) {
-        if self.depth.is_some() {
-            return;
+        if self.depth.is_some() || self.is_anchor {
+            return self.depth = self.depth.or(heard.map(|it| it.place() + 1));
         }
         (self.misses, self.due) = (self.misses + 1, now);
         if let Some(heard) = heard {
@@ -437,14 +468,40 @@ impl Uplink {
             None => self.exit.anchor.is_none() && heard.rtt + Micros::NOISE * 2 < least,
         };
         if is_better {
-            (self.router, self.is_anchor, self.least) = (Some(heard.from), heard.arrived(), Some(heard.rtt));
-            (self.vouched, self.toward, self.by_expiry) = (self.exit.length, Some(query), false);
-            self.pinged = None;
-            self.depth = heard.expired().then_some(query.ttl).or(self.depth);
-            self.queue.write_off();
-            self.demand();
+            self.turn_to(query, heard);
         }
         is_better
+    }
+
+    pub fn handle_hop(&mut self, sent: Instant, query: Query, heard: Heard) {
+        self.located = Some((sent, query, heard));
+    }
+
+    /// Holds the hop's answer against its check's, once both have come. True if the hop is now asked in the anchor's place.
+    pub fn locate(&mut self) -> bool {
+        let Some((sent, query, heard)) = self.located.take_if(|it| !self.queue.awaits(it.0)) else {
+            return false;
+        };
+        let Some((check, length)) = self.queue.excess_of(sent).zip(self.exit.length) else { return false };
+        // A branch with a router more makes the probe expire before the link.
+        let is_past = self.has_delay_to_locate()
+            && heard.rtt + Micros::NOISE >= length
+            && self.locator.handle_answers(heard.rtt - length - self.access(), check)
+            && self.may_leave_anchor;
+        if is_past {
+            self.turn_to(query, heard);
+        }
+        is_past
+    }
+
+    /// The router that has answered `query` is asked from now on.
+    fn turn_to(&mut self, query: Query, heard: Heard) {
+        (self.router, self.is_anchor, self.least) = (Some(heard.from), heard.arrived(), Some(heard.rtt));
+        (self.vouched, self.toward, self.by_expiry) = (self.exit.length, Some(query), false);
+        self.pinged = None;
+        self.depth = heard.expired().then_some(query.ttl).or(self.depth);
+        self.queue.write_off();
+        self.demand();
     }
 
     /// A branch with a router more makes a check expire before the link. Round trips to its two ends must not be compared.
@@ -458,7 +515,7 @@ impl Uplink {
 
     /// How much longer the check took than it would with the link empty.
     fn excess_of(&mut self, heard: Heard) -> Micros {
-        (self.misses, self.lone_misses) = (0, 0);
+        (self.misses, self.lone_misses, self.anchor_depth) = (0, 0, heard.place());
         if heard.expired() && !self.is_anchor {
             self.router = Some(heard.from);
         }

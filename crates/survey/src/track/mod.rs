@@ -44,7 +44,7 @@ use turns::{Job, Turns};
 use crate::defence::Defences;
 use crate::finding::Finding;
 use crate::note::Note;
-use crate::{PANEL_SIZE, Proof};
+use crate::{Door, PANEL_SIZE, Proof};
 
 /// Ids are never used again, since probes may still be in flight for what has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -114,6 +114,8 @@ struct Subnet {
     /// How many more traces are owed, because something has cast doubt on the way.
     doubts: u8,
     is_tracing: bool,
+    /// A probe of a member's flow has missed the anchor since the last trace began.
+    is_owed_a_trace: bool,
     /// The depth of the hop before the last router, while that is silent.
     gap: Option<Ttl>,
     /// No reply has shown that the way ends right behind its anchor.
@@ -137,6 +139,8 @@ struct Subnet {
     /// With no gateway to ping, the last router's report of a probe that expires at it.
     expiry: Option<Micros>,
     awaits_expiry: bool,
+    /// What either showed before the way seemed to grow, and how many more asks may fail to replace that.
+    former_cap: Option<(Micros, u8)>,
     /// The gateway's, or zero.
     depth: Ttl,
     looks: border::Looks,
@@ -150,6 +154,8 @@ struct Peer {
     own: Option<Micros>,
     greetings: u8,
     least_own: Option<Micros>,
+    /// Its answer from before the way seemed to grow, until it has been asked again.
+    former_own: Option<Micros>,
     /// The round trip to the last sure hop of its own way, if that does not pass the beacon that stands in for it.
     parted_at: Option<Micros>,
     course: course::Course,
@@ -218,6 +224,21 @@ impl Anchor {
 }
 
 impl Subnet {
+    fn is_swallowed(&self) -> bool {
+        self.finding.blind().is_some_and(|it| it.door == Door::Swallowed)
+    }
+
+    /// The round trip to its last router.
+    fn cap(&self) -> Option<Micros> {
+        self.gateway.map(|it| it.floor).or(self.expiry)
+    }
+
+    /// Its last router has been asked. One that has fallen silent must not hold its members late for good.
+    fn count_ask(&mut self) {
+        let former = self.former_cap.filter(|_| self.cap().is_none());
+        self.former_cap = former.and_then(|(cap, asks)| Some((cap, asks.checked_sub(1)?)));
+    }
+
     fn own_anchor(&self) -> Option<AnchorId> {
         if let Way::By(anchor, _) = self.way { Some(anchor) } else { None }
     }
@@ -391,6 +412,7 @@ impl Tracker {
             way,
             doubts: 0,
             is_tracing: false,
+            is_owed_a_trace: false,
             gap: None,
             is_open: false,
             is_unchecked: true,
@@ -404,6 +426,7 @@ impl Tracker {
             is_gateway_mute: false,
             expiry: None,
             awaits_expiry: false,
+            former_cap: None,
             looks: Default::default(),
             depth: Ttl::ZERO,
         };

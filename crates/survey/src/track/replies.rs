@@ -17,6 +17,8 @@ use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
 const FOLLOW_UP: Duration = Duration::from_secs(4);
 /// No flood stops echoes, so a beacon that has missed this many in a row was likely cut off.
 const MISSES_OF_A_CUT: u8 = 2;
+/// An old cap outlasts this many asks for a new one that draw nothing.
+const SPARE_ASKS: u8 = 3;
 
 impl Tracker {
     pub fn handle_answer(&mut self, now: Instant, Errand(task): Errand, query: Query, heard: Option<Heard>) {
@@ -32,6 +34,7 @@ impl Tracker {
             Task::Gateway(id) if self.subnets.contains_key(&id) => {
                 self.subnet_mut(id).is_gateway_mute = arrival.is_none();
                 arrival.into_iter().for_each(|heard| self.sample_gateway(now, id, heard));
+                self.subnet_mut(id).count_ask();
                 self.refresh_subnet(now, id);
             }
             Task::Climb(id, climb) if self.subnets.contains_key(&id) => {
@@ -211,7 +214,7 @@ impl Tracker {
                 self.follow_up(now, address);
             }
             Shift::From(old) => {
-                self.forget_old_route(id, floor > old);
+                self.forget_old_route(id, Some(old).filter(|&old| floor > old));
                 // Other ways that end at this router have likely moved too.
                 for other in self.anchors_at(address).filter(|it| *it != id).collect::<Vec<_>>() {
                     self.anchor_mut(other).is_doubted = true;
@@ -249,30 +252,37 @@ impl Tracker {
     }
 
     /// What was measured against the old round trip means nothing against the new.
-    pub(super) fn forget_old_route(&mut self, id: AnchorId, has_risen: bool) {
-        self.anchor_mut(id).beyond.take_if(|_| has_risen);
+    pub(super) fn forget_old_route(&mut self, id: AnchorId, risen_from: Option<Micros>) {
+        self.anchor_mut(id).beyond.take_if(|_| risen_from.is_some());
         for subnet in self.anchors[&id].subnets.clone() {
             self.subnets[&subnet]
                 .peers
                 .iter()
                 .for_each(|peer| self.peers[peer.index()].flow = Flow::default());
-            if has_risen {
-                self.forget_caps(subnet);
+            if risen_from.is_some() {
+                self.renew_caps(subnet, risen_from);
             }
         }
     }
 
-    /// The way to the subnet has grown.
-    pub(super) fn forget_caps(&mut self, id: SubnetId) {
-        (self.subnet_mut(id).gateway, self.subnet_mut(id).expiry) = (None, None);
-        let is_blind = self.subnets[&id].finding.blind().is_some();
+    /// The way to the subnet has grown, or else its router has turned slow. So its caps stay until they are measured anew.
+    /// Where it has none yet and one can soon be had, the anchor's `old` round trip stands in.
+    pub(super) fn renew_caps(&mut self, id: SubnetId, old: Option<Micros>) {
+        let (is_small, subnet) = (self.is_small(), self.subnet_mut(id));
+        let is_blind = subnet.finding.blind().is_some();
+        let former = subnet.former_cap.map(|it| it.0);
+        let cap = subnet.cap().or(former).or(old.filter(|_| is_small)).filter(|_| is_blind);
+        subnet.former_cap = cap.map(|cap| (cap, SPARE_ASKS));
+        // Only a trace times a last router that has no gateway to ping.
+        subnet.doubts = subnet.doubts.max((cap.is_some() && subnet.is_swallowed()).into());
+        (subnet.gateway, subnet.expiry) = (None, None);
         for peer in &self.subnets[&id].peers {
             let peer = &mut self.peers[peer.index()];
-            peer.own = None;
+            peer.former_own = peer.own.take().filter(|_| is_small).or(peer.former_own);
             peer.parted_at.take_if(|_| is_blind);
         }
-        // The router may only be slow, which their answers would show.
-        if self.is_small() {
+        if is_small {
+            self.ping_gateway(id);
             self.scouts.greetings.extend(&self.subnets[&id].peers);
         }
     }
@@ -321,10 +331,7 @@ impl Tracker {
 
     pub(super) fn look_beyond(&mut self, now: Instant, id: AnchorId) {
         let subnets = self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]);
-        let beyond = subnets
-            .filter(|it| it.own_anchor() == Some(id))
-            .filter_map(|it| it.gateway.map(|it| it.floor).or(it.expiry))
-            .min();
+        let beyond = subnets.filter(|it| it.own_anchor() == Some(id)).filter_map(|it| it.cap()).min();
         if std::mem::replace(&mut self.anchor_mut(id).beyond, beyond) != beyond {
             self.refresh_anchor(now, id);
         }
@@ -359,7 +366,13 @@ impl Tracker {
                 flow.strays += 2 * u8::from((flow.misses, flow.strays, flow.samples) == (5, 0, 0));
             }
         }
+        // These probes take the turns of traces, and one that misses the anchor may have met a route that has left it.
+        let has_missed = heard.is_none_or(|it| !it.expired() || it.from != anchor.address);
+        if let Some(subnet) = self.peers[id.index()].subnet.filter(|_| has_missed) {
+            self.subnet_mut(subnet).is_owed_a_trace = true;
+        }
         // The peer is late meanwhile if the anchor was only out of errors, so this does not wait for a turn.
+        let flow = self.peers[id.index()].flow;
         let is_open = flow.prompter.is_some() && flow.strays == 1 && flow.misses < Flow::MOST_STRAYS;
         if let Some(subnet) = self.peers[id.index()].subnet.filter(|_| is_open && self.is_small()) {
             self.time_flow(subnet, id, Task::Flow(id));

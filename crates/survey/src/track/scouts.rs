@@ -132,6 +132,7 @@ impl Tracker {
         let peer = &mut self.peers[id.index()];
         let Some(subnet) = peer.subnet.filter(|_| is_current) else { return };
         peer.greetings = peer.greetings.checked_add(1).unwrap_or(MOST_GREETINGS);
+        peer.former_own = None;
         let Some(Heard { rtt, .. }) = heard else {
             // It may have been the only scout behind its anchor.
             let was_scout = now < self.scouts.searched_until && peer.own.is_some();

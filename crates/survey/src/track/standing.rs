@@ -305,7 +305,9 @@ impl Tracker {
         }
         let lost = subnet.own_anchor().filter(|it| self.anchors[it].is_lost());
         let parted_at = lost.and_then(|_| self.nearer_than_beacons(subnet)).or(peer.parted_at);
-        evidence.beyond = evidence.beyond.into_iter().chain(parted_at).chain(peer.flow.cap()).min();
+        let former = subnet.former_cap.filter(|_| subnet.cap().is_none()).map(|it| it.0);
+        let caps = [evidence.beyond, parted_at, peer.flow.cap(), former, peer.former_own];
+        evidence.beyond = caps.into_iter().flatten().min();
         let is_near = |cap| peer.own.is_some_and(|own| own <= cap + NOTICEABLE * 2);
         let cut_at = match subnet.finding.blind() {
             Some(_) => self.nearer_than_beacons(subnet).filter(|_| subnet.shortfalls >= SHORTFALLS_TO_PART),

@@ -94,6 +94,7 @@ impl Tracker {
         let subnet = self.subnet_mut(id);
         let is_routine =
             subnet.doubts == 0 && subnet.gap.is_none() && (subnet.way == Way::Untraced || !is_thorough);
+        subnet.is_owed_a_trace = false;
         let trace = Trace { is_routine, ..Trace::default() };
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
         let subnet = &self.subnets[&id];
@@ -244,8 +245,8 @@ impl Tracker {
             (Search::Confirming(_), _) => {}
             (Search::Beyond, _) => {
                 let subnet = self.subnet_mut(id);
-                (subnet.expiry, subnet.awaits_expiry) =
-                    (heard.filter(Heard::expired).map(|it| it.rtt), false);
+                let rtt = heard.filter(Heard::expired).map(|it| it.rtt);
+                (subnet.expiry, subnet.awaits_expiry) = (subnet.expiry.into_iter().chain(rtt).min(), false);
                 self.subnets[&id].own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
                 self.refresh_subnet(now, id);
             }
@@ -415,6 +416,11 @@ impl Tracker {
         }
         (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
         self.end_trace(now, id, trace);
+        let subnet = self.subnet_mut(id);
+        if subnet.is_swallowed() {
+            subnet.count_ask();
+            subnet.doubts = subnet.doubts.max(subnet.former_cap.is_some().into());
+        }
         self.refresh_subnet(now, id);
     }
 }

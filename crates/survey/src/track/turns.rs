@@ -269,6 +269,13 @@ impl Tracker {
                 subnet if subnet.doubts > 0 || self.awaits_trace(subnet) || self.awaits_check(subnet) => {
                     Need::Blocking
                 }
+                // Jitter can keep an anchor unsounded, and its pings do not show that it is still on the way.
+                _ if self.is_tiny()
+                    && self.standings.is_trusted
+                    && 2 * age >= TURNS_TO_RETRACE * station.jobs.len() as u32 =>
+                {
+                    Need::Unsure
+                }
                 subnet
                     if subnet.way == Way::Untraced
                         || subnet.gap.is_some()
@@ -389,7 +396,9 @@ impl Tracker {
             Job::Trace(id) => match (self.untimed_flow(&self.subnets[&id]), self.subnets[&id].gap) {
                 _ if need > Need::Wanted || turn.is_multiple_of(61) => self.start_trace(id),
                 (_, Some(depth)) => self.hunt(id, depth),
-                (Some(peer), _) => self.time_flow(id, peer, Task::Flow(peer)),
+                (Some(peer), _) if !self.subnets[&id].is_owed_a_trace => {
+                    self.time_flow(id, peer, Task::Flow(peer))
+                }
                 _ => self.start_trace(id),
             },
             Job::Gateway(id) => self.ping_gateway(id),

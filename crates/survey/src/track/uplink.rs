@@ -288,7 +288,7 @@ impl Tracker {
         };
         uplink.lasting_queue = if uplink.checks.is_wary(now) { uplink.queue(now) } else { Micros::ZERO };
         uplink.level.handle_check(sent, queue);
-        uplink.direction.handle_check(now, sent, queue, self.roster.ids().len());
+        uplink.direction.handle_check(now, sent, queue, queue, self.roster.ids().len());
         self.take_back_rises(now, sent, queue);
         self.review_margin(now);
     }
@@ -319,7 +319,7 @@ impl Tracker {
         match anchor.gauge.as_mut().filter(|it| has_ended && it.floor + NEWS < quickest) {
             Some(gauge) if level.sent >= since && since < now => {
                 gauge.floor = quickest;
-                self.forget_old_route(id, false);
+                self.forget_old_route(id, None);
             }
             Some(_) => anchor.unexplained_since = Some(since),
             None => {}

@@ -27,7 +27,9 @@ impl Tracker {
         let is_nearer =
             |(it, (_, hop)): (Gauge, (_, Heard))| hop.rtt + NEWS + it.slack(&self.census) < it.floor;
         let is_plain = standing > Micros::ZERO || (!is_same && rival.zip(walk.passed).is_some_and(is_nearer));
-        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO && !is_plain;
+        // Traces take all the turns of an anchor that is lost, so only they can bring it back.
+        let is_lost = subnet.own_anchor().is_some_and(|it| self.anchors[&it].is_lost());
+        let is_queued = !was_awaited && !is_lost && self.uplink.queue(now) > Micros::ZERO && !is_plain;
         let is_gateway = walk.looks_ahead;
         let is_parent = walk.passed.is_some_and(|(_, hop)| subnet.finding.hints.parent == Some(hop.from));
         let is_open = !walk.is_closed() && (!trace.is_known || (is_same && subnet.is_open && !is_parent));
@@ -109,7 +111,7 @@ impl Tracker {
         };
         let outgrown = self.subnets[&id].own_anchor().filter(is_outgrown);
         if was_slower || outgrown.is_some() {
-            self.forget_caps(id);
+            self.renew_caps(id, None);
         }
         // What the last router has just answered is of the new way, and exposes a hop that is only slow.
         match (walk.end.map(|it| it.1), self.subnet_mut(id)) {
@@ -127,9 +129,11 @@ impl Tracker {
         self.look_beyond(now, anchor);
         self.start_climb(id);
         let Subnet { finding, expiry, .. } = &self.subnets[&id];
+        // One reply may have been held, so a cap that bites is asked for again.
+        let is_wanted = expiry.is_none_or(|it| it + NEWS < rtt);
         let blind = finding
             .blind()
-            .filter(|it| it.door == Door::Swallowed && expiry.is_none() && !is_open && self.is_small());
+            .filter(|it| it.door == Door::Swallowed && is_wanted && !is_open && self.is_small());
         if let Some(beside) = blind.map(Blind::beside) {
             self.send(beside.at(ttl + 1), Task::Trace(id, Search::Beyond));
             self.subnet_mut(id).awaits_expiry |= was_awaited;

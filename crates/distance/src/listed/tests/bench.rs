@@ -53,6 +53,8 @@ pub struct Bench {
     pub cut: &'static [u8],
     /// In microseconds, what is added to the round trip to a router.
     pub added: fn(u8) -> u64,
+    /// Datagrams to these take an ECMP branch that is 1 ms slower than their echoes'.
+    pub branching: &'static [u8],
 }
 
 impl Bench {
@@ -93,6 +95,7 @@ impl Bench {
             deaf: &[],
             cut: &[],
             added: |_| 0,
+            branching: &[],
         }
     }
 
@@ -103,6 +106,17 @@ impl Bench {
         (self.way, sites[1].anchors) = (&[], sites[0].anchors.clone());
         let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
         self.listed.set_roster(self.now, Arc::new(roster));
+    }
+
+    /// Puts it below the router before the sender's anchor, and lists that anchor for it.
+    pub fn move_behind_own_anchor(&mut self) {
+        self.move_next_door();
+        self.way = &[(1, 0), (2, 0)];
+    }
+
+    /// Gives the sender the roster that it has already.
+    pub fn renew_roster(&mut self) {
+        self.listed.set_roster(self.now, self.listed.roster.clone());
     }
 
     fn answer(&mut self, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
@@ -137,7 +151,8 @@ impl Bench {
         };
         let (from, length) = (from.octets(), icmp.len() as u16);
         let header = Ipv4Header::new(length, 65 - depth, IpNumber::ICMP, from, header.source).unwrap();
-        let after = Duration::from_micros(ms * 2000 + 50 + (self.added)(router));
+        let branch = 1000 * u64::from(!is_echo && self.branching.contains(&router));
+        let after = Duration::from_micros(ms * 2000 + 50 + (self.added)(router) + branch);
         Some(([&header.to_bytes()[..], &icmp].concat(), after))
     }
 

@@ -20,3 +20,16 @@ fn a_site_that_may_have_moved_gets_no_credit_while_the_first_probes_to_its_gatew
         assert_eq!(bench.listed.one_way(NodeId(1)).unwrap().as_millis(), credit_ms, "{word:?}");
     }
 }
+
+/// The far site has left its anchor before the start. A queue keeps its gateway as far, and floods hide both routes.
+#[test]
+fn a_route_that_is_hidden_from_the_start_is_never_credited_as_listed() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, seed);
+        (bench.way, bench.gateway_answers) = (&super::BESIDE, true);
+        (bench.flooded, bench.leak) = (&[8, 22], 0.01);
+        bench.added = |router| if router == 122 { 110_000 } else { 0 };
+        let credits = bench.run(120);
+        assert!(credits.iter().all(|&it| it <= Some(5)) && credits.last() >= Some(&Some(4)), "{credits:?}");
+    }
+}

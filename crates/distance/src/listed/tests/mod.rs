@@ -1,8 +1,10 @@
 //! What becomes of a listed site's credit when its way changes or falls silent.
 
 mod bench;
+mod caps;
 mod findings;
 mod flaps;
+mod own_side;
 
 use super::*;
 use crate::Cause;

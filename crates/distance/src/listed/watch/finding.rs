@@ -3,13 +3,14 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_types::NodeId;
+use evencast_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::look::SLIGHT;
+use super::lot::Wardens;
 use super::own_route::OwnRoute;
-use super::tally::{Seats, Shortfall};
+use super::tally::Shortfall;
 use super::telling::is_close;
 use super::word::{Left, Page, Parting, Shown, Word};
 use crate::listed::Listed;
@@ -32,7 +33,11 @@ pub(in crate::listed) struct Finding {
     /// None at a post, and for a place that has no gateway.
     pub(super) lot: Option<Ipv4Addr>,
     /// None in a small venue.
-    pub(super) wardens: Seats,
+    pub(super) wardens: Option<Wardens>,
+    /// How much of the round trip that its anchor would earn it has never been seen. None until any of it has.
+    pub(super) unseen_part: Option<Micros>,
+    /// Until then, what its watchers find has most likely been so since before its route was first seen.
+    pub(super) is_new_until: Instant,
     /// This node has had a look of its own since the place's facts last changed.
     pub(super) is_watched: bool,
     /// Whether most watchers or wardens have the route in sight, and whether this node has.
@@ -99,7 +104,7 @@ impl Finding {
     }
 
     fn nearer(&self) -> Option<Micros> {
-        self.shortfall().map(|it| it.0)
+        self.shortfall().map(|it| it.0).max(self.unseen_part.filter(|&it| it > Micros::ZERO))
     }
 
     pub fn has_shortfall(&self) -> bool {
@@ -113,7 +118,7 @@ impl Finding {
 
     /// In a large venue, whether its watchers have yet to agree on anything.
     pub fn is_pending(&self) -> bool {
-        self.wardens != 0 && !self.is_counted
+        self.wardens.is_some() && !self.is_counted
     }
 
     /// Why the place's credit may be wrong.
@@ -136,10 +141,15 @@ impl Finding {
 }
 
 impl Listed {
+    /// Whether the place is so near that its credit does not rest on the route's passing its anchor.
+    pub(super) fn is_exempt(&self, place: &Place) -> bool {
+        place.facts.in_line.is_some() || self.turns_early(place).is_some()
+    }
+
     /// Takes off what the watchers have not seen of the route.
     pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
-        let is_exempt = || place.facts.in_line.is_some() || self.turns_early(place).is_some();
-        if !place.finding.has_faults() || place.anchor().is_none() || is_exempt() {
+        let is_clear = !place.finding.has_faults() && place.finding.nearer().is_none();
+        if is_clear || place.anchor().is_none() || self.is_exempt(place) {
             return evidence;
         }
         // The watchers' figures are for their own routes. One lost echo to the gateway must not leave the whole credit.
@@ -172,7 +182,8 @@ impl Listed {
 
     pub(super) fn is_starting_at(&self, key: Key) -> bool {
         let finding = &self.places[&key].finding;
-        !self.has_started || !finding.has_been_confirmed || finding.is_pending()
+        let is_new = finding.unseen_part.is_none() || self.now < finding.is_new_until;
+        !self.has_started || !finding.has_been_confirmed || finding.is_pending() || is_new
     }
 
     /// The round trip that the member keeps of its place's `credit`.
@@ -231,14 +242,17 @@ impl Listed {
         let members = SmallVec::<[NodeId; 32]>::from_slice(&place.members);
         let is_seen = tally.is_seen(&members, place.finding.wardens).unwrap_or(place.finding.is_seen);
         let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
+        let is_whole = place.finding.unseen_part == Some(Micros::ZERO);
+        let unseen_part = if is_whole { None } else { tally.unseen_part(&members, place.finding.wardens) };
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
         let is_counted = place.finding.is_counted || told.is_some();
-        let is_first = !is_counted && (place.finding.wardens != 0 || !place.finding.has_been_confirmed);
+        let is_first = !is_counted && (place.finding.wardens.is_some() || !place.finding.has_been_confirmed);
         let first = || tally.shortfall_by_a_third(&members).filter(|_| is_first);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
         self.place(key).finding.is_counted = is_counted;
         members.into_iter().for_each(|id| self.count_accusers(id));
         self.take_count(key, told, delay);
+        self.take_sight(key, unseen_part);
         self.set_sight(key, |finding| finding.is_seen = is_seen);
     }
 
@@ -396,6 +410,7 @@ impl Listed {
         let Some(finding) = peer.place.map(|key| &self.places[&key].finding) else { return Vec::new() };
         let own = finding.faults.as_ref().and_then(|it| it.own).map(Shortfall::from);
         let mut lead = Lead(finding.told().cloned().or(own), finding.delay(), peer.astray);
+        lead.0.iter_mut().for_each(|it| it.nearer = it.nearer.max(finding.unseen_part.unwrap_or_default()));
         lead.0.iter_mut().for_each(|it| it.stations.truncate(STATIONS_IN_A_LEAD));
         if lead == Lead::default() {
             Vec::new()

@@ -417,7 +417,7 @@ impl Look {
             return self.step = Step::Gateway;
         }
         if ground.distance.is_none() {
-            return self.abstain(now + ground.rest);
+            return *self = Self { is_seen: self.is_seen, ..Self::new(now + ground.rest) };
         }
         self.turns = (self.turns + 1) % LOOKS_TO_A_WALK;
         self.step = match self.hop {
@@ -567,7 +567,6 @@ impl Look {
             }
             let is_settled = self.rtts.1 >= 2 * SAMPLES || self.silences >= LEAK_AFTER;
             self.rest(now, if is_settled { ground.rest * 4 } else { Duration::ZERO });
-            self.is_seen = true;
         } else if self.has_lapsed || self.left.is_some_and(|it| it.evidence == Shown::Parted) {
             let is_parted = self.left.is_some_and(|it| it.evidence != Shown::Lapsed);
             self.report(ground, if is_parted { Shown::Parted } else { Shown::Lapsed }, true);

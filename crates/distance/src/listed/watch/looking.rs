@@ -132,15 +132,15 @@ impl Listed {
         self.watch.lots[&duty.lot].tally.doubters(&self.places[&key].members) & !refuted
     }
 
-    /// Whether this node is one of the site's wardens, and does not have its route in sight.
-    fn is_owed(&self, duty: &Duty, site: &Site) -> bool {
-        let seat = || self.watch.lots[&duty.lot].tally.seat_of(self.me?);
-        !site.look.is_seen()
-            && seat().is_some_and(|seat| self.places[&site.key].finding.wardens & 1 << seat != 0)
+    /// This node's rank among the site's wardens, while its credit waits for a first sight of its route.
+    fn owed_rank(&self, duty: &Duty, site: &Site) -> Option<u8> {
+        let finding = Some(site).filter(|it| !it.look.is_seen()).map(|it| &self.places[&it.key].finding)?;
+        let wardens = finding.wardens.filter(|_| finding.unseen_part.is_none())?;
+        Some(wardens.rank(self.watch.lots[&duty.lot].tally.seat_of(self.me?)?))
     }
 
     pub(super) fn owes_a_look(&self, duty: &Duty) -> bool {
-        duty.sites.iter().any(|site| self.is_owed(duty, site))
+        duty.sites.iter().any(|site| self.owed_rank(duty, site).is_some())
     }
 
     /// The site whose look is next. Those that need only a probe or two come first. Through a flood, watchers spread over
@@ -150,10 +150,12 @@ impl Listed {
         let (is_flooded, is_even) = (duty.desk.lane.is_flooded(self.now), duty.turns.is_multiple_of(2));
         let has_leaked = duty.desk.lane.has_leaked(self.now);
         let due = duty.sites.iter().enumerate().filter(|it| it.1.look.next_at() <= self.now);
-        // A warden gives its own sites three turns in four, one site after another.
-        let owed = due.clone().filter(|it| !duty.turns.is_multiple_of(4) && self.is_owed(duty, it.1));
-        if let Some(owed) = owed.min_by_key(|it| it.1.look.is_pressing()) {
-            return Some(owed.0);
+        // A warden takes its sites one after another. Only a look that needs no pressing gets every fourth turn.
+        let yields = duty.turns.is_multiple_of(4) && due.clone().any(|it| !it.1.look.is_pressing());
+        let owed = due.clone().filter(|_| !yields);
+        let owed = owed.filter_map(|(nth, site)| Some((self.owed_rank(duty, site)?, nth)));
+        if let Some((_, nth)) = owed.min() {
+            return Some(nth);
         }
         let next = due.min_by_key(|(_, Site { key, look, .. })| {
             if !look.is_pressing() {
@@ -388,7 +390,9 @@ impl Listed {
             true => Sight::Seen,
             false => Sight::Unseen,
         };
+        let unseen_part = site.look.left.map_or(Micros::ZERO, |it| it.nearer.max(Micros::ZERO));
         self.take_own_look(key, sight, own);
+        self.take_sight(key, (sight == Sight::Seen).then_some(unseen_part));
         self.review_words(at.0);
     }
 }

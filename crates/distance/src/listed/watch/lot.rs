@@ -13,9 +13,8 @@ pub const SEATS: usize = 31;
 /// Ids are drawn from at least so many. Half of all seats move when the highest id passes a greater power of two.
 const LEAST_IDS: usize = 1 << 14;
 
-/// Through a flood, sixteen answers for each site of a large lot take minutes. So each site has this many *wardens* among
-/// its watchers, who look at it first. Most of them collude for one site in sixteen.
-const WARDENS: usize = 3;
+/// With 15% colluding, colluders ever lead the others by this many in one site's order of wardens in 5,800.
+const WARDENS_LEAD: i32 = 5;
 
 /// The sites behind one anchor are a lot, since the probes that check them all end at that router. A site with no
 /// anchor goes by its own router. One with no gateway cannot be traced, and is in none.
@@ -46,9 +45,32 @@ pub fn watchers(roster: &Roster, lot: Ipv4Addr) -> Vec<NodeId> {
     drawn
 }
 
-/// The seats of the wardens of a lot's `nth` site, a bit for each.
-pub(super) fn wardens(nth: usize) -> Seats {
-    (nth * WARDENS..).take(WARDENS).fold(0, |seats, seat| seats | 1 << (seat % SEATS))
+/// Through a flood, sixteen answers for each site of a large lot take minutes. So each site ranks its watchers, and each
+/// watcher looks first at the sites that rank it highest. It is a *warden* of those.
+#[derive(Clone, Copy)]
+pub(super) struct Wardens {
+    first: u8,
+}
+
+impl Wardens {
+    /// Those of a lot's `nth` site.
+    pub fn of(nth: usize) -> Self {
+        Self { first: (nth * (WARDENS_LEAD as usize + 2) % SEATS) as u8 }
+    }
+
+    /// The first has rank 0.
+    pub fn rank(self, seat: u8) -> u8 {
+        (seat + SEATS as u8 - self.first) % SEATS as u8
+    }
+
+    /// Whether `seats` lead the other watchers by more than colluders could, down to some rank.
+    pub fn are_led_by(self, seats: Seats) -> bool {
+        let mut lead = 0;
+        (0..SEATS).any(|rank| {
+            lead += if seats & 1 << ((usize::from(self.first) + rank) % SEATS) != 0 { 1 } else { -1 };
+            lead == WARDENS_LEAD
+        })
+    }
 }
 
 /// Every member that is in a lot, with that lot.

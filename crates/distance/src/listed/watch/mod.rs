@@ -7,6 +7,7 @@
 mod audit;
 mod auditing;
 mod finding;
+mod first_sight;
 mod ground;
 mod lane;
 mod look;
@@ -26,6 +27,7 @@ use rustc_hash::FxHashMap;
 pub(super) use self::audit::control_addresses;
 use self::auditing::{Desk, Ward};
 pub(super) use self::finding::Finding;
+pub(super) use self::first_sight::Backing;
 use self::lane::Crew;
 pub(super) use self::look::SLIGHT;
 use self::look::{Look, Role};
@@ -183,7 +185,7 @@ impl Listed {
             let Some(key) = self.peers[id.index()].place else { continue };
             let finding = &mut self.places.get_mut(&key).expect("a peer's place exists").finding;
             if finding.lot.replace(lot).is_none() {
-                finding.wardens = if self.pace.is_small() { 0 } else { lot::wardens(nth) };
+                finding.wardens = (!self.pace.is_small()).then(|| lot::Wardens::of(nth));
                 places.push(key);
             }
         }

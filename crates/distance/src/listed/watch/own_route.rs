@@ -27,12 +27,16 @@ pub(super) struct OwnRoute {
     shown: Option<Micros>,
     /// Until a trace has ended, the gateway is believed.
     is_presumed: bool,
+    /// So is the least of its round trips from while this node was starting.
+    first: Option<Micros>,
     checked_at: Instant,
 }
 
 impl OwnRoute {
     pub fn cap(&self, last_link: Micros) -> Option<Micros> {
-        let shown = self.shown.or(self.is_presumed.then_some(Micros::ZERO))?;
+        let Some(shown) = self.shown.or(self.is_presumed.then_some(Micros::ZERO)) else {
+            return self.first.map(|first| first.max(last_link));
+        };
         Some(self.by_gateway.get()?.max(shown + last_link))
     }
 }
@@ -44,14 +48,15 @@ impl Listed {
         let rtt = rtt - self.uplink.standing_queue() - self.places[&key].finding.delay();
         if let Some(route) = self.place(key).finding.own_route_mut() {
             route.by_gateway.sample(rtt);
-            let is_presumed = cannot_wait && self.may_be_shorter(&self.places[&key]);
-            self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.is_presumed |= is_presumed);
+            route.first = if cannot_wait { route.by_gateway.get() } else { route.first };
         }
     }
 
     /// Whether the gateway puts the place nearer than its anchor and its watchers do.
     fn may_be_shorter(&self, place: &Place) -> bool {
-        let Some(by_gateway) = place.finding.own_route().and_then(|it| it.by_gateway.get()) else {
+        let Some(by_gateway) =
+            place.finding.own_route().and_then(|it| it.first.into_iter().chain(it.by_gateway.get()).min())
+        else {
             return false;
         };
         let anchor = place.anchor().and_then(|it| self.stations[&it.address].floor());
@@ -104,7 +109,7 @@ impl Listed {
         let route = self.place(key).finding.own_route_mut().expect("it has just been found");
         match is_as_far {
             true => *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() },
-            false => route.shown = Some(shown),
+            false => (route.shown, route.first) = (Some(shown), None),
         }
         self.review_place(key);
     }

@@ -7,6 +7,7 @@ use std::net::Ipv4Addr;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::lot::Wardens;
 use super::word::{Left, Page, Parting, Shown, Split, Word};
 use crate::Micros;
 
@@ -38,6 +39,8 @@ pub(super) struct Tally {
     heard: Seats,
     heard_lately: Seats,
     has_called_roll: bool,
+    /// How many have not been up since this node started.
+    absent: usize,
     /// In order of member, and then as they came.
     words: Vec<Said>,
     /// The [`mark`] of every member that has had a word. Most have had none, and need no search.
@@ -57,7 +60,15 @@ fn mark(id: NodeId) -> u128 {
 
 impl Tally {
     pub fn new(watchers: Vec<NodeId>) -> Self {
-        Self { watchers, heard: 0, heard_lately: 0, has_called_roll: false, words: Vec::new(), marks: 0 }
+        Self {
+            watchers,
+            heard: 0,
+            heard_lately: 0,
+            has_called_roll: false,
+            absent: 0,
+            words: Vec::new(),
+            marks: 0,
+        }
     }
 
     /// Keeps what those who stay have said of the members that `stay`.
@@ -88,8 +99,21 @@ impl Tally {
 
     /// Most of those that are up, over a third of all, and never one alone.
     pub fn quorum(&self) -> usize {
-        let up = if self.has_called_roll { self.heard() } else { self.watchers.len() };
+        self.most_of(if self.has_called_roll { self.heard() } else { self.watchers.len() })
+    }
+
+    fn most_of(&self, up: usize) -> usize {
         (up / 2).max(self.watchers.len() / 3).max(1) + 1
+    }
+
+    /// True if their number has changed.
+    pub fn count_absent(&mut self, is_absent: impl Fn(NodeId) -> bool) -> bool {
+        let absent = self.watchers.iter().filter(|&&id| is_absent(id)).count();
+        std::mem::replace(&mut self.absent, absent) != absent
+    }
+
+    pub fn is_deserted(&self) -> bool {
+        2 * self.absent > self.watchers.len()
     }
 
     /// Forgets those that have not been heard since the last call, but for this node. True if that may change a count.
@@ -187,14 +211,32 @@ impl Tally {
         self.heard & !self.leavers(members) & !self.unseen(members)
     }
 
-    /// Whether the route to the site of `members` has been seen, as listed or not. That moves no credit, so the word of
-    /// most of its `wardens` will do.
-    pub fn is_seen(&self, members: &[NodeId], wardens: Seats) -> Count<bool> {
-        if 2 * (self.clear(members) & wardens).count_ones() > wardens.count_ones() {
+    /// Whether the route to the site of `members` has been seen, as listed or not.
+    pub fn is_seen(&self, members: &[NodeId], wardens: Option<Wardens>) -> Count<bool> {
+        if self.is_cleared_by(wardens, members) {
             return Some(true);
         }
         let is_lost = self.are_most(self.unseen(members));
         (is_lost || self.shortfall(members).is_some()).then_some(!is_lost)
+    }
+
+    fn is_cleared_by(&self, wardens: Option<Wardens>, members: &[NodeId]) -> bool {
+        wardens.is_some_and(|it| it.are_led_by(self.clear(members)))
+    }
+
+    /// Most watchers have seen all of the route but this much. A shortfall is what most hold against a site, so those that
+    /// have yet to see anything count for the site there. Here they count against it.
+    pub fn unseen_part(&self, members: &[NodeId], wardens: Option<Wardens>) -> Option<Micros> {
+        let enough = self.quorum().min(self.most_of(self.watchers.len().saturating_sub(self.absent)));
+        let clear = self.clear(members).count_ones() as usize;
+        if clear >= enough || self.is_cleared_by(wardens, members) {
+            return Some(Micros::ZERO);
+        }
+        // Fewer could all be colluders, and their figure would pass for a sight of the route.
+        self.shortfall_by_a_third(members)?;
+        let mut lefts = self.lefts(members).0;
+        lefts.sort_unstable_by_key(|it| it.nearer);
+        lefts.get(enough - clear - 1).map(|it| it.nearer.max(Micros::ZERO))
     }
 
     pub fn shortfall(&self, members: &[NodeId]) -> Count<Option<Shortfall>> {
@@ -297,7 +339,7 @@ mod tests {
             [left(50_000, 9), Word::Delayed(Micros(50_000)), Word::Astray(Parting::Above), Word::Unseen];
         let tally = tally(|seat| if seat < 15 { lies.repeat(3) } else { Vec::new() });
         assert_eq!((tally.shortfall(&SITE), tally.parting(SITE[0])), (Some(None), Some(None)));
-        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE, 0)), (Micros::ZERO, Some(true)));
+        assert_eq!((tally.delay(&SITE), tally.is_seen(&SITE, None)), (Micros::ZERO, Some(true)));
     }
 
     #[test]
@@ -308,14 +350,25 @@ mod tests {
     }
 
     #[test]
-    fn two_wardens_confirm_a_site_and_clear_no_shortfall() {
-        let seen_by =
-            |seats: Seats| tally(|seat| Vec::from_iter((seats & 1 << seat == 0).then_some(Word::Unseen)));
-        assert_eq!(seen_by(0b1111_1001).is_seen(&SITE, 0b111), Some(false));
-        assert_eq!(
-            (seen_by(0b101).is_seen(&SITE, 0b111), seen_by(0b101).shortfall(&SITE)),
-            (Some(true), None)
-        );
+    fn a_lead_of_five_wardens_confirms_a_site_and_clears_no_shortfall() {
+        let wardens = Some(Wardens::of(0));
+        for (seats, is_seen) in [(0b1111, false), (0b1111_1001, false), (0b1_1111, true), (0b111_1101, true)]
+        {
+            let tally = tally(|seat| Vec::from_iter((seats & 1 << seat == 0).then_some(Word::Unseen)));
+            assert_eq!((tally.is_seen(&SITE, wardens), tally.shortfall(&SITE)), (Some(is_seen), None));
+            assert_eq!(tally.unseen_part(&SITE, wardens), is_seen.then_some(Micros::ZERO));
+        }
+    }
+
+    #[test]
+    fn watchers_that_have_yet_to_look_do_not_help_colluders_to_shrink_the_unseen_part() {
+        for lie in [Vec::new(), vec![left(0, 9)]] {
+            let part = |honest: u8| {
+                let word = |seat| if seat < 5 + honest { left(30_000, 20) } else { Word::Unseen };
+                tally(|seat| if seat < 5 { lie.clone() } else { vec![word(seat)] }).unseen_part(&SITE, None)
+            };
+            assert_eq!([10, 11, 26].map(part), [None, Some(Micros(30_000)), Some(Micros(30_000))]);
+        }
     }
 
     #[test]
@@ -346,6 +399,6 @@ mod tests {
         for seat in 11..31 {
             tally.file(seat, &Page::all(LOT, vec![(SITE[0], Word::Unseen)])[0]);
         }
-        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE, 0)), (None, Some(false)));
+        assert_eq!((tally.shortfall(&SITE), tally.is_seen(&SITE, None)), (None, Some(false)));
     }
 }

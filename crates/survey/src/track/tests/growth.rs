@@ -58,6 +58,13 @@ fn a_check_that_meets_a_deeper_burst_takes_back_no_more_than_the_rise() {
     let id = bench.tracker.timed_at(bench.tracker.peers[PEER.index()].subnet.unwrap()).unwrap();
     let reply = bench.answer(Query::echo(address(BEACON))).unwrap();
     (0..3).for_each(|_| bench.tracker.sample_anchor(bench.now, id, reply));
+    let (subnet, ping) = (bench.tracker.peers[PEER.index()].subnet.unwrap(), GATEWAY.query(0));
+    bench.tracker.handle_answer(
+        bench.now,
+        Errand(crate::track::Task::Gateway(subnet)),
+        ping,
+        bench.answer(ping),
+    );
     assert_eq!(bench.credit_ms(), Some(62));
     bench.growth.0 = GROWTH;
     bench.run(2);

@@ -203,3 +203,14 @@ fn silencing_a_traced_anchor_does_not_bring_back_a_farther_beacon() {
         bench.watch(120, |bench| assert!(bench.credit_ms() <= Some(5)));
     }
 }
+
+/// A stall that passes for a change of route has every flow timed afresh.
+#[test]
+fn probes_of_a_members_flow_do_not_keep_a_shorter_way_from_being_traced() {
+    for mut bench in benches(Some(BROADCAST)) {
+        bench.assert_settles(20, 60);
+        bench.tracker.standings.is_trusted = true;
+        (bench.way, bench.tracker.peers[PEER.index()].flow) = (PEERING.into(), Default::default());
+        bench.assert_settles(20, 5);
+    }
+}

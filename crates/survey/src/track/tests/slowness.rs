@@ -31,3 +31,12 @@ fn an_anchor_that_the_orders_pass_a_hop_later_is_no_slow_spine() {
     let longer = [&TRANSIT[..2], &[(30, 0)], &TRANSIT[2..]].concat();
     behind_a_slow_spine(longer).for_each(|mut bench| bench.assert_settles(40, 70));
 }
+
+#[test]
+fn a_router_that_turns_slow_never_lifts_the_last_routers_cap() {
+    for mut bench in benches(Some(GATEWAY)).chain(benches(Some(BROADCAST))) {
+        bench.assert_settles(40, 60);
+        bench.slow = vec![BEACON];
+        bench.assert_settles(0, 60);
+    }
+}

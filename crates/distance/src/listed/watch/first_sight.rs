@@ -1,0 +1,72 @@
+//! An anchor earns a site nothing until the route to that site has been seen.
+//!
+//! The roster's facts may have grown old before this node started, and a queue and a flood can hide that. So the lease
+//! on a credit begins only with the first sight of the route, by this node or by enough of the site's watchers.
+
+use std::time::Duration;
+
+use crate::Micros;
+use crate::listed::Listed;
+use crate::listed::places::{Key, Place};
+
+/// In a large venue, the other watchers' first words can come this long after those that make a sight.
+const FIRST_WORDS: Duration = Duration::from_secs(60);
+
+/// What a place's credit rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::listed) enum Backing {
+    /// A route that has been seen. A place with no credit needs no more.
+    #[default]
+    Seen,
+    /// Nothing yet, so its members are not given the credit.
+    Awaited,
+    /// The roster alone, since too few of its watchers are up for any sight to come. The node does not say `fair`.
+    Roster,
+}
+
+impl Listed {
+    pub(in crate::listed) fn backing(&self, place: &Place) -> Backing {
+        let Some(lot) = place.finding.lot.filter(|_| place.finding.unseen_part.is_none()) else {
+            return Backing::Seen;
+        };
+        let is_traced = place.anchor().is_none() && (place.way.is_some() || place.facts.anchors.is_empty());
+        if is_traced || self.is_exempt(place) {
+            Backing::Seen
+        } else if !place.finding.is_watched
+            && self.watch.lots.get(&lot).is_some_and(|it| it.tally.is_deserted())
+        {
+            Backing::Roster
+        } else {
+            Backing::Awaited
+        }
+    }
+
+    /// The route to the place has been seen, but for this much of the round trip that its anchor would earn it.
+    pub(super) fn take_sight(&mut self, key: Key, unseen_part: Option<Micros>) {
+        let (now, finding) = (self.now, &mut self.place(key).finding);
+        if let Some(part) = unseen_part.filter(|&part| finding.unseen_part.is_none_or(|known| part < known)) {
+            if finding.unseen_part.replace(part).is_none() && finding.wardens.is_some() {
+                finding.is_new_until = now + FIRST_WORDS;
+            }
+            self.review_place(key);
+        }
+    }
+
+    /// Stops waiting for the watchers that have not been up since this node started.
+    pub(in crate::listed) fn count_absent_watchers(&mut self) {
+        if self.is_screening() {
+            return;
+        }
+        let mut changed = Vec::new();
+        for lot in self.watch.lots.values_mut() {
+            if lot.tally.count_absent(|id| Some(id) != self.me && !self.peers[id.index()].has_been_up) {
+                changed
+                    .extend(lot.places.iter().filter(|key| self.places[key].finding.unseen_part.is_none()));
+            }
+        }
+        for key in changed {
+            self.count_words(key);
+            self.review_place(key);
+        }
+    }
+}
