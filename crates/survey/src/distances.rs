@@ -319,6 +319,10 @@ impl Estimator for Distances {
         self.in_charge_of(peer).is_some_and(|it| it.is_rough(peer))
     }
 
+    fn is_stale(&self, peer: NodeId) -> bool {
+        self.in_charge_of(peer).is_some_and(|it| it.is_stale(peer))
+    }
+
     fn is_checking(&self) -> bool {
         self.listed.is_checking()
     }

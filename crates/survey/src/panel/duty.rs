@@ -44,6 +44,10 @@ fn turn_for(blocks: usize) -> Duration {
         + Duration::from_millis(40) * (blocks.clamp(60, 180) - 60)
 }
 
+fn falls_short(claim: &Claim) -> bool {
+    claim.hints.has_gap || matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     Vote,
@@ -68,6 +72,8 @@ pub(super) struct Duties {
     running: Vec<Running>,
     started: u32,
     retries: FxHashMap<Ipv4Addr, u8>,
+    /// Those that have begun afresh since the last review, and how often.
+    returns: FxHashMap<Ipv4Addr, u8>,
     most_running: usize,
     limits: Limits,
     cast: Vec<Vote>,
@@ -85,6 +91,7 @@ impl Duties {
             running: Vec::new(),
             started: 0,
             retries: FxHashMap::default(),
+            returns: FxHashMap::default(),
             most_running: MOST_RUNNING[0],
             limits: Limits::default(),
             cast: Vec::new(),
@@ -185,6 +192,26 @@ impl Panels {
         }
     }
 
+    fn retry_gap(&self) -> Duration {
+        RETRY * if self.draw.is_tiny() { 1 } else { 6 }
+    }
+
+    /// The member can be reached now. A survey of it that fell short may have met an outage, which can outlast any number
+    /// of retries, so those begin afresh. A member can come back at will, so that is heeded only a few times an hour.
+    pub(super) fn retry_on_return(&mut self, now: Instant, id: NodeId) {
+        let Some(address) = self.roster.member(id).map(|member| *member.address.ip()) else { return };
+        let vote = self.duties.cast.iter().rfind(|vote| vote.covers(address));
+        let Some(first) = vote.filter(|vote| falls_short(&vote.claim)).map(|vote| vote.first) else { return };
+        let returns = self.duties.returns.entry(first).or_default();
+        if *returns < MOST_RETRIES {
+            *returns += 1;
+            self.duties.retries.remove(&first);
+            self.duties.planned.retain(|it| (it.1, it.2) != (Reason::Retry, first));
+            let wait = self.retry_gap().mul_f64(self.rng.random_range(0.0..0.5));
+            self.duties.planned.insert((now + wait, Reason::Retry, first));
+        }
+    }
+
     /// Everyone else may be about to make the same surveys, so they are spread over a time that grows with the venue.
     fn crowd_time(&self) -> Duration {
         Duration::from_millis(300).mul_f64(self.peers_up as f64 * (1.0 + self.awaited.len() as f64 / 40.0))
@@ -266,6 +293,7 @@ impl Panels {
     fn plan_review(&mut self, now: Instant) {
         self.duties.review_at = now + REVIEW;
         self.duties.retries.clear();
+        self.duties.returns.clear();
         self.tallies.retain(|block, _| self.open.contains_key(block));
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < REVIEWING_RANKS) {
             self.duties.planned.insert((
@@ -341,6 +369,9 @@ impl Panels {
         };
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.limits.forget_old(now);
+        if reason == Reason::Retry {
+            self.duties.limits.forget_replies(address);
+        }
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
     }
 
@@ -413,14 +444,12 @@ impl Panels {
                 self.handle_vote(now, self.me, vote);
             }
         }
-        let is_short = claim.hints.has_gap || matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing);
         if claim.hints.has_gap && self.tallies.get(&block).is_some_and(|it| it.is_flooded) {
             self.duties.plan_hunt(now, first);
-        } else if is_short && is_voter && (!claim.is_close || self.draw.is_tiny()) {
+        } else if falls_short(&claim) && is_voter && (!claim.is_close || self.draw.is_tiny()) {
+            let wait = self.retry_gap().mul_f64(self.rng.random_range(0.5..1.5));
             let tries = self.duties.retries.entry(first).or_default();
             *tries = tries.saturating_add(1);
-            let wait =
-                RETRY.mul_f64(self.rng.random_range(0.5..1.5)) * if self.draw.is_tiny() { 1 } else { 6 };
             self.duties.planned.extend(
                 (*tries < MOST_RETRIES).then(|| (now + wait * (1 << *tries) / 2, Reason::Retry, first)),
             );

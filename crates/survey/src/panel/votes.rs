@@ -232,7 +232,8 @@ impl Panels {
     }
 
     /// A member that has just started gets this node's votes, and word that this node is fair.
-    pub fn handle_peer_up(&mut self, peer: NodeId) {
+    pub fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
+        self.retry_on_return(now, peer);
         self.peers_up = (self.peers_up + 1).min(self.roster.ids().len());
         // At a cold start every member comes up before there is anything to tell it.
         let votes = if self.knows_something { self.held_votes(GREETING_RANKS) } else { Vec::new() };

@@ -67,6 +67,11 @@ impl Limits {
         self.replies.get(&query).filter(|it| now < it.0 + REMEMBERED).map(|it| it.1)
     }
 
+    /// A survey is being made again, so what the last one heard from the target's /16 must not decide it.
+    pub fn forget_replies(&mut self, target: Ipv4Addr) {
+        self.replies.retain(|query, _| query.to.ip().octets()[..2] != target.octets()[..2]);
+    }
+
     pub fn forget_old(&mut self, now: Instant) {
         self.full_at.retain(|_, full_at| *full_at > now);
         self.replies.retain(|_, it| now < it.0 + REMEMBERED);

@@ -272,7 +272,7 @@ impl Estimator for Surveyed {
     }
 
     fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
-        self.panels.iter_mut().for_each(|panels| panels.handle_peer_up(peer));
+        self.panels.iter_mut().for_each(|panels| panels.handle_peer_up(now, peer));
         self.pass_on_events(now);
     }
 

@@ -20,13 +20,16 @@ fn miss(seed: u64, members: usize, mode: Mode) -> Option<String> {
         late_us if late_us > 0 && it.is_judged() => late_us,
         late_us => -late_us - it.asymmetry_us,
     };
-    let worst = pairs.iter().max_by_key(error_us).filter(|_| !faults.is_empty())?;
+    let gain_us = |it: &&Pair| it.due_us - it.late_us - it.asymmetry_us;
+    let winner = pairs.iter().filter(|it| it.lies && gain_us(it) >= MARGIN_US).max_by_key(gain_us);
+    let worst = winner.or(pairs.iter().max_by_key(error_us)).filter(|_| !faults.is_empty())?;
     let (from, to) = (id(&worst.publisher), id(&worst.reader));
     let (sender, [near, far]) = (&venue.nodes[from], [from, to].map(|it| &world.members[it]));
     Some(format!(
-        "{}. {from} to {to} {} is off by {} us under {:?}: cause {}, timed at {}, queue {:.1?}, all fair after {:.0?}: {}",
+        "{}. {from} to {to} {} {} is off by {} us under {:?}: cause {}, timed at {}, queue {:.1?}, all fair after {:.0?}: {}",
         faults.join(", "),
         far.address,
+        far.trick.as_ref().map_or("honest".into(), ToString::to_string),
         worst.late_us - worst.due_us,
         sender.readiness(),
         worst.verdict["cause"],

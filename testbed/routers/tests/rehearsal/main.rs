@@ -52,6 +52,7 @@ enum Input {
     Wake,
     Icmp(Vec<u8>),
     Note(NodeId, Vec<u8>),
+    Up(NodeId),
     /// The node publishes an order with this number.
     Order(u32),
 }
@@ -174,6 +175,9 @@ struct Take {
     fortune: Fortune,
     /// Nothing passes a long link during these seconds, and every other member's router says so.
     cut: Range<u64>,
+    /// The route to this member's subnet is withdrawn until that second, and ends in silence past this round trip.
+    /// The venue is then judged at the limit.
+    withdrawn: Option<(usize, u64, Duration)>,
     /// It is judged this long after every honest node says `fair`.
     after: Duration,
     /// Each honest member then publishes this many, `fair` or not, and it is judged after the last.
@@ -201,6 +205,7 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
     let (began, mut serial) = (Instant::from_nanos(1 << 40), 0);
     let is_cut = |now: Instant| cut.contains(&(now - began).as_secs());
     let healed = if cut.is_empty() { began } else { began + Duration::from_secs(cut.end) + HEALING };
+    let withdrawn = |now: Instant| take.withdrawn.filter(|it| (now - began).as_secs() < it.1);
     let (mut started, mut fair, mut ports) = (None, None, HashMap::new());
     let node = |&id: &NodeId| Distances::new(id, roster.clone(), network.fortune.dice(id), None, began);
     let mut nodes: Vec<_> =
@@ -214,6 +219,11 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
             node.set_own_subnet(began, lan);
         }
         roster.ids().iter().for_each(|&peer| node.handle_peer_up(began, peer));
+    }
+    if let Some((member, second, _)) = take.withdrawn {
+        let (back, others) =
+            (began + Duration::from_secs(second), (0..nodes.len()).filter(|&it| it != member));
+        inputs.extend(others.map(|index| ((back, 0, index), Input::Up(NodeId(member as u16)))));
     }
     let mut end = began + PATIENCE + take.overtime;
     let (mut orders, mut readings) = (0..take.orders, Vec::new());
@@ -231,6 +241,7 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
             Input::Icmp(packet) if !network.has_sent(now, &packet) => continue,
             Input::Icmp(packet) => node.handle_icmp(now, &packet),
             Input::Note(from, note) => node.handle_note(now, from, &note),
+            Input::Up(peer) => node.handle_peer_up(now, peer),
             Input::Order(order) => {
                 node.handle_demand(now);
                 let peers = || roster.ids().iter().copied().filter(|to| to.index() != index);
@@ -251,6 +262,8 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
                     ports.insert((index, peer.index()), port.unwrap_or(PORT));
                 }
                 Output::NoteFrom { .. } | Output::Note { .. } if is_cut(now) => {}
+                Output::Note { to, .. }
+                    if withdrawn(now).is_some_and(|it| [index, to.index()].contains(&it.0)) => {}
                 Output::NoteFrom { from, to, bytes } => {
                     let arrives = now + network.one_way(index, from.port(), to.index());
                     inputs.insert((arrives, serial, to.index()), Input::Note(NodeId(index as u16), bytes));
@@ -263,6 +276,12 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
                         }
                         reply => reply,
                     };
+                    let is_lost = |after: Duration, (member, _, reach): (usize, u64, Duration)| {
+                        let subnet = world.plan.seat_of(world.members[member].host).0.prefix;
+                        after > reach
+                            && (index == member || subnet.contains(&network::address_at(&probe.packet, 16)))
+                    };
+                    let reply = reply.filter(|reply| !withdrawn(now).is_some_and(|it| is_lost(reply.1, it)));
                     if watched == Some(index) {
                         log(now - began, &probe.packet, reply.as_ref());
                     }
@@ -287,7 +306,11 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
         if honest().all(|it| it != Readiness::Surveying) {
             started.get_or_insert(now - began);
         }
-        if fair.is_none() && now >= healed && honest().all(|it| it == Readiness::Fair) {
+        if fair.is_none()
+            && now >= healed
+            && take.withdrawn.is_none()
+            && honest().all(|it| it == Readiness::Fair)
+        {
             (fair, end) = (Some(now - began), now + after);
         }
     }

@@ -178,3 +178,26 @@ fn routers_that_report_expiries_with_a_ttl_of_255_are_not_taken_for_forged() {
     let venue = start(&world, &mut network, &roster(&world, Mode::Open), &take);
     assert_eq!(venue.nodes[0].one_way(NodeId(1)), Some(Duration::from_micros(10_520)));
 }
+
+#[test]
+fn a_member_whose_route_was_withdrawn_during_the_survey_is_credited_soon_after_it_returns() {
+    let world = sites(&[1; 5]);
+    for (luck, back_s) in (0..4).flat_map(|luck| [60, 200, 900].map(|it| (luck, it))) {
+        let take = Take {
+            fortune: crate::network::Fortune::asked(luck),
+            withdrawn: Some((3, back_s, Duration::from_micros(20_700))),
+            overtime: Duration::from_secs(back_s - 30),
+            ..Take::default()
+        };
+        let venue =
+            start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
+        let (sender, peer) = (&venue.nodes[0], NodeId(3));
+        let due = Some(Duration::from_micros(10_520));
+        assert_eq!(
+            sender.one_way(peer),
+            due,
+            "luck {luck}, back after {back_s} s: {:?}",
+            sender.verdict(peer)
+        );
+    }
+}
