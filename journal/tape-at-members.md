@@ -32,7 +32,7 @@ only after it has asked all clerks and eight other members, and nobody has given
 A new disk first fetched every block in turn, and took no order until it had the last. That took over 145 s for a tape of 15 minutes on a busy host (49.10). A faster fetch would only move that limit.
 So a node that is far behind takes a peer's present ledger, and the blocks in between are fetched as if they were damaged. Its hashes are not checked against the ledger that it leapt to, beyond the certificates of both.
 
-A reader that meets damage has the node write that file afresh, from its sound records and a peer's. Patching the record in place cannot work, since a peer's certificates and stretches differ from ours.
+A reader that meets damage has the node write that file afresh, from its sound records and a peer's. Patching the record in place cannot work, since a peer's certificates and stretches differ from ours. [Patches beside the file](holding-the-tape.md) have since replaced that.
 
 ## Orders from before the tape
 
@@ -56,6 +56,5 @@ not run since the upgrade, in a venue where a third of the clerks have lost thei
 ## What is left
 
 - The log does not wait for the tape, so a long stop loses orders from it. Keeping a publisher's batches until they are final would make the stream stop with the tape. That belongs with the end of the witnesses.
-- A sync of the tape that fails, and later succeeds, is believed. Linux may have dropped the pages in between.
 - Hand-over at a clerk rose from about 1.0 to 1.7 ms at p99. We did not find how much of that is the core thread's part, and how much is threads that share cores.
 - On a machine with over 100 other threads waiting, four clerks in one city gave 227 ms at p50, and 20% of orders were late. On a quiet one it was 68 ms, and none.

@@ -43,7 +43,7 @@ Their size at the moment would not do, since that dips each time the node syncs 
 ## The only clerk
 
 Damage to the newest file of a venue of one cut its tape short, and its clerk rightly refused to make those blocks again, for ever. A clerk that signs alone now keeps the ledger that its node has synced.
-Once every member has said that it has no more, the node goes on from there, and the lost blocks stay unreadable. Sound records after the damage in that file are lost with it.
+Once every member has said that it has no more, the node goes on from there, and the lost blocks stay unreadable. Sound records after the damage were lost with it, until [72.3](bugs/72.3-start-cuts-the-tape-at-a-bad-bit.md).
 
 ## Epochs
 

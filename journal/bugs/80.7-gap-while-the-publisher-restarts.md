@@ -1,6 +1,6 @@
-# 80.7: A subscriber gets a gap over orders that a restarting publisher holds
+# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (open)
 
-A tester of the core, a model, found it. It is open.
+A tester of the core, a model, found it. It is fixed for a running node.
 
 ## The promise
 
@@ -14,6 +14,13 @@ In a venue of five, one node is cut off while three peers' small logs wrap. The 
 
 `Search::ask` in crates/proto/src/repair/search.rs excuses every peer that is silent for four calls, which take 1.6 s, and that includes the publisher. `is_gone` then gives the hole up. [2.4](2.4-gap-despite-a-holder.md) chose that rule, but neither the promise's conditions nor the known issues state it.
 
-## The script
+## The fix
 
-`tests/open_bugs/core_finds/gap-while-the-publisher-restarts.py` shows it, and passes with `CONTROL=1`.
+A node now waits 90 s for a silent publisher that it has met since it started. `a_publisher_that_is_down_for_a_minute_is_waited_for` in `crates/proto/tests/venue/gaps.rs` shows it. If that publisher is dead, its later orders come 90 s late, and peers may retire more of them meanwhile.
+
+## What is left
+
+A node that starts while the publisher is down still gives it up in 1.6 s, and a replay at an older gap gives it 3 s. That gap is not final, since the next replay asks again.
+
+We first made every node wait, unless the hole began at the chain's start. The tests of 26.2, 28.4 and 34.1 then failed: a joiner or a new disk must have a dead publisher's orders within 20 s, or the next disk may be replaced while it still lacks them. A node that has just started cannot tell a restart from a death, so we kept their rule.
+`a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started` is expected to fail.

@@ -1,6 +1,6 @@
 # 80.8: A node that keeps less history than its peers fills its disk as it catches up
 
-A tester of the core, a model, found it. It is open.
+A tester of the core, a model, found it. It is fixed.
 
 ## The promise
 
@@ -16,6 +16,14 @@ In another run, with 16 MiB on a disk of 100 MiB and younger orders, it refused 
 
 A catch-up fetches all that peers hold, whatever this node's retention is. `Retention::plan` in crates/store/src/retention.rs spares every segment that this disk got in the last 90 s, however old its orders are. So the limit of twice the retention does not bind until then.
 
-## The script
+## The fix
 
-`tests/open_bugs/core_finds/catch-up-fills-a-small-disk.py` shows it, and passes with `CONTROL=1`.
+A log that has reached twice its limit, or the end of its room, now retires a young segment if most of it was over 90 s old when it came. That age rests on the publishers' clocks, so it never decides for the node's own orders, by which it knows a retry. Those are copied to the log's end first.
+
+To exempt every fetched segment would need no clock. But a node that had been paused for 30 s would then drop orders that its subscribers had yet to read.
+
+`a_catch_up_keeps_only_young_orders_and_own_ones_beyond_twice_the_limit` in `crates/store/src/tests/history.rs` shows it.
+
+## What is left
+
+A segment of which over an eighth is the node's own history still stays for 90 s. So a busy publisher on a new, small disk can refuse orders for that long.

@@ -1,7 +1,6 @@
 //! A clerk on a thread of its own.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -42,10 +41,10 @@ struct Shared {
 }
 
 impl Running {
-    /// The clerk keeps one file in `directory`. A disk that fails shows in its status.
-    pub fn start(setup: Setup, directory: &Path, hooks: Hooks) -> io::Result<Self> {
+    /// A disk that fails shows in its status.
+    pub fn start(setup: Setup, disk: FileDisk, hooks: Hooks) -> io::Result<Self> {
         let (inputs, received) = mpsc::channel();
-        let (shared, disk) = (Arc::new(Shared::default()), FileDisk::new(directory));
+        let shared = Arc::new(Shared::default());
         let theirs = shared.clone();
         let builder = thread::Builder::new().name("clerk".to_owned()).stack_size(8 << 20);
         let thread = builder.spawn(move || serve(setup, disk, hooks, &received, &theirs))?;

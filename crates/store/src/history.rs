@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
+use evencast_proto::ID_MEMORY;
 use evencast_proto::store::{Record, Unreadable};
 use evencast_types::{Arrival, NodeId, Sequence};
 
@@ -36,19 +37,23 @@ struct Tally {
     shares: BTreeMap<NodeId, Share>,
 }
 
+/// What cannot be read is left out.
+fn entries(segment: &Segment, mut unread: Range<u64>) -> impl Iterator<Item = Entry> {
+    let next_run = move || {
+        let run = (!unread.is_empty()).then(|| segment.scan(unread.clone()))?;
+        unread.start = match &run {
+            Ok(run) => run.last().map_or(unread.end, Entry::after),
+            Err(skip) => skip.to,
+        };
+        Some(run.unwrap_or_default())
+    };
+    std::iter::from_fn(next_run).flatten()
+}
+
 impl Tally {
-    /// What cannot be read counts for nothing.
-    fn of(segment: &Segment, mut unread: Range<u64>) -> Self {
+    fn of(segment: &Segment, span: Range<u64>) -> Self {
         let mut tally = Self::default();
-        while !unread.is_empty() {
-            match segment.scan(unread.clone()) {
-                Ok(run) => {
-                    run.iter().for_each(|entry| tally.add(entry));
-                    unread.start = run.last().map_or(unread.end, Entry::after);
-                }
-                Err(skip) => unread.start = skip.to,
-            }
-        }
+        entries(segment, span).for_each(|entry| tally.add(&entry));
         tally
     }
 
@@ -70,6 +75,8 @@ pub struct Limits {
     pub usual: u64,
     /// Whatever they hold, since the log may grow no further.
     pub forced: u64,
+    /// From here on they are under the least age, and stay unless they hold old orders that a catch-up has fetched.
+    pub young: u64,
     /// The size of a segment, which is as exact as retention is.
     pub slack_bytes: u64,
 }
@@ -80,6 +87,8 @@ pub struct History {
     tallies: BTreeMap<(u64, u64), Tally>,
     /// The start of the segment whose young batches were last copied, and where the copies end.
     carried: Option<(u64, u64)>,
+    /// The start of the last young segment that was read, and whether most of it was old when it came.
+    judged: Option<(u64, bool)>,
 }
 
 impl History {
@@ -94,8 +103,22 @@ impl History {
         if !unknown.is_empty() {
             drop(directory.write_history(&self.encode(directory.salt)));
         }
-        for &(_, (start, end)) in closed.iter().take_while(|(segment, _)| segment.start < until) {
-            let (young, is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
+        let me = shared.state.lock().index.own.me;
+        for &(segment, (start, end)) in closed.iter().take_while(|(segment, _)| segment.start < until) {
+            let (mut young, is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
+            // A retry is known by the node's own orders, so no clock may say that those are old.
+            let mut needed = None;
+            if start >= limits.young {
+                let Some(own) = self.tallies.get(&(start, end)).map(|it| it.shares.get(&me).copied()) else {
+                    return start;
+                };
+                if !self.came_old(segment, start..end) {
+                    return start;
+                }
+                young.retain(|it| it.1 != me);
+                young.extend(own.map(|it| (it.bytes.into(), me)));
+                needed = own.map(|_| me);
+            }
             if young.is_empty() {
                 continue;
             }
@@ -103,17 +126,27 @@ impl History {
                 Some((_, copies_end)) if is_forced || copies_end <= shared.state.lock().durable_end => {}
                 Some(_) => return start,
                 None => {
-                    self.carried = carry(shared, start..end, young, is_forced).map(|it| (start, it));
+                    self.carried = carry(shared, start..end, young, is_forced, needed).map(|it| (start, it));
                     match is_forced {
                         // A full disk takes no copy until this segment has gone.
                         true if self.carried.is_some() => return end.min(until),
-                        true => {}
-                        false => return start,
+                        true if needed.is_none() => {}
+                        _ => return start,
                     }
                 }
             }
         }
         until
+    }
+
+    fn came_old(&mut self, segment: &Segment, span: Range<u64>) -> bool {
+        if self.judged.is_none_or(|(start, _)| start != span.start) {
+            let is_old = |entry: &Entry| matches!(&entry.record, Record::Batch { batch, arrived, .. } if *arrived - batch.header().instant >= ID_MEMORY);
+            let old_bytes: usize =
+                entries(segment, span.clone()).filter(is_old).map(|it| it.frame_bytes()).sum();
+            self.judged = Some((span.start, 2 * old_bytes as u64 > span.end - span.start));
+        }
+        self.judged.is_some_and(|(_, is_old)| is_old)
     }
 
     /// The chains whose batches in `segment` have too little after them that is known to be younger, each with their size.
@@ -167,9 +200,10 @@ fn carry(
     segment: Range<u64>,
     mut young: Vec<(u64, NodeId)>,
     is_forced: bool,
+    needed: Option<NodeId>,
 ) -> Option<u64> {
     let most_bytes = ((segment.end - segment.start) / CARRIED_PARTS).min(MOST_CARRIED_BYTES);
-    young.sort_unstable();
+    young.sort_unstable_by_key(|&it| (Some(it.1) != needed, it));
     let (count, mut total_bytes) = (young.len(), 0);
     young.retain(|(bytes, _)| {
         total_bytes += bytes;
@@ -180,7 +214,9 @@ fn carry(
     }
     let (read_at, mut entries) = (shared.state.lock().end, Vec::new());
     for (_, publisher) in young {
-        if gather(shared, publisher, &segment, &mut entries).is_err() && !is_forced {
+        if gather(shared, publisher, &segment, &mut entries).is_err()
+            && (!is_forced || Some(publisher) == needed)
+        {
             return None;
         }
     }

@@ -193,10 +193,11 @@ impl Retention {
         let needed = self.segment_bytes.max(state.durable_end - active) + 2 * unconfirmed_bytes;
         let most = (MOST_RETENTIONS * self.retention_bytes).min(room_bytes.map_or(u64::MAX, usable_bytes));
         let [usual, forced] = [limit, most.max(limit)].map(|it| (active + needed).saturating_sub(it));
-        let limits = Limits { usual, forced, slack_bytes: self.segment_bytes };
         let young =
             segment::locate(&state.segments, state.young_from).map_or(start, |(young, _)| young.start);
-        let keep_from = usual.min(active).min(young);
+        let limits = Limits { usual, forced, young, slack_bytes: self.segment_bytes };
+        let keep_from =
+            usual.min(active).min(if self.patience.heeds_history { young.max(forced) } else { young });
         let snapshot = self.snapshot.take_if(|snapshot| snapshot.position <= state.durable_end);
         let has_work =
             snapshot.is_some() || self.snapshot.is_none() && (self.covered < active || keep_from > start);

@@ -95,8 +95,8 @@ impl SimDisk {
 }
 
 impl Disk for SimDisk {
-    fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.copy().0.take().durable)
+    fn read(&mut self) -> Option<Vec<u8>> {
+        self.copy().0.take().durable
     }
 
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -46,6 +46,8 @@ const EAGER_HELLO_EVERY: Duration = Duration::from_millis(250);
 const FETCH_EVERY: Duration = Duration::from_millis(50);
 /// Changes that no vote waits for are saved when there are so many bytes of them.
 const MOST_UNSAVED: usize = 4 << 20;
+/// In a venue of up to so many, every copy of a block may be damaged. Its ledger is small enough to save with each block.
+const FEW_MEMBERS: usize = 32;
 
 pub struct Clerk<S, D> {
     me: NodeId,
@@ -242,7 +244,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
             (self.stored, self.stored_at) = (certified.tip().blocks, now);
             self.recall.stored(certified.tip());
-            if self.on_disk.replay(certified).is_ok() && certified.certificate.signatures.len() == 1 {
+            let has_few_copies =
+                certified.certificate.signatures.len() == 1 || self.roster.ids().len() <= FEW_MEMBERS;
+            if self.on_disk.replay(certified).is_ok() && has_few_copies {
                 self.recall.keep_end(&self.on_disk);
             }
             self.shelf.stored(self.stored, now);

@@ -1,18 +1,20 @@
 //! The one file that a clerk keeps.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use evencast_durable::{DurableFile, RealDisk, make_folder, rename};
+use evencast_durable::{DurableFile, RealDisk, make_folder, read_around_errors, rename};
 
 /// The next draft keeps this much room, so that a file that a burst has swollen can shrink on a disk that is full.
 const SPARE_BYTES: u32 = 1 << 20;
+const READ_PATIENCE: Duration = Duration::from_secs(60);
 
 pub trait Disk {
-    /// None if there is no file.
-    fn read(&mut self) -> io::Result<Option<Vec<u8>>>;
+    /// What the file held at the start, if there was one. It is called once.
+    fn read(&mut self) -> Option<Vec<u8>>;
     /// After a power cut the file holds either what it held before, or all of `bytes`.
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()>;
     /// It is called only after [`Self::replace`].
@@ -23,18 +25,43 @@ pub trait Disk {
 pub struct FileDisk {
     directory: PathBuf,
     device: Arc<dyn evencast_durable::Disk>,
+    found: Option<Vec<u8>>,
     file: Option<DurableFile>,
 }
 
 impl FileDisk {
     pub const NAME: &str = "clerk.log";
 
-    pub fn new(directory: &Path) -> Self {
-        Self::on(Arc::new(RealDisk), directory)
+    /// Reads the file. An error may pass, so it is damage only if it has lasted for `failing_for`, and part of the file
+    /// can be read.
+    pub fn open(directory: &Path, failing_for: Duration) -> io::Result<Self> {
+        Self::open_on(Arc::new(RealDisk), directory, failing_for)
     }
 
-    pub(crate) fn on(device: Arc<dyn evencast_durable::Disk>, directory: &Path) -> Self {
-        Self { directory: directory.to_owned(), device, file: None }
+    pub(crate) fn open_on(
+        device: Arc<dyn evencast_durable::Disk>,
+        directory: &Path,
+        failing_for: Duration,
+    ) -> io::Result<Self> {
+        let path = directory.join(Self::NAME);
+        let read =
+            File::open(&path).and_then(|file| match read_around_errors(&file, file.metadata()?.len()) {
+                (bytes, Some(error)) if failing_for < READ_PATIENCE || bytes.iter().all(|&it| it == 0) => {
+                    Err(error)
+                }
+                (bytes, _) => Ok(bytes),
+            });
+        let found = match read {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => {
+                return Err(io::Error::new(
+                    error.kind(),
+                    format!("{} cannot be read: {error}", path.display()),
+                ));
+            }
+            Ok(bytes) => Some(bytes),
+        };
+        Ok(Self { directory: directory.to_owned(), device, found, file: None })
     }
 
     fn file(&self) -> io::Result<&DurableFile> {
@@ -43,11 +70,8 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
-    fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.directory.join(Self::NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => read.map(Some),
-        }
+    fn read(&mut self) -> Option<Vec<u8>> {
+        self.found.take()
     }
 
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -82,9 +82,8 @@ impl<D: Disk> Log<D> {
     pub fn open(mut disk: D) -> (Self, Store, Found) {
         let store = Store::default();
         let found = match disk.read() {
-            Ok(None) => Found::Nothing,
-            Err(_) => Found::Damaged,
-            Ok(Some(bytes)) => {
+            None => Found::Nothing,
+            Some(bytes) => {
                 let (first_record, synced) = layout(&bytes);
                 let (mut rest, mut checksum) =
                     (bytes.get(first_record..).unwrap_or_default(), Checksum::default());
@@ -143,6 +142,9 @@ impl<D: Disk> Log<D> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
     use evencast_disk::FaultyDisk;
     use rand::{Rng, SeedableRng};
 
@@ -151,7 +153,7 @@ mod tests {
 
     /// A log in which the file "count" was saved as 0, 1, 2 and 3. Also the log's length after each.
     fn counted(directory: &std::path::Path) -> (Vec<u8>, Vec<usize>) {
-        let (mut log, store, found) = Log::open(FileDisk::new(directory));
+        let (mut log, store, found) = Log::open(FileDisk::open(directory, Duration::ZERO).unwrap());
         assert_eq!(found, Found::Nothing);
         let lengths = (0..4).map(|count| {
             store.put("folder", b"count", &[count]);
@@ -164,7 +166,7 @@ mod tests {
 
     fn reopen(directory: &std::path::Path, bytes: &[u8]) -> (Found, Option<Vec<u8>>) {
         std::fs::write(directory.join(FileDisk::NAME), bytes).unwrap();
-        let (_, store, found) = Log::open(FileDisk::new(directory));
+        let (_, store, found) = Log::open(FileDisk::open(directory, Duration::ZERO).unwrap());
         (found, store.get("folder", b"count"))
     }
 
@@ -202,6 +204,16 @@ mod tests {
         assert_eq!(reopen(directory.path(), &bytes), (Found::Whole, Some(vec![3])));
     }
 
+    /// A folder can be opened, and fails every read.
+    #[test]
+    fn a_file_that_cannot_be_read_is_not_taken_for_a_damaged_one() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(directory.path().join(FileDisk::NAME).join("content")).unwrap();
+        assert!(
+            [0, 3600].iter().all(|&it| FileDisk::open(directory.path(), Duration::from_secs(it)).is_err())
+        );
+    }
+
     #[test]
     fn a_log_with_one_head_opens_whole() {
         let directory = tempfile::tempdir().unwrap();
@@ -215,7 +227,11 @@ mod tests {
     fn what_was_saved_survives_failed_syncs_and_a_power_cut() {
         for seed in 0..40 {
             let (directory, disk) = (tempfile::tempdir().unwrap(), FaultyDisk::default());
-            let open = || Log::open(FileDisk::on(std::sync::Arc::new(disk.clone()), directory.path()));
+            let open = || {
+                Log::open(
+                    FileDisk::open_on(Arc::new(disk.clone()), directory.path(), Duration::ZERO).unwrap(),
+                )
+            };
             let ((mut log, store, _), rng) = (open(), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
             let mut saved = 0;
             for count in 0..12 {

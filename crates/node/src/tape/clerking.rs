@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_clerk::{Hooks, Input as ToClerk, Output, Running, Standing};
+use evencast_clerk::{FileDisk, Hooks, Input as ToClerk, Output, Running, Standing};
 use evencast_proto::Production;
 use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
@@ -32,6 +32,7 @@ pub(super) struct Clerking {
     ends: BTreeMap<NodeId, u64>,
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
+    first_tried_at: Instant,
 }
 
 struct Office {
@@ -52,7 +53,13 @@ struct Office {
 
 impl Clerking {
     pub fn new(stored: &Ledger) -> Self {
-        Self { stored: stored.clone(), office: None, ends: BTreeMap::new(), failure: None }
+        Self {
+            stored: stored.clone(),
+            office: None,
+            ends: BTreeMap::new(),
+            failure: None,
+            first_tried_at: Instant::ZERO,
+        }
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -118,7 +125,11 @@ impl Clerking {
             inheritance: inheritance.clone(),
             seed,
         };
-        let started = Running::start(clerk, &setup.clerk_dir, hooks);
+        if self.failure.is_none() {
+            self.first_tried_at = now;
+        }
+        let disk = FileDisk::open(&setup.clerk_dir, now - self.first_tried_at);
+        let started = disk.and_then(|disk| Running::start(clerk, disk, hooks));
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));

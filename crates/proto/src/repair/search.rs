@@ -23,6 +23,8 @@ const LATER_CALLS_EVERY: Duration = Duration::from_secs(1);
 /// so long, and given none. The publisher is only once it falls silent, since it can hold up only its own chain.
 const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a silent publisher is waited for. It is the likeliest to hold its own orders, and may only be restarting.
+const PUBLISHER_PATIENCE: Duration = crate::ID_MEMORY;
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
 
 struct Asked {
@@ -90,6 +92,8 @@ pub(super) struct Search {
     /// The last source that helped. It is taken for a holder even if its answers to a poll are lost.
     giver: Option<NodeId>,
     poll: Option<Poll>,
+    /// Since when only the publisher's silence has kept a hole open.
+    awaited_since: Option<Instant>,
     excused: Excused,
 }
 
@@ -97,7 +101,8 @@ impl Search {
     const AFTER_REFUSALS: u32 = 8;
 
     pub fn start_afresh(&mut self) {
-        *self = Self { excused: std::mem::take(&mut self.excused), giver: self.giver, ..Self::default() };
+        let Self { excused, giver, awaited_since, .. } = std::mem::take(self);
+        *self = Self { excused, giver, awaited_since, ..Self::default() };
     }
 
     pub fn record(&mut self, source: NodeId, has_helped: bool, answer: Option<Fetched>) {
@@ -165,6 +170,10 @@ impl Search {
         let mut all = self.poll.iter_mut().filter(is_asked).flat_map(|poll| &mut poll.asked);
         let Some(asked) = all.find(|it| it.peer == from) else { return };
         self.excused.silent.retain(|&peer| peer != from);
+        if from == publisher {
+            self.excused.failed.retain(|&peer| peer != from);
+            self.awaited_since = None;
+        }
         if asked.kept.is_none() || from == publisher {
             asked.since = now;
         }
@@ -213,7 +222,23 @@ impl Search {
             && (poll.count(|it| lacking(it) && has_passed(it)) > 0 || poll.count(holding) == 0)
     }
 
-    /// The same for a later hole. A holder that has failed to give one hole may yet give another.
+    /// Whether a hole that [is gone](Self::is_gone) waits for its publisher. One that this process has never met may
+    /// have been down for months, and every start would wait for it.
+    pub fn awaits_publisher(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        publisher: NodeId,
+        end: Sequence,
+    ) -> bool {
+        let has_met = context.peers.get(publisher.index()).is_some_and(|it| it.rtt().is_some());
+        let mut asked = self.poll.iter().filter(|_| has_met).flat_map(|it| &it.asked);
+        let is_silent = asked.any(|it| it.peer == publisher && it.holds(end) != Some(false));
+        self.awaited_since = self.awaited_since.or(Some(now)).filter(|_| is_silent);
+        self.awaited_since.is_some_and(|since| now < since + PUBLISHER_PATIENCE)
+    }
+
+    /// As [`Self::is_gone`], for a later hole. A holder that has failed to give one hole may yet give another.
     pub fn is_gone_too(&self, end: Sequence) -> bool {
         self.is_gone(end) && self.poll.iter().all(|poll| poll.count(|it| it.holds(end) == Some(true)) == 0)
     }

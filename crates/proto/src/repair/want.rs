@@ -224,7 +224,10 @@ impl Want {
         if !hole.is_empty() {
             let is_final = hole.start < last;
             self.search.ask(now.mono, context, publisher, (hole.clone(), is_final), present_since);
-            if hole.end > last || !self.search.is_gone(hole.end) {
+            if hole.end > last
+                || !self.search.is_gone(hole.end)
+                || self.search.awaits_publisher(now.mono, context, publisher, hole.end)
+            {
                 return;
             }
         }

@@ -47,6 +47,41 @@ fn a_holder_whose_first_hello_is_lost_is_waited_for() {
     }
 }
 
+/// Whether the node that was away ends with every order, if their only holder, the publisher, is down for a minute.
+fn outlasts_the_publishers_stop(is_restarted: bool) -> bool {
+    let (mut net, orders) = miss_orders(9, 0);
+    net.kill(0);
+    if is_restarted {
+        net.kill(AWAY);
+        net.start(AWAY);
+    }
+    net.run(ms(8000));
+    assert_eq!(net.core(AWAY).health().refusal, None);
+    net.run(ms(52_000));
+    net.start(0);
+    net.run(ms(10_000));
+    net.handed_over(AWAY, 0) == orders
+}
+
+#[test]
+fn a_publisher_that_is_down_for_a_minute_is_waited_for() {
+    assert!(outlasts_the_publishers_stop(false));
+}
+
+#[test]
+#[should_panic(expected = "open bug 80.7")]
+fn a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started() {
+    assert!(outlasts_the_publishers_stop(true), "open bug 80.7");
+}
+
+#[test]
+fn a_publisher_that_stays_down_is_given_up_after_ninety_seconds() {
+    let (mut net, orders) = miss_orders(10, 0);
+    net.kill(0);
+    net.run(ms(100_000));
+    assert_eq!(net.handed_over(AWAY, 0), orders[18..]);
+}
+
 /// Says that it holds everything, and gives nothing.
 struct Boastful;
 

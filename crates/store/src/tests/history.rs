@@ -81,7 +81,7 @@ fn a_log_stops_at_twice_its_retention_and_saves_its_smallest_chains() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(8))]
+    #![proptest_config(ProptestConfig::with_cases(30))]
 
     #[test]
     fn copies_bring_back_nothing_that_a_chain_has_gone_back_from(runs in prop::collection::vec(steps(100..300), 1..4)) {
@@ -103,5 +103,26 @@ proptest! {
             }
             prop_assert!(log.is_whole());
         }
+    }
+}
+
+#[test]
+fn a_catch_up_keeps_only_young_orders_and_own_ones_beyond_twice_the_limit() {
+    for (age_s, is_cut) in [(100, true), (80, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = Log::open_on(options(dir.path(), 256 << 10), YOUNG, RealDisk, |_| ()).unwrap();
+        let mut script = Script::default();
+        (script.arrival, script.age) = (Some(Arrival::Replayed), Duration::from_secs(age_s));
+        [Step::Sign, Step::Send].repeat(3).into_iter().for_each(|step| script.play(&mut log, step));
+        log.confirm(Sequence::MAX);
+        for _ in 0..300 {
+            script.extend(&mut log, 1, 2000, 2);
+            flush(&log);
+        }
+        match is_cut {
+            true => wait_until(|| log.reader().stats().retained_bytes < 600 << 10),
+            false => script.assert_whole(&log),
+        }
+        assert_eq!(chain(&log, ME, Sequence::ZERO), script.chain(ME));
     }
 }

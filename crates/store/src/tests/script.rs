@@ -63,6 +63,8 @@ pub struct Script {
     pub records: Vec<Record>,
     /// How the next batches come. By default they take each way in turn.
     pub arrival: Option<Arrival>,
+    /// How old they are by then.
+    pub age: std::time::Duration,
     pub chains: BTreeMap<NodeId, Vec<Batch>>,
     /// What each chain's first batch builds on. A rewind can take that batch, and leave the gap before it.
     floors: BTreeMap<NodeId, Sequence>,
@@ -211,7 +213,7 @@ impl Script {
         let serial = self.records.len();
         let arrival = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed][serial % 4];
         let arrival = self.arrival.unwrap_or(arrival);
-        Record::Batch { batch, arrived: WallTime::from_nanos(1000 + serial as u64), arrival }
+        Record::Batch { batch, arrived: WallTime::from_nanos(1000 + serial as u64) + self.age, arrival }
     }
 
     fn apply(&mut self, record: Record) {

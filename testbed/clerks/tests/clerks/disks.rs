@@ -107,6 +107,17 @@ fn a_lone_clerk_whose_node_has_lost_blocks_goes_on_after_them() {
 }
 
 #[test]
+fn clerks_whose_nodes_have_all_lost_one_block_go_on_after_it() {
+    for clerks in [2, 4] {
+        let mut venue = running(24, clerks, clerks);
+        (0..clerks).for_each(|at| venue.kill(at));
+        venue.hosts.iter_mut().for_each(|it| it.cut_tape(3));
+        (0..clerks).for_each(|at| venue.start(at));
+        assert_live(&mut venue, 8000);
+    }
+}
+
+#[test]
 fn a_quorum_of_empty_disks_begins_no_second_tape() {
     let mut venue = running(18, 4, 4);
     spoil(&mut venue, 0..4, 1..4, Loss::Wiped);
