@@ -20,8 +20,8 @@ from typing import Any
 
 Report = dict[str, Any]
 INFINITE = float("inf")
-STEP = 1.15
-STEPS = 10
+STEP = 1.1
+STEPS = 12
 STEP_S = 4
 MOST_LAG_MS = 2000
 IDLE_S = 2
@@ -158,24 +158,22 @@ class Lab:
             return report | {"phases": report["phases"][1:], "lags_ms": lags_ms}
 
     def capacity(self, start: float) -> float:
-        """The most orders a second of which 99% are timely, while the tape keeps up."""
+        """The most orders a second with under 5% refused, and a median hand-over under 50 ms."""
         rates = [round(start * STEP**step) for step in range(STEPS)]
-        report = self.play(
-            "capacity",
-            [phase(str(rate), STEP_S, rate) for rate in rates],
-            lags_at_s=[STEP_S * (step + 1) - 0.3 for step in range(STEPS)],
-        )
-        steps = zip(rates, report["phases"], report["lags_ms"], strict=True)
+        phases = [phase(str(rate), STEP_S, rate) for rate in rates]
+        parts = self.play("capacity", phases)["phases"]
         kept_up = [
-            rate
-            for rate, part, lag_ms in steps
-            if part["timely_share"] >= 0.99 and lag_ms <= MOST_LAG_MS
+            it
+            for it in parts
+            if it["hand_over_us"]["p50"] < 50_000 and refused_percent(it) < 5
         ]
         if not kept_up:
             if start < 1:
                 sys.exit("even an idle venue is too much for these cores")
-            return self.capacity(start / STEP**STEPS)
-        return self.capacity(rates[-2]) if rates[-1] in kept_up else max(kept_up)
+            return self.capacity(start / STEP ** (STEPS - 1))
+        if parts[-1] in kept_up:
+            return self.capacity(rates[-1])
+        return max(map(taken_per_s, kept_up))
 
 
 def recovery(
@@ -383,7 +381,7 @@ def main() -> int:
     options = parser.parse_args()
 
     lab = Lab(options.program, options.nodes, options.cores, options.seed, options.keep)
-    capacity = options.capacity or lab.capacity(1_750 * options.cores / options.nodes)
+    capacity = options.capacity or lab.capacity(8_000 * options.cores / options.nodes)
     print(f"capacity: {capacity:.0f} orders/s", flush=True)
     results: dict[str, Any] = {"capacity": capacity}
     misses = 0

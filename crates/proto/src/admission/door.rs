@@ -1,15 +1,16 @@
 //! Refuses orders while the tape is too far behind this node's earlier ones, whatever the reason. They would only
-//! lengthen the backlog, and their traders would give up before they knew the outcome. See journal/bounds.md.
+//! lengthen the backlog, and their traders would give up before they knew the outcome. A tape that has no
+//! quorum is not behind but stopped, and orders still land then. See journal/bounds.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::{Instant, Sequence};
 
+use super::tape_room::TapePace;
+
 /// Longer than an auction and the deaths of two leaders.
 const MOST_BEHIND: Duration = Duration::from_secs(5);
-/// A short stop is worked off quickly once it ends. The libraries wait 30 s for an outcome.
-const LONGEST_STOP: Duration = Duration::from_secs(20);
 const MARK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -31,9 +32,10 @@ impl Door {
     }
 
     /// Every order below `confirmed` is final.
-    pub fn is_shut(&mut self, now: Instant, confirmed: Sequence) -> bool {
+    pub fn is_shut(&mut self, now: Instant, confirmed: Sequence, pace: TapePace) -> bool {
         while self.marks.pop_front_if(|it| it.0 < confirmed).is_some() {}
-        let is_overdue = |at| self.last_block_at >= at + MOST_BEHIND || now >= at + LONGEST_STOP;
-        self.marks.front().is_some_and(|it| is_overdue(it.1))
+        let had_quorum_at = if pace == TapePace::Starved { now } else { self.last_block_at };
+        now < had_quorum_at + MOST_BEHIND
+            && self.marks.front().is_some_and(|it| had_quorum_at >= it.1 + MOST_BEHIND)
     }
 }

@@ -273,7 +273,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let outcome = known.flatten().unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
             let (confirmed, durable) = (self.confirmed, self.durable);
-            if self.door.is_shut(now.mono, confirmed) {
+            if self.door.is_shut(now.mono, confirmed, self.context.rationer.tape.pace) {
                 return Err(Refusal::Overloaded);
             }
             let (publisher, mut signing) = self.signing(now);

@@ -139,17 +139,6 @@ fn clerks_that_have_yet_to_take_the_publishers_roster_still_confirm() {
     assert!(net.core(0).confirmed() > order);
 }
 
-/// How many orders, at ten a second, the node takes before it refuses one as overloaded.
-fn taken_until_refused(net: &mut Net) -> usize {
-    let is_refused = |order: &usize| {
-        net.run(ms(100));
-        net.submit(0, *order as u128, b"order")
-            .inspect_err(|it| assert_eq!(*it, Refusal::Overloaded))
-            .is_err()
-    };
-    (0..600).find(is_refused).expect("it took orders for a minute")
-}
-
 fn assert_door_opens(net: &mut Net) {
     net.run(ms(10_000));
     assert_eq!(net.core(0).confirmed(), net.core(0).accepted());
@@ -172,10 +161,12 @@ fn a_tape_that_moves_and_is_five_seconds_behind_has_orders_refused_until_it_has_
 }
 
 #[test]
-fn a_tape_that_has_stopped_has_orders_refused_after_twenty_seconds() {
+fn a_tape_that_makes_no_block_has_orders_refused_only_if_it_has_a_quorum() {
     let mut net = Net::new(4, 2).started();
     split(&mut net, &[&[0, 1]]);
-    assert_eq!(taken_until_refused(&mut net), 200);
+    assert_eq!(net.publish(0, 60, 10, ms(1000)), net.handed_over(1, 0));
+    net.core(0).set_tape_pace(evencast_proto::TapePace::Starved);
+    assert_eq!(net.submit(0, 1000, b"order"), Err(Refusal::Overloaded));
     heal(&mut net);
     assert_door_opens(&mut net);
 }
