@@ -41,6 +41,9 @@ The cut falls on the publishers that have the most, so a light publisher keeps i
 |---|---|
 | Weigh the rations by the tape's lag | [That is built](starved-tape.md), and acts only where batches wait too. |
 | Refuse after 5 s with no confirmation, whatever the tape does | A clerk's restart in a small committee would refuse orders that are confirmed seconds later. |
-| **Refuse after 5 s if blocks still come, and after 20 s if none does** | It needs no message and no count of peers. |
+| Refuse after 5 s if blocks still come, and after 20 s if none does | I built this too. It broke the promise that orders still land without a quorum. |
+| **Refuse after 5 s if blocks still come, or the node's own clerk hears a quorum** | It needs no new message. A node that is no clerk cannot tell a tape that makes no block at all from one with no quorum, and refuses nothing then. |
 
 It ends the growth of a backlog. It does not make the tape faster, so a tape that runs at a sixth of real time still takes 30 s for the 5 s of orders that it let in.
+
+`bench/overload.py` has its old definition of capacity again. I ran its pause at 4,500 orders/s among 28 daemons, on cores that others had filled. It gave no result in 200 s, and a node of 971e8a31 was not ready after 75 s there. So the door's effect on recovery is **not measured**, and [66.1](bugs/66.1-tape-falls-behind-an-even-flow.md) was not repeated.

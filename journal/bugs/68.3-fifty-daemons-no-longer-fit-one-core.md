@@ -9,4 +9,6 @@ Two old scripts put 50 daemons on one core, where [they once carried about 200 o
 | Goodput from half to twice the capacity | One venue was still not ready after 275 s, and filled the core with no order offered. The script timed out |
 | Recovery from a spike | At 102 orders a second, the median order was 3.7 s old before the spike. It was 25 s old, and rising, 40 s after it. The script passed only because no order had ever been timely |
 
-**The cause is not known.** The clerks' idle work may be enough to fill the core. But the scripts ask for quiet cores, and had only a higher priority, on a machine with a load of over 100. Each ran once, and 0.3.0 was not run beside them.
+**The cause is the venue's idle work.** With no order offered, 50 daemons of 971e8a31 used 2.05 cores over 10 s. The core threads took 0.95, the clerks 0.72 and the tape's threads 0.35. Sixteen daemons used 0.97. Those are single runs of a release build on six shared cores of a busy machine, where each wake-up costs more than on one quiet core.
+
+So one core is past its capacity before the first order, and no refusal can mend that. It would take a cheaper idle tape, which was not tried. The idle work comes to about 4% of a core for each of the fifty.

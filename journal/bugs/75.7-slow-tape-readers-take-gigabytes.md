@@ -8,4 +8,6 @@ A tester, a model, found it on real daemons at 971e8a31. It is fixed.
 
 **Fix.** Readers of a large entry share one copy, and all such copies together take at most 256 MiB. A proof is sent in pieces from the same store. See [bounds](../bounds.md#readers).
 
+With a block of 67 MB that release 0.4.0 had stored, the same readers then grew the node by 70 MiB, and the longest pause in heartbeats was 0.8 s. That is one run.
+
 **Tests.** Those in crates/api/src/passages.rs.

@@ -6,6 +6,6 @@ A model found it by reading [the runs under overload](../starved-tape.md#what-is
 
 **Cause.** Rations follow how long batches wait at a peer. The only limits that followed the tape were 262,144 orders and 64 MiB for each publisher.
 
-**Fix.** A node refuses orders as `overloaded` once a block has come without an order that it took 5 s before, or once an order has waited for 20 s. It takes them again when those are confirmed. See [bounds](../bounds.md#the-door).
+**Fix.** A node refuses orders as `overloaded` once a block has come without an order that it took 5 s before, or once such an order waits while its own clerk hears a quorum. It takes them again when those are confirmed. See [bounds](../bounds.md#the-door).
 
-**Tests.** The last two in crates/proto/tests/venue/confirmations.rs, which failed before the fix.
+**Tests.** The last two in crates/proto/tests/venue/confirmations.rs, whose first forms failed before the fix.
