@@ -8,4 +8,4 @@ A model found it by reading [the runs under overload](../starved-tape.md#what-is
 
 **Fix.** A node refuses orders as `overloaded` once a block has come without an order that it took 5 s before, or once such an order waits while its own clerk hears a quorum. It takes them again when those are confirmed. See [bounds](../bounds.md#the-door).
 
-**Tests.** The last two in crates/proto/tests/venue/confirmations.rs, whose first forms failed before the fix.
+**Tests.** The last two in crates/proto/tests/venue/confirmations.rs, which fail without it.
