@@ -1,4 +1,4 @@
-# 3.11: `key_replaced` was left out, early or doubled
+# 3.11: `key_replaced` was left out, early or doubled (open)
 
 The testers of release 0.2.0's clients and storage, who were models, found it.
 
@@ -36,3 +36,11 @@ To put the gap first always would have made a worse bug. It may hide the new hol
 So the gap comes first only if the batch is an opening, and the opening before that one is not the new holder's. The log keeps the last eight openings past retention, with their signatures. Where it lacks that one, the event still comes first.
 
 `a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_orders` in holders.rs has both cases.
+
+## A gap over both holders
+
+A record of clients under faults, by a model at 971e8a31, met `key_replaced` before a gap over the old holder's orders 18 times. Any replay did that once the log had also retired the new holder's opening.
+
+The node now walks back through the openings that it keeps past retention, to the new holder's first, and cuts the gap there. The subscriber gets the old holder's gap, the event, and then the rest of the gap. `a_gap_over_both_holders_orders_is_cut_where_the_new_one_begins` shows it.
+
+It is still open at a node that lacks that opening or the one before it, as after a new disk, or after seven more starts of the publisher. Only a signature shows who made a batch, so such a node cannot tell where the holders meet. A fix would have the tape's cut name each holder's first number, which changes what the clerks sign. The test after that one is expected to fail.

@@ -75,6 +75,15 @@ impl Feed {
         is_stranded
     }
 
+    /// The orders up to `to` are past retention.
+    pub(crate) fn skip(&mut self, publisher: NodeId, to: u64, emit: impl FnOnce(Event)) {
+        let from = self.position(publisher);
+        if from < to {
+            self.next.insert(publisher, to);
+            emit(Event::Gap { publisher, from, to });
+        }
+    }
+
     pub(crate) fn take_back(&mut self, publisher: NodeId, from: u64, emit: impl FnOnce(Event)) {
         let to = self.next.insert(publisher, from).unwrap_or(0);
         self.forget_jumps(publisher, from);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use evencast_client::{Event, Positions};
 use evencast_proto::Production;
-use evencast_proto::batch::{Batch, Header, Receipt};
+use evencast_proto::batch::{Batch, Header};
 use evencast_proto::store::{Record, Unreadable};
 use evencast_store::Reader;
 use evencast_types::{NodeId, Roster, Sequence};
@@ -43,9 +43,10 @@ struct Doubt {
 pub struct Announcement {
     /// Of the record whose events it goes before.
     pub index: usize,
-    /// That record's `gap` is an earlier holder's, and comes first. Any other may hide this holder's first orders, and a
+    pub publisher: NodeId,
+    /// A `gap` up to here is of earlier holders, and comes first. Any other may hide this holder's first orders, and a
     /// subscriber that has passed it would count as told at a node that has them.
-    pub follows_gap: bool,
+    pub follows: Sequence,
     pub event: Event,
 }
 
@@ -133,12 +134,13 @@ impl Holders {
                 {
                     let first = before.partition_point(|(_, batch)| is_known(self, batch));
                     let (index, batch) = run[first];
-                    let next = batch.header().first.0.max(feed.position(publisher));
-                    let follows_gap = feed.position(publisher) < batch.header().previous.end.0
-                        && self.opens_new_holder(&roster, log, batch);
+                    let has_gap = feed.position(publisher) < batch.header().previous.end.0;
+                    let opening = has_gap.then(|| self.first_opening(&roster, log, batch)).flatten();
+                    let next = opening.unwrap_or(*batch.header()).first.0.max(feed.position(publisher));
                     let event = |roster| Announcement {
                         index,
-                        follows_gap,
+                        publisher,
+                        follows: opening.map_or(Sequence::ZERO, |it| it.previous.end),
                         event: Event::KeyReplaced { publisher, next, roster },
                     };
                     events.extend(self.learn(&roster, batch).map(event));
@@ -150,16 +152,17 @@ impl Holders {
         events
     }
 
-    /// Whether all that precedes `batch` is of holders that the subscriber has been told of, though it is past retention.
-    fn opens_new_holder(&self, roster: &Roster, log: &Reader, batch: &Batch) -> bool {
-        let Header { publisher, previous, .. } = *batch.header();
-        let is_by_new_holder = |opening: Receipt| {
-            let new =
-                roster.replacements(publisher).filter(|it| Some(&it.roster) > self.told.get(&publisher));
-            opening.is_signed_by::<Production>(roster.name(), new.flat_map(|it| &it.keys))
-        };
-        batch.header().is_opening()
-            && log.opening_before(publisher, previous.end).is_some_and(|it| !is_by_new_holder(it))
+    /// The first opening of the batch's holder. The log keeps the last few openings past retention.
+    fn first_opening(&self, roster: &Roster, log: &Reader, batch: &Batch) -> Option<Header> {
+        let (mut later, holder) = (*batch.header(), self.new_holder(roster, batch)?);
+        let keys = &roster.replacements(later.publisher).find(|it| it.roster == holder)?.keys;
+        loop {
+            let opening = log.opening_before(later.publisher, later.previous.end)?;
+            if !opening.is_signed_by::<Production>(roster.name(), keys.iter()) {
+                return later.is_opening().then_some(later);
+            }
+            later = opening.header;
+        }
     }
 
     fn learn_from_opening(&mut self, roster: &Roster, opening: &Batch, batches_passed: usize) {

@@ -49,12 +49,21 @@ pub struct Outcomes<Tape = evencast_replica::Reader> {
     /// retired those by the time of a retry.
     unjudged: VecDeque<u64>,
     search: Search,
+    /// The last roster that restarted the tape.
+    restart: Option<u32>,
 }
 
 impl<Tape: Blocks> Outcomes<Tape> {
     pub fn new(me: NodeId, log: evencast_store::Reader, tape: Tape) -> Self {
         let (runs, unjudged, search) = Default::default();
-        Self { me, log, tape, runs, unjudged, search }
+        Self { me, log, tape, runs, unjudged, search, restart: None }
+    }
+
+    /// A restart can give up blocks, and their orders may then get later places.
+    pub fn follow_restarts(&mut self, last: Option<u32>) {
+        if std::mem::replace(&mut self.restart, last) != last {
+            self.runs.clear();
+        }
     }
 
     /// The core has published an order with these conditions. Those of a later attempt count for nothing.
@@ -208,6 +217,34 @@ mod tests {
         assert_eq!(ask(&mut outcomes, &mut search, 3), Err(Wait::Block));
         tape.push(EXPIRY, 0, &[quote(3)]);
         assert_eq!(ask(&mut outcomes, &mut search, 3), Ok(Outcome::Confirmed));
+    }
+
+    #[test]
+    fn an_order_is_judged_again_after_a_restart_of_the_tape() {
+        let [old, new] = [EXPIRY, LATE].map(|time| {
+            let tape = Tape::default();
+            tape.push(time, 0, &[quote(0)]);
+            tape
+        });
+        let mut outcomes = started(&old);
+        assert_eq!(ask(&mut outcomes, &mut Search::default(), 0), Ok(Outcome::Confirmed));
+        outcomes.tape = &new;
+        outcomes.follow_restarts(Some(3));
+        assert_eq!(ask(&mut outcomes, &mut Search::default(), 0), Ok(Outcome::Expired));
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug 74.9")]
+    fn an_outcome_outlasts_both_its_block_and_a_start_of_the_node() {
+        let tape = Tape::default();
+        (0..2).for_each(|it| tape.push(EXPIRY, 0, &[quote(it)]));
+        assert_eq!(ask(&mut started(&tape), &mut Search::default(), 0), Ok(Outcome::Confirmed));
+        tape.first.set(1);
+        assert_eq!(
+            ask(&mut started(&tape), &mut Search::default(), 0),
+            Ok(Outcome::Confirmed),
+            "open bug 74.9"
+        );
     }
 
     #[test]

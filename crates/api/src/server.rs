@@ -173,6 +173,9 @@ impl Server {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
             context.old_orders.handle_tick(context.now);
+            let restart =
+                context.roster.load().committees().iter().rfind(|it| it.restart.is_some()).map(|it| it.from);
+            context.outcomes.follow_restarts(restart);
         }
         if std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end {
             context.writer_facts.follow(&context.tape);

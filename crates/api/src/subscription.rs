@@ -215,20 +215,14 @@ impl Subscription {
                 |publisher, next| self.log.jump_over(publisher, next),
                 |event| emit(wire, event),
             );
-            let mut after_gap = None;
             if let Record::Batch { batch, arrived, arrival } = &mut record {
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
                 *arrival = arrival.when_had(clocks.wall, batch.header().instant, *arrived);
-                match announcements.pop_if(|it| it.index == index) {
-                    Some(it) if it.follows_gap => after_gap = Some(it.event),
-                    Some(it) => emit(wire, it.event),
-                    None => {}
+                if let Some(it) = announcements.pop_if(|it| it.index == index) {
+                    self.feed.skip(it.publisher, it.follows.0, |event| emit(wire, event));
+                    emit(wire, it.event);
                 }
             }
-            let mut tell = |wire: &mut Wire, event| {
-                let announcement = after_gap.take_if(|_| !matches!(event, Event::Gap { .. }));
-                announcement.into_iter().chain([event]).for_each(|event| emit(wire, event));
-            };
             let rewound = match &record {
                 Record::Fork { fork, rewind_to: Some(_) } => Some(fork.publisher()),
                 _ => None,
@@ -244,7 +238,7 @@ impl Subscription {
                         read = self.log.batch_after(publisher, end);
                         read.clone().ok().flatten()
                     };
-                    self.feed.replay(&record, batch_after, |event| tell(wire, event));
+                    self.feed.replay(&record, batch_after, |event| emit(wire, event));
                     // The record has been left out, so the subscriber must come again for it.
                     read.map_err(|_| CloseReason::SlowReader)?;
                 }
@@ -253,9 +247,8 @@ impl Subscription {
                     self.encoded
                         .send(wire, batch, arrived, arrival, |it| self.writer_facts.complete(it, &self.log));
                 }
-                _ => self.feed.step(&record, |event| tell(wire, event)),
+                _ => self.feed.step(&record, |event| emit(wire, event)),
             }
-            after_gap.into_iter().for_each(|event| emit(wire, event));
             if let Some((publisher, refused)) = rewound.and_then(|it| Some((it, self.log.refused(it)?))) {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }

@@ -194,3 +194,45 @@ async fn a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_
         assert_eq!(told, if hides_a_start { ["key_replaced", "gap"] } else { ["gap", "key_replaced"] });
     }
 }
+
+/// The gaps and the announcement that a replay gets, if the old holder ends at 1,005 and the new begins at 1,500.
+async fn gaps_around_a_new_holder(rig: &Rig, from: u64) -> Vec<(&'static str, u64)> {
+    let (mut connection, mut told) = (subscribe(rig, Some(from)).await, Vec::new());
+    while told.len() < 2 {
+        match connection.receive().await.unwrap() {
+            Message::Event(Event::Gap { to, .. }) => told.push(("gap", to)),
+            Message::Event(Event::KeyReplaced { next, .. }) => told.push(("key_replaced", next)),
+            _ => {}
+        }
+    }
+    told
+}
+
+#[tokio::test]
+async fn a_gap_over_both_holders_orders_is_cut_where_the_new_one_begins() {
+    let (rig, mut chain) = (Rig::retaining(64 << 10), Chain::new(1));
+    let holder = Replacement { member: PUBLISHER, roster: 2, keys: vec![key(2).public()] };
+    rig.core()
+        .link()
+        .set_roster(&Arc::new(Roster::clone(&rig.settings.roster).with_replacements(vec![holder])));
+    append(&rig, [epoch(&mut chain, 1, 1_000, 5), epoch(&mut chain, 2, 1_500, 5)].concat());
+    let log = rig.core().log.reader();
+    crate::rig::until(|| {
+        append(&rig, [chain.next([1], &[1; 4000])]);
+        log.batch_after(PUBLISHER, Sequence::ZERO).is_ok_and(|it| it.unwrap().header().first.0 > 1_502)
+    })
+    .await;
+    assert_eq!(gaps_around_a_new_holder(&rig, 0).await, [("gap", 1_005), ("key_replaced", 1_500)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug 3.11")]
+async fn so_it_is_at_a_node_that_never_had_the_new_holders_first_opening() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, epoch(&mut chain, 1, 1_000, 5).into_iter().take(2));
+    let missed = Jump { from: Sequence(1_005), to: Sequence(1_500) };
+    rig.append(Record::Word(Word { publisher: PUBLISHER, missed, ..Word::default() }));
+    append(&rig, epoch(&mut chain, 2, 1_500, 5).pop());
+    let told = gaps_around_a_new_holder(&rig, 1_001).await;
+    assert_eq!(told, [("gap", 1_005), ("key_replaced", 1_500)], "open bug 3.11");
+}
