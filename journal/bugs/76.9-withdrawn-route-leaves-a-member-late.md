@@ -8,4 +8,4 @@ There were two causes. Surveys share the replies of the last 90 s, and a silence
 
 The panel had agreed on a beacon short of the outage. Replacing it takes new votes from most voters. Each waited twice as long after every survey that fell short, and gave up after the sixth until its hourly review. Nothing told it that the outage was over.
 
-A retry now asks everything again. A new session with the member begins those retries afresh, up to six times an hour. The test is `a_member_whose_route_was_withdrawn_during_the_survey_is_credited_soon_after_it_returns`, which allows a minute after outages of 60 to 900 s.
+Having every retry ask everything again used up routers' errors, and three rehearsed venues then left members late. A new session with the member now drops those replies, and begins those retries afresh, up to six times an hour. The test is `a_member_whose_route_was_withdrawn_during_the_survey_is_credited_soon_after_it_returns`, which allows a minute after outages of 60 to 900 s.

@@ -205,6 +205,7 @@ impl Panels {
         let returns = self.duties.returns.entry(first).or_default();
         if *returns < MOST_RETRIES {
             *returns += 1;
+            self.duties.limits.forget_replies(address);
             self.duties.retries.remove(&first);
             self.duties.planned.retain(|it| (it.1, it.2) != (Reason::Retry, first));
             let wait = self.retry_gap().mul_f64(self.rng.random_range(0.0..0.5));
@@ -369,9 +370,6 @@ impl Panels {
         };
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.limits.forget_old(now);
-        if reason == Reason::Retry {
-            self.duties.limits.forget_replies(address);
-        }
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
     }
 
