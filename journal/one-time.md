@@ -42,3 +42,7 @@ With two clocks of four a second fast, the bounds spanned both halves, and nobod
 ## The wire
 
 `Note::Time` has two more fields at its end. Release 0.4.0 ignores them, and follows a lead as it would any other wrong clock of its own.
+
+## Tests that changed
+
+Three tests in `clients/python/tests/test_node_clock.py` set a lone node's clock back an hour, and waited for its time to follow. They now set it back 0.9 s, which it does follow, and a fourth shows that an hour is not followed.

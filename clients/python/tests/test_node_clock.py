@@ -16,6 +16,9 @@ from evencast._connection import Connection, Target
 from evencast._node_clock import NodeClock
 
 MS = 1_000_000
+HOUR_MS = 3_600_000
+# The venue's time follows its only clerk's clock back by less than a second.
+FALL_MS = -900
 SHIM = ROOT / "tests/record/shim.c"
 
 
@@ -114,15 +117,15 @@ def test_a_stale_order_is_late_though_the_traders_clock_has_just_been_set_back(
 
 @pytest.fixture
 def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], None]:
-    """Sets the clock of the nodes that the test starts, so many hours ahead."""
+    """Sets the clock of the nodes that the test starts, so many ms ahead."""
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
     (fault := tmp_path / "fault").write_bytes(bytes(16))
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
     monkeypatch.setenv("FAULT_FILE", str(fault))
 
-    def step(hours: int) -> None:
+    def step(ms: int) -> None:
         with fault.open("r+b") as file:
-            file.write(struct.pack("<q", hours * 3_600_000 * MS))
+            file.write(struct.pack("<q", ms * MS))
 
     return step
 
@@ -135,7 +138,7 @@ def test_an_idle_publisher_of_release_0_3_is_closed_as_soon_as_the_nodes_clock_i
         connection.send(frame(0x05, struct.pack("<qBB", -1, 0, 0)) + _wire.ask_time(0))
         messages, deadline = iter(connection.receive, None), time.monotonic() + PATIENCE_S
         assert any(isinstance(it, _wire.Time) for it in messages)
-        step(-1)
+        step(FALL_MS)
         with pytest.raises(ConnectionError):
             for _ in messages:
                 assert time.monotonic() < deadline
@@ -151,8 +154,8 @@ def test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back(step: Callabl
         publisher.publish(b"before")
         connection.send(_wire.steady() + _wire.ask_time(0))
         passed_ns = next(it.time_ns for it in messages if isinstance(it, _wire.Time))
-        step(-1)
-        assert any(isinstance(it, _wire.Skew) and it.skew_ns < -3_500_000 * MS for it in messages)
+        step(FALL_MS)
+        assert any(isinstance(it, _wire.Skew) and it.skew_ns < (FALL_MS + 25) * MS for it in messages)
         assert next(it.time_ns for it in messages if isinstance(it, Heartbeat)) > passed_ns
         connection.send(_wire.publish(1, b"buy", passed_ns, False, False))
         answer = next(it for it in messages if isinstance(it, _wire.Refusing | _wire.Acknowledgement))
@@ -161,13 +164,23 @@ def test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back(step: Callabl
         assert publisher._link is link
 
 
+def test_the_time_goes_on_when_the_only_clerks_clock_is_set_back_an_hour(step: Callable[[int], None]) -> None:
+    with Venue(1) as venue, Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+        publisher.publish(b"before")
+        before_ns = time.time_ns()
+        step(-HOUR_MS)
+        publisher.publish(b"after")
+        with Subscriber(venue.unix(0), silence_limit_s=PATIENCE_S) as subscriber:
+            assert next(it for it in subscriber if isinstance(it, Heartbeat)).time_ns > before_ns
+
+
 def test_an_order_that_waited_is_late_though_the_nodes_clock_has_just_been_set_forward(
     step: Callable[[int], None],
 ) -> None:
     with Venue(1) as venue, Subscriber(venue.unix(0), silence_limit_s=PATIENCE_S) as subscriber:
         next(it for it in subscriber if isinstance(it, Live))
         next(it for it in subscriber if isinstance(it, Heartbeat))
-        step(1)
+        step(HOUR_MS)
         with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
             publisher.publish(b"quote")
         time.sleep(0.3)
@@ -180,10 +193,15 @@ def test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_s
     step: Callable[[int], None],
 ) -> None:
     with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
-        times = (it.time_ns for it in iter(connection.receive, None) if isinstance(it, Heartbeat))
-        deadline_ns = next(times)
-        step(-1)
-        assert any(it < deadline_ns for it in times)
+        messages = iter(connection.receive, None)
+        deadline_ns = next(it.time_ns for it in messages if isinstance(it, Heartbeat))
+        step(FALL_MS)
+        ahead_ns, until = 0, time.monotonic() + PATIENCE_S
+        while ahead_ns > FALL_MS * MS / 2:
+            assert time.monotonic() < until
+            asked_ns = time.time_ns()
+            connection.send(_wire.ask_time(0))
+            ahead_ns = next(it.time_ns for it in messages if isinstance(it, _wire.Time)) - asked_ns
         connection.send(_wire.publish(1, b"buy", deadline_ns, False, False))
         with pytest.raises(ConnectionError):
             while not isinstance(connection.receive(), _wire.Acknowledgement):
@@ -199,7 +217,7 @@ def test_a_repeat_gets_its_number_though_the_node_restarts_with_its_clock_ahead(
         with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
             first = publisher.publish(b"buy", id=1)
         venue.kill(0)
-        step(1)
+        step(HOUR_MS)
         venue.start(0)
         venue.await_ready(0)
         with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
