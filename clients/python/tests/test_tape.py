@@ -1,6 +1,7 @@
 """The tape in Python and on the WebSocket, against real nodes."""
 
 import json
+import signal
 import time
 from contextlib import suppress
 
@@ -72,3 +73,35 @@ def test_a_reader_goes_on_when_its_node_comes_back_with_an_empty_disk(venue: Ven
 def test_a_snapshot_of_another_tape_is_rejected(venue: Venue) -> None:
     with Tape(venue.unix(0), start=1, parent="00" * 32) as tape, pytest.raises(Rejected):
         read(tape, 1)
+
+
+def test_a_reader_from_now_is_given_no_old_block_by_a_node_that_has_just_started(venue: Venue) -> None:
+    with Tape(venue.unix(0), start=8) as tape:
+        next(iter(tape))
+    venue.kill(3)
+    venue.wipe(3)
+    for peer in 0, 1, 2:
+        venue.processes[peer].send_signal(signal.SIGSTOP)
+    venue.start(3)
+    with stream(venue, 3) as socket:
+        socket.send(json.dumps({"type": "tape"}))
+        while not hear(socket, "health")["cut_off"]:
+            pass
+        for peer in 0, 1, 2:
+            venue.processes[peer].send_signal(signal.SIGCONT)
+        assert hear(socket, "block")["number"] > 4
+
+
+def test_no_columns_are_over_the_limit_of_a_stock_websocket_client() -> None:
+    venue = Venue(1)
+    # An auction puts many orders in one block.
+    file = venue.directory / "venue.toml"
+    file.write_text(file.read_text().replace("[rules]", "[tape]\nauction_ms = 1000\n\n[rules]"))
+    with venue, Publisher(venue.unix(0)) as publisher, stream(venue, 0) as socket:
+        for order in [publisher.submit(bytes(4096), expires_in_s=60) for _ in range(100)]:
+            order.confirmed()
+        socket.send(json.dumps({"type": "columns"}))
+        socket.send(json.dumps({"type": "tape", "from": 0}))
+        orders = 0
+        while orders < 100:
+            orders += len(hear(socket, "columns")["id"])

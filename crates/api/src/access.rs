@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use evencast_client::CloseReason;
 use evencast_config::{Scope, Token, TokenHash};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -75,6 +76,15 @@ impl Gate {
     }
 }
 
+/// Whose orders a stream reads, or asks to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Nobodys,
+    /// Those of one writer of the node's own firm.
+    OwnWriters,
+    Anyones,
+}
+
 /// What one client may do.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Pass {
@@ -91,8 +101,15 @@ impl Pass {
         self.scopes.contains(&scope)
     }
 
-    /// A token for metrics alone must not take the room of traders.
-    pub fn may_stream(&self) -> bool {
-        self.allows(Scope::Read) || self.allows(Scope::Publish)
+    /// The one check of a stream's rights. It runs at each request, and again before anything more is sent.
+    pub fn denial(&self, reach: Reach) -> Option<CloseReason> {
+        let is_allowed = match reach {
+            // A token for metrics alone must not take the room of traders.
+            Reach::Nobodys => self.allows(Scope::Read) || self.allows(Scope::Publish),
+            Reach::OwnWriters => self.allows(Scope::Publish),
+            Reach::Anyones => self.allows(Scope::Read),
+        };
+        let reason = if self.is_known() { CloseReason::Forbidden } else { CloseReason::Unauthorized };
+        (!is_allowed).then_some(reason)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use arc_swap::ArcSwap;
 use evencast_client::{Health, Welcome};
 use evencast_store::Reader;
-use evencast_types::{Now, Roster};
+use evencast_types::{NodeId, Now, Roster};
 use mio::Registry;
 
 use crate::access::Gate;
@@ -36,6 +36,8 @@ pub struct Context {
     pub roster: Arc<ArcSwap<Roster>>,
     /// Subscriptions then wait until the node has caught up.
     pub may_lack_rosters: bool,
+    /// Since the node started. Until then, neither its newest roster nor the end of its tape need be the venue's.
+    pub has_caught_up: bool,
     pub writer_facts: Arc<WriterFacts>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,
@@ -55,4 +57,12 @@ pub struct Context {
     pub streams: usize,
     pub subscribers_changed: bool,
     pub scratch: Box<[u8]>,
+}
+
+impl Context {
+    /// The node's firm, by its newest roster.
+    pub fn firm(&self) -> NodeId {
+        let roster = self.roster.load();
+        roster.firms().of(self.welcome.node, roster.number())
+    }
 }

@@ -9,7 +9,7 @@ use evencast_types::NodeId;
 use tungstenite::handshake::server::create_response;
 use tungstenite::http::{Request, Uri, Version};
 
-use crate::access::{Gate, Pass};
+use crate::access::{Gate, Pass, Reach};
 use crate::mail::{Query, Question};
 
 pub const JSON: &str = "application/json";
@@ -114,7 +114,7 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match accept_key(request).filter(|_| header("host").is_some()) {
-            Some(key) if pass.may_stream() => return Route::Upgrade(key, pass),
+            Some(key) if pass.denial(Reach::Nobodys).is_none() => return Route::Upgrade(key, pass),
             Some(_) => Route::Denied(FORBIDDEN, "A stream needs a token with the scope `read` or `publish`."),
             None => Route::Mistaken(
                 "400 Bad Request",

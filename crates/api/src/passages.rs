@@ -201,7 +201,8 @@ fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
             parts.push(TapeMessage::Block(Block { more: true, ..full }));
             bytes = 0;
         }
-        bytes += order.bytes.len() + ORDER_OVERHEAD_BYTES * if order.conditions.is_none() { 1 } else { 2 };
+        // `columns` has an order with conditions twice.
+        bytes += (order.bytes.len() + ORDER_OVERHEAD_BYTES) * if order.conditions.is_none() { 1 } else { 2 };
         part.orders.push(order);
     }
     parts.push(TapeMessage::Block(part));

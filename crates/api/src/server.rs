@@ -78,6 +78,7 @@ impl Server {
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
             is_archive,
+            has_caught_up: is_archive,
             tape: settings.tape.reader,
             rosters_file: settings.tape.rosters_file,
             venue_clock: Arc::clone(&settings.tape.clock),
@@ -218,6 +219,7 @@ impl Server {
         };
         for health in health_changes {
             self.context.may_lack_rosters &= !health.caught_up;
+            self.context.has_caught_up |= health.caught_up;
             if health != std::mem::replace(&mut self.context.health, health) {
                 self.connections.values().for_each(|connection| lock(connection).handle_health(health));
             }

@@ -95,6 +95,16 @@ impl Reading {
         Self { writer: Some((firm, name)), ..self }
     }
 
+    /// The firm of the only writer that it shows.
+    pub fn firm(&self) -> Option<NodeId> {
+        self.writer.map(|(firm, _)| firm)
+    }
+
+    /// It is to start with the next block, whose number it has yet to tell.
+    pub fn seeks_the_present(&self) -> bool {
+        self.next.or(self.from).is_none() && !self.is_copying
+    }
+
     pub fn can_be_fed(&self) -> bool {
         !self.parts.is_empty()
             || self.passage.is_some()

@@ -24,12 +24,17 @@ type Line = (Vec<u8>, Option<SyncSender<()>>);
 static QUEUE: OnceLock<SyncSender<Line>> = OnceLock::new();
 static DROPPED: AtomicU64 = AtomicU64::new(0);
 
+fn level_named(name: &str) -> anyhow::Result<LevelFilter> {
+    match name.trim() {
+        // The parser would take this for `error`.
+        "" => Ok(LevelFilter::INFO),
+        name => name.parse().context("EVENCAST_LOG must be off, error, warn, info or debug"),
+    }
+}
+
 /// Logs to standard error, at the level that `EVENCAST_LOG` names.
 pub fn init_logging() -> anyhow::Result<()> {
-    let level = match std::env::var("EVENCAST_LOG") {
-        Ok(name) => name.parse().context("EVENCAST_LOG must be off, error, warn, info or debug")?,
-        Err(_) => LevelFilter::INFO,
-    };
+    let level = level_named(&std::env::var("EVENCAST_LOG").unwrap_or_default())?;
     // A handle of its own, so that it never holds the lock of `io::stderr`.
     let out = File::from(io::stderr().as_fd().try_clone_to_owned()?);
     let (queue, lines) = sync_channel(QUEUED_LINES);
@@ -74,5 +79,16 @@ fn write(lines: Receiver<Line>, mut out: File) {
             let _ = writeln!(out, "{dropped} messages were dropped, because standard error was not read");
         }
         drop(waiter);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_level_is_the_default() {
+        let levels = ["", " ", "warn\r", "loud"].map(|name| level_named(name).ok());
+        assert_eq!(levels, [Some(LevelFilter::INFO), Some(LevelFilter::INFO), Some(LevelFilter::WARN), None]);
     }
 }

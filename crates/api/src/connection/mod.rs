@@ -9,12 +9,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal, Terms};
-use evencast_config::Scope;
 use evencast_types::NodeId;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
-use crate::access::Pass;
+use crate::access::{Pass, Reach};
 use crate::acks::{Acks, Awaited};
 use crate::context::Context;
 use crate::counters::Tally;
@@ -24,6 +23,7 @@ use crate::passages::{Form, Passage, piece_bytes};
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
+use crate::tape::Reading;
 use crate::wire::Wire;
 
 /// The log is the subscriber's queue. Only this much of it, and one more read, is encoded ahead.
@@ -91,7 +91,7 @@ pub struct Connection {
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
-    tape: Option<crate::tape::Reading>,
+    tape: Option<Reading>,
     /// What is left of the answer's body.
     proof: Option<Passage>,
     /// What a writer was last told of the node's firm.
@@ -177,10 +177,11 @@ impl Connection {
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
         let mut has_more = self.take_input(context)?;
+        self.check_rights(context);
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             has_more |= self.tell_outcomes(context);
-            if self.is_tape_due()
+            if self.is_tape_due(context)
                 && let Some(tape) = &mut self.tape
             {
                 tape.feed(&mut self.wire);
@@ -209,7 +210,10 @@ impl Connection {
             self.enter(Phase::Over, context.now);
         }
         has_more |= self.is_proof_due();
-        Ok(has_more || self.is_feed_due() || self.is_tape_due() || (was_full && self.wants_input(context)))
+        Ok(has_more
+            || self.is_feed_due()
+            || self.is_tape_due(context)
+            || (was_full && self.wants_input(context)))
     }
 
     /// True if there is more to do at once.
@@ -245,10 +249,11 @@ impl Connection {
         self.enter(Phase::Closing, now);
     }
 
-    fn is_tape_due(&self) -> bool {
+    fn is_tape_due(&self, context: &Context) -> bool {
+        let must_wait = |it: &Reading| it.seeks_the_present() && !context.has_caught_up;
         self.is_streaming()
             && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
-            && self.tape.as_ref().is_some_and(|it| it.can_be_fed())
+            && self.tape.as_ref().is_some_and(|it| it.can_be_fed() && !must_wait(it))
     }
 
     fn is_feed_due(&self) -> bool {
@@ -264,22 +269,31 @@ impl Connection {
         }
     }
 
-    /// A client stays only if it would be let in now, to do what it is doing.
     pub fn handle_new_gate(&mut self, context: &mut Context) {
         self.pass = context.gate.renew(&self.pass);
-        if let Some(reason) = self.denial().filter(|_| self.is_streaming()) {
-            self.close(reason, context);
-        }
+        self.check_rights(context);
     }
 
-    fn denial(&self) -> Option<CloseReason> {
-        let is_reading = self.is_subscribed() || self.tape.is_some();
-        let is_allowed = if is_reading { self.pass.allows(Scope::Read) } else { self.pass.may_stream() };
-        (!is_allowed).then_some(if self.pass.is_known() {
-            CloseReason::Forbidden
-        } else {
-            CloseReason::Unauthorized
-        })
+    /// A client stays only if it would be let in now, to do what it is doing. A new roster can change that too.
+    fn check_rights(&mut self, context: &mut Context) {
+        let of_tape = match self.tape.as_ref().map(|it| it.firm()) {
+            None => Reach::Nobodys,
+            Some(Some(firm)) if firm == context.firm() => Reach::OwnWriters,
+            Some(_) => Reach::Anyones,
+        };
+        let of_orders = if self.is_subscribed() { Reach::Anyones } else { Reach::Nobodys };
+        let denial = self.pass.denial(of_orders).or(self.pass.denial(of_tape));
+        match denial.filter(|_| self.is_streaming()) {
+            // The roster that names a writer's firm may be yet to come, so it gets no final answer.
+            Some(_) if self.firm.is_some() && !context.has_caught_up => self.stop_streaming(context),
+            Some(reason) => {
+                if self.firm.is_some() && self.pass.is_known() {
+                    self.tell_firm(context);
+                }
+                self.close(reason, context);
+            }
+            None => {}
+        }
     }
 
     pub fn handle_health(&mut self, health: Health) {

@@ -10,6 +10,7 @@ use evencast_config::Scope;
 use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
+use crate::access::Reach;
 use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
@@ -198,9 +199,7 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
-            (Incoming::Request(request), _)
-                if scope_to_read(&request).is_some_and(|it| !self.pass.allows(it)) =>
-            {
+            (Incoming::Request(request), _) if self.pass.denial(least_reach(&request)).is_some() => {
                 context.tally.connections_denied.add(1);
                 self.close(CloseReason::Forbidden, context);
             }
@@ -236,8 +235,7 @@ impl Connection {
             (Incoming::Request(Request::Writer { name, from }), _) => {
                 let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
                 let reading = tape::Reading::new(context, from);
-                let firm = Some(firm.unwrap_or(own)).filter(|&it| it == own || self.pass.allows(Scope::Read));
-                self.tape = firm.map(|firm| reading.of_writer(firm, name));
+                self.tape = Some(reading.of_writer(firm.unwrap_or(own), name));
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });
@@ -264,7 +262,7 @@ impl Connection {
 
     fn greet(&mut self, version: u16, credential: &str, context: &mut Context) {
         self.pass = context.gate.pass(credential);
-        if let Some(reason) = self.denial() {
+        if let Some(reason) = self.pass.denial(Reach::Nobodys) {
             context.tally.connections_denied.add(1);
             self.close(reason, context);
         } else if version != VERSION {
@@ -340,8 +338,7 @@ impl Connection {
 
     /// The node's firm, which the client is told unless it knows it.
     pub(super) fn tell_firm(&mut self, context: &Context) -> NodeId {
-        let roster = context.roster.load();
-        let firm = roster.firms().of(context.welcome.node, roster.number());
+        let (firm, roster) = (context.firm(), context.roster.load());
         if self.firm.replace(firm) != Some(firm) {
             self.wire.send(&Message::Firm { firm, auction_ms: roster.tape().auction.as_millis() as u16 });
         }
@@ -373,11 +370,11 @@ impl Connection {
     }
 }
 
-/// A writer reads only its own orders.
-fn scope_to_read(request: &Request) -> Option<Scope> {
+/// Whether a writer's firm is the node's own is checked once its reading is there.
+fn least_reach(request: &Request) -> Reach {
     match request {
-        Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Some(Scope::Read),
-        Request::Writer { .. } => Some(Scope::Publish),
-        _ => None,
+        Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Reach::Anyones,
+        Request::Writer { .. } => Reach::OwnWriters,
+        _ => Reach::Nobodys,
     }
 }
