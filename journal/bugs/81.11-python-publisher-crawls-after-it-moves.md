@@ -1,6 +1,6 @@
 # 81.11: A Python publisher freezes, and then crawls, after it leaves a dead node
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** A publisher moves to its next endpoint once its unconfirmed orders have expired. `submit` returns at once, and an order ends at its timeout.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `Publisher._inquire` in `_publisher.py` runs on the publisher's only thread. It hands each order in doubt to each node's asker with a `submit` that blocks, and does all of them before it sends anything else. After that, every turn of the thread looks through every open inquiry, and those stay open until their timeouts while a node is down.
 
-**Test.** `tests/open_bugs/client_finds/python-publisher-crawls-after-it-moves.py` shows it, and passes with `CONTROL=1`.
+**Fix.** The publisher's thread hands its questions over without waiting, and each answer comes back on a queue. So an open inquiry costs that thread nothing.
+
+**Test.** `test_orders_that_are_left_at_a_dead_node_add_no_work_to_later_ones` in `clients/python/tests/test_several_nodes.py`, which counts calls and not time.

@@ -1,6 +1,6 @@
 # 81.12: A `columns` message can be over 1 MiB, which stops a stock WebSocket client
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** After `columns`, a reader gets the same blocks, and a large block comes in parts. The manual names no limit for a frame but 1 MiB.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `PART_BYTES` in `crates/api/src/tape.rs` allows for six bytes of JSON for each byte of an order. But `whole` repeats the text of an order that has conditions, which makes twelve.
 
-**Test.** `tests/open_bugs/client_finds/columns-frame-is-over-the-limit.py` shows it, and passes with `CONTROL=1`.
+**Fix.** The bytes of an order with conditions count twice towards a part.
+
+**Test.** `test_no_columns_are_over_the_limit_of_a_stock_websocket_client` in `clients/python/tests/test_tape.py`.

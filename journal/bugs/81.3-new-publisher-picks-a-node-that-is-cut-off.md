@@ -1,6 +1,6 @@
 # 81.3: A new publisher uses a node that greets it as cut off
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** A client with several endpoints moves to the next when its node is down or cut off.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `connect_to_a_node` in `_connection.py` and `Publisher::start` in `publisher/mod.rs` read the first health, but pass over only an archive. A publisher then stays at any other unfit node for the shortest stay of 1 s, and sends its orders there.
 
-**Test.** `tests/open_bugs/client_finds/new-publisher-picks-a-node-that-is-cut-off.py` shows it, and passes with `CONTROL=1`.
+**Fix.** A greeting now includes the first health, and a client takes an unfit endpoint only if no other is better. That is part of [one rule for each endpoint](../choosing-an-endpoint.md).
+
+**Test.** `test_its_first_order_goes_to_a_fit_node` in `clients/python/tests/test_endpoints.py`.

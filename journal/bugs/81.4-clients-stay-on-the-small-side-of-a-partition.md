@@ -1,6 +1,6 @@
 # 81.4: Clients stay at a node that a partition has cut off from every clerk
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** A client with several endpoints moves to the next when its node is down or cut off.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** A node is `cut_off` only while it reaches under a third of the venue. `Health._is_unfit` in Python and `Health::is_unfit` in Rust do not look at `confirming`. A reader of the tape and a writer go by whether blocks come, but a publisher and a subscriber have no such rule.
 
-**Test.** `tests/open_bugs/client_finds/clients-stay-on-the-small-side-of-a-partition.py` shows it, and passes with `CONTROL=1`.
+**Fix.** A node that is not confirming ranks below one that is. Its clients look for a better one, and keep their connection until they have found it, so nobody moves when the whole tape stops. That is part of [one rule for each endpoint](../choosing-an-endpoint.md).
+
+**Test.** `test_it_leaves_a_near_node_for_a_fit_one_across_the_world` in `clients/python/tests/test_endpoints.py`, with `stalled`.

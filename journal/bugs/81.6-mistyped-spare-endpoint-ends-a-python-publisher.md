@@ -1,6 +1,6 @@
 # 81.6: A mistyped spare endpoint keeps a Python publisher from its good node
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** The libraries reconnect by themselves.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** Only `Target.dial` in `_connection.py` parses an endpoint. A reconnection begins with the next endpoint, whose `ValueError` ends `connect` before the others are tried. `Publisher._adopt` drops that error, and tries again in the same order.
 
-**Test.** `tests/open_bugs/client_finds/mistyped-spare-endpoint-ends-a-python-publisher.py` shows it, and passes with `CONTROL=1`.
+**Fix.** Every client parses all its endpoints when it is made, and raises `ValueError` for a mistyped one, as the command does.
+
+**Test.** `test_a_mistyped_spare_endpoint_is_refused_at_once` in `clients/python/tests/test_several_nodes.py`.

@@ -1,6 +1,6 @@
 # 81.8: Python rejects every proof once a roster has named lenders
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** Anyone who has the venue file can check who signed an order, and `verify_batch` does that in Python.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `_FIELDS` in `_roster.py` is a second copy of the enum `Change`, and lacks `set_lenders`. `_founding_digest` leaves the lenders out too. By reading, it also lacks `restart_tape` and `set_wire`, so a restart of the tape or a switch of the wire would do the same.
 
-**Test.** `tests/open_bugs/client_finds/python-cannot-verify-once-lenders-are-named.py` shows it, and passes with `CONTROL=1`.
+**Fix.** Python knows `set_lenders`, `restart_tape` and `set_wire`, in amendments and in the founding. The list is still a second copy, since the library must verify without the binary. So a test now asks the binary's parser for every kind of change and its fields, and compares them.
+
+**Test.** `test_rosters_that_name_lenders_and_restart_the_tape_verify` and `test_the_library_knows_every_kind_of_change_and_each_of_its_fields` in `clients/python/tests/test_evidence.py`. No test signs a switch of the wire.

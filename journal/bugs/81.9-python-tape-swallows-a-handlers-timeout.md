@@ -1,6 +1,6 @@
 # 81.9: Python's `Tape` swallows a `TimeoutError` from a signal's handler
 
-A tester, a model, found it at 971e8a31 on real daemons. It is open.
+A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 
 **The promise.** `Tape` says that an exception from a signal's handler loses no block, so a program may use one to end its wait.
 
@@ -8,4 +8,6 @@ A tester, a model, found it at 971e8a31 on real daemons. It is open.
 
 **Cause.** `TimeoutError` is an `OSError`, and `Tape._wait` in `_tape.py` takes every one for a lost connection. `Subscriber._receive` has a check for this very case.
 
-**Test.** `tests/open_bugs/client_finds/python-tape-swallows-a-handlers-timeout.py` shows it, and passes with `CONTROL=1`.
+**Fix.** One function, `is_the_nodes`, now tells a connection's errors from a handler's, for both kinds of reader.
+
+**Test.** `test_a_reader_of_the_tape_passes_on_a_handlers_timeout` in `clients/python/tests/test_interruptions.py`.

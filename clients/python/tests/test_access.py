@@ -4,7 +4,7 @@ import json
 from collections.abc import Iterator
 
 import pytest
-from secure import SCOPES, Secure
+from secure import SCOPES, Secure, wait_until
 from test_other_interfaces import hear
 from websockets.exceptions import InvalidStatus
 
@@ -85,6 +85,33 @@ def test_a_writer_ends_when_its_token_is_withdrawn(node: Secure) -> None:
     with Writer("maker", node.endpoint, lease_s=60, **node.as_("publish")) as writer:
         node.run("token remove publish --config 0.toml")
         node.reload(lambda: "unauthorized" in (writer.ended or ""))
+
+
+def test_a_reload_leaves_a_writer_alone_whose_token_may_only_publish(node: Secure) -> None:
+    with node.stream("publish") as socket:
+        socket.send(json.dumps({"type": "writer", "name": "maker"}))
+        hear(socket, "taping")
+        node.run("token add desk --scope metrics --config 0.toml")
+        node.reload(lambda: node.page("/status", "desk")[0] == 200)
+        socket.send(json.dumps({"type": "publish", "id": "2a", "text": "buy"}))
+        assert hear(socket, "confirmed", "closed")["type"] == "confirmed"
+
+
+def test_a_token_that_may_only_publish_reads_no_firm_that_its_node_has_left_and_its_writer_ends() -> None:
+    venue = Secure(3)
+    venue.name_firm(1, 0)
+    with venue, venue.stream("publish") as socket:
+        socket.send(json.dumps({"type": "writer", "name": "maker"}))
+        hear(socket, "taping")
+        with Writer("desk", [venue.endpoint, venue.unix(0)], lease_s=60, **venue.as_("publish")) as writer:
+            venue.name_firm(0)
+            assert hear(socket, "firm", "closed") == {"type": "firm", "firm": venue.ids[0], "auction_ms": 0}
+            wait_until(lambda: venue.run(f"publish secret --writer maker --lease 60 --api {venue.unix(1)}"))
+            while (message := hear(socket, "block", "closed"))["type"] == "block":
+                assert not message["orders"]
+            assert message["reason"] == "forbidden"
+            wait_until(lambda: writer.ended)
+            assert "forbidden" in writer.ended
 
 
 def test_a_certificate_must_be_trusted_and_name_the_host_and_a_reload_renews_it(node: Secure) -> None:

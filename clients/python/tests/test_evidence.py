@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import subprocess
 import tomllib
 from contextlib import nullcontext
@@ -19,6 +20,7 @@ from evencast import (
     SignedOrder,
     Subscriber,
     _in_force,
+    _roster,
     fetch_batch,
     verify_batch,
 )
@@ -118,3 +120,27 @@ def test_a_founding_with_departures_and_terms_of_the_tape_verifies(tmp_path) -> 
         $0 venue sign --key venue.toml.key && $0 venue submit"""
     subprocess.run(["sh", "-ec", script, BINARY], cwd=tmp_path, check=True, capture_output=True)
     assert "departures" in file.read_text() and _in_force.read_keys(file).number == 3
+
+
+@pytest.mark.parametrize("founding", ["true", "$0 venue lenders nyc ams fra"])
+def test_rosters_that_name_lenders_and_restart_the_tape_verify(tmp_path, founding: str) -> None:
+    file = tmp_path / "venue.toml"
+    file.write_text((VECTORS.parent / "release-0.3.0/unsigned/venue.toml").read_text())
+    script = f"""{founding}; $0 venue found; $0 venue remove fra
+        $0 venue add lon 127.0.9.1:7400 $($0 keygen lon.key); $0 venue lenders lon ams nyc
+        $0 venue propose restart-tape 7 {"ab" * 32}; $0 venue sign --key venue.toml.key; $0 venue submit"""
+    subprocess.run(["sh", "-ec", script, BINARY], cwd=tmp_path, check=True)
+    assert _in_force.read_keys(file).number == 5
+
+
+def test_the_library_knows_every_kind_of_change_and_each_of_its_fields(tmp_path) -> None:
+    def expected_in_place_of(lines: str) -> list[str]:
+        """The command's parser lists what it knows, in the order that digests have."""
+        whole = (VECTORS / "signed.toml").read_text()
+        (file := tmp_path / "venue.toml").write_text(f"{whole}\n[[amendment.change]]\n{lines}\n")
+        said = subprocess.run([BINARY, "validate", "--venue", file], capture_output=True, text=True).stderr
+        return re.findall(r"`(\w+)`", said.partition("expected")[2])
+
+    assert set(expected_in_place_of('do = "?"')) == {*_roster._FIELDS, "rotate", "set_signers", "set_prefix"}
+    for kind, fields in _roster._FIELDS.items():
+        assert expected_in_place_of(f'do = "{kind}"\nunknown = 1') == fields

@@ -1,5 +1,6 @@
 """Retries, expiries and archives beside writers and several endpoints, against real nodes."""
 
+import ctypes
 import signal
 import time
 from contextlib import suppress
@@ -8,7 +9,7 @@ import pytest
 from secure import wait_until
 from venue import PATIENCE_S, Venue, spare_address
 
-from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+from evencast import Block, EvencastError, Fenced, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 ARCHIVE = 9
 
@@ -106,3 +107,12 @@ def test_a_reader_leaves_a_node_that_was_cut_off_before_it_came():
             deadline = time.monotonic() + 15
             while not isinstance(tape.receive(1), Block):
                 require(time.monotonic() < deadline, "it waits at the node that is cut off")
+
+
+@pytest.mark.xfail(raises=Fenced, strict=True, reason="open bug 79.7")
+def test_a_lease_outlasts_one_long_call():
+    with Venue(1) as venue, Writer("maker", venue.unix(0), lease_s=2, silence_limit_s=PATIENCE_S) as writer:
+        # It keeps the interpreter's lock until the tape has gone on for longer than the lease.
+        script = f"sleep 4; {venue.binary} publish tick --timeout 60 --api {venue.unix(0)}"
+        require(ctypes.PyDLL(None).system(script.encode()) == 0, "the tape has stopped")
+        writer.publish(b"after", timeout_s=60)

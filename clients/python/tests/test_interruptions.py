@@ -172,3 +172,23 @@ def test_a_stall_after_an_empty_poll_does_not_pass_for_the_nodes_silence(
         with pytest.raises(ConnectionError, match="said nothing"):
             monkeypatch.setattr(time, "monotonic", lambda: real_s() + 200)
             connection.read(0)
+
+
+def test_a_reader_of_the_tape_passes_on_a_handlers_timeout(node: StandIn) -> None:
+    def time_out(_: float) -> None:
+        raise TimeoutError("the program's own")
+
+    node.greeting += frame(0x40, bytes(8))
+    with evencast.Tape(node.endpoint, silence_limit_s=PATIENCE_S) as tape:
+        tape._link._poll = SimpleNamespace(register=lambda *_: None, poll=time_out)
+        with pytest.raises(TimeoutError, match="own"):
+            tape.receive()
+
+
+def test_a_python_that_has_no_poll_publishes_and_subscribes(node: StandIn, monkeypatch) -> None:
+    monkeypatch.delattr("select.poll")
+    node.feed = [(1, order(0, 9))]
+    with Publisher(node.endpoint, silence_limit_s=PATIENCE_S) as publisher, subscribe(node) as subscriber:
+        node.cut()
+        publisher.publish(b"buy")
+        assert next(subscriber.orders()).id == 9

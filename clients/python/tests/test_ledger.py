@@ -20,7 +20,9 @@ class Desk:
     def connect(self, node: int) -> bool:
         self.ledger.handle_disconnect()
         self.ledger.handle(self.now, Heartbeat(NODE_NS))
-        return self.ledger.follow(node)
+        if may_follow := self.ledger.bound_to() in (None, node):
+            self.ledger.follow(node)
+        return may_follow
 
     def add(self, id: int, data: bytes = b"buy", *, is_retry: bool = False, age_s: float = 0) -> Pending:
         self.ledger.add(order := Pending(id, data, is_retry=is_retry, now=self.now, timeout_s=1, age_s=age_s))
@@ -117,17 +119,26 @@ def test_an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() -> None:
         order.confirmed()
 
 
-def test_a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not() -> None:
+def test_a_publisher_follows_its_address_to_another_node_only_once_no_earlier_order_can_count() -> None:
     desk = Desk()
     desk.add(0)
     desk.sent()
     assert not desk.connect(2)
-    desk.wait(1)
+    desk.wait(100)
+    assert not desk.connect(2) and desk.connect(1)
+    desk.add(1)
+    desk.sent()
+    desk.ledger.handle(desk.now, Acknowledgement(1, 1, is_confirmed=True))
     assert desk.connect(2)
     with pytest.raises(OutcomeUnknown):
         desk.add(0, is_retry=True).confirmed()
-    desk.add(1)
-    assert desk.sent() == [(1, False)]
+    order = desk.add(2)
+    assert desk.sent() == [(2, False)]
+    order._expires_in_s = 3
+    desk.wait(2)
+    assert not desk.connect(1)
+    desk.wait(1)
+    assert desk.connect(1)
 
 
 def test_an_order_waits_behind_a_retry_that_is_being_sought() -> None:
@@ -205,3 +216,17 @@ def test_the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() -> None:
     desk.refuse(1, Refusal.OUT_OF_TURN)
     desk.refuse(0, Refusal.OUT_OF_TURN)
     assert desk.sent() == [(1, False), (0, True), (2, True)]
+
+
+def test_a_backlog_gets_through_to_a_far_node() -> None:
+    desk, orders, flying = Desk(), [], []
+    for tick in range(400):
+        desk.wait(0.01)
+        orders.append(desk.add(tick))
+        if tick >= 100 and tick % 30 == 0:
+            for id, follows in flying:
+                desk.refuse(id, Refusal.OUT_OF_TURN if follows else Refusal.EXPIRED)
+            flying = desk.sent()
+            if orders[flying[0][0]]._deadline > desk.now + 0.295:
+                return
+    pytest.fail("each try began with an order that came too late")

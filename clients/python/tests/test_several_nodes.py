@@ -1,10 +1,12 @@
 """An order that one node has taken, and a client that goes on at another."""
 
 import signal
+import threading
 from contextlib import suppress
 from itertools import takewhile
 
 import pytest
+from stand_in import frame, stand_in
 from venue import Venue
 
 from evencast import Expired, NotSent, Order, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
@@ -93,3 +95,33 @@ def test_no_node_publishes_a_writers_order_as_a_plain_one(venue):
         for id in order.id, int(of_the_command, 16):
             with pytest.raises(OutcomeUnknown):
                 publisher.publish(b"buy", retry_of=id)
+
+
+@pytest.mark.parametrize("client", [Publisher, Subscriber, Tape])
+@pytest.mark.parametrize("spare", ["/run/2.sock", "127.0.0.1:74110"])
+def test_a_mistyped_spare_endpoint_is_refused_at_once(client, spare):
+    with stand_in() as node, pytest.raises(ValueError, match=spare):
+        node.greeting += frame(0x40, bytes(8))
+        client([node.endpoint, spare])
+
+
+def test_orders_that_are_left_at_a_dead_node_add_no_work_to_later_ones():
+    calls = []
+
+    def count(place, event, _):
+        if event == "call" and place.f_globals["__name__"].startswith("evencast"):
+            calls.append(None)
+
+    with stand_in() as node:
+        threading.setprofile(count)
+        publisher = Publisher([node.endpoint, node.endpoint + ".dead"], silence_limit_s=60)
+        threading.setprofile(None)
+        # The next connections are those that ask after old orders, and they get no answer.
+        node.greets.clear()
+        for id in range(200):
+            publisher.submit(b"quote", retry_of=id, timeout_s=5)
+        calls.clear()
+        for _ in range(50):
+            publisher.publish(b"order")
+        assert len(calls) < 50 * 400
+        publisher.close()

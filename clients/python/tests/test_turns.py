@@ -78,3 +78,17 @@ def test_it_ends_at_a_block_that_does_not_follow_the_last(desk):
     desk.block = 99
     desk.tape([])
     assert desk.turns.ended
+
+
+def test_a_backlog_gets_through_to_a_far_node(desk):
+    flying = []
+    for tick in range(400):
+        desk.now += 0.01
+        desk.turns.add(Pending(tick, b"buy", is_retry=False, now=desk.now, timeout_s=1))
+        if tick >= 100 and tick % 30 == 0:
+            for at, id in enumerate(flying):
+                desk.hear(_wire.Refusing(id, Refusal.OUT_OF_TURN if at else Refusal.EXPIRED))
+            flying = [it.id for it in desk.sent_after(0) if it.data]
+            if flying[0] + 100 >= tick + 30:
+                return
+    pytest.fail("each try began with an order that came too late")

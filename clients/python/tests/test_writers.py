@@ -109,7 +109,7 @@ def test_a_retry_is_not_published_again_by_another_of_its_endpoints(venue):
 
 
 def test_nodes_of_two_firms_are_refused_at_once(venue, monkeypatch):
-    monkeypatch.setattr(evencast._writer, "HASTE_S", PATIENCE_S)
+    monkeypatch.setattr(evencast._writer, "ANSWER_TIME_S", PATIENCE_S)
     with pytest.raises(Rejected, match="not one firm's"):
         Writer("maker", [venue.unix(0), venue.unix(2)])
 

@@ -11,19 +11,16 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
-use crate::target::HASTE;
+use crate::endpoints::{Endpoints, Fitness, Need};
 use crate::{
-    CloseReason, Conditions, Endpoint, Event, Message, NodeId, Request, Target, Trust, VERSION, Welcome, tls,
+    CloseReason, Conditions, Endpoint, Event, Health, Message, NodeId, Refusal, Request, Target, Trust,
+    VERSION, Welcome, tls,
 };
 
 const READ_BYTES: usize = 16 * 1024;
 /// How a TLS server begins its complaint about bytes that are not TLS.
 pub(crate) const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 pub(crate) const WANTS_TLS: &str = "that port speaks only TLS, so write it as tls:HOST:PORT";
-/// All of a client's nodes may be unfit at once.
-const SHORTEST_STAY: Duration = Duration::from_secs(1);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -39,6 +36,11 @@ pub enum Error {
     Decode(#[from] DecodeError),
     #[error("another venue now answers at this address")]
     Replaced,
+    #[error(
+        "another node now answers at this address, and an unknown order that the first has taken could count after any \
+         that went there"
+    )]
+    OtherNode,
     #[error("the cursor is of the venue {cursor:?}, but the node is of {node:?}")]
     OtherVenue { cursor: String, node: String },
     #[error("the node's tape begins at block {first}, and what came before is past its retention")]
@@ -67,6 +69,7 @@ impl Error {
                 Unauthorized | Forbidden | TapeOnly | Version | BadStream | OtherVenue | Diverged { .. }
             ) | Self::Decode(_)
                 | Self::Replaced
+                | Self::OtherNode
                 | Self::OtherVenue { .. }
                 | Self::TooOld { .. }
                 | Self::UnreadableBlock { .. }
@@ -89,42 +92,35 @@ pub struct Connection {
     frame: Vec<u8>,
     /// Whether the next order has expired, its firm and its conditions.
     conditions: Option<(bool, Option<NodeId>, crate::TurnContext, Conditions)>,
-    /// It begins with this connection's node.
-    target: Target,
-    opened: Instant,
-    is_unfit: bool,
+    /// The message after the welcome, which the greeting has looked at.
+    unread: Option<Message>,
+    health: Health,
+    silence_limit: Duration,
     heard: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
     alarm: Pin<Box<Sleep>>,
 }
 
 impl Connection {
-    /// Reaches the first of the target's nodes that answers.
+    /// Reaches the fittest of the target's endpoints that answers.
     pub async fn open(target: &Target) -> Result<(Self, Welcome), Error> {
-        for rotated in if target.has_others() { target.rotations() } else { Vec::new() } {
-            if let Ok(Ok(opened)) = timeout(HASTE, Self::open_first(&rotated)).await {
-                return Ok(opened);
-            }
-        }
-        let mut errors = Vec::new();
-        for rotated in target.rotations() {
-            match Self::open_first(&rotated).await {
-                Ok(opened) => return Ok(opened),
-                Err(error) => errors.push(error),
-            }
-        }
-        Err(errors.into_iter().min_by_key(Error::is_final).expect("there is a node"))
+        Endpoints::new(target, Need::NodeOrArchive).find(Fitness::Unfit).await
     }
 
-    pub(crate) fn target(&self) -> &Target {
-        &self.target
+    pub(crate) fn health(&self) -> Health {
+        self.health
     }
 
-    pub(crate) fn is_worth_leaving(&self) -> bool {
-        self.is_unfit && self.target.has_others() && self.opened.elapsed() > SHORTEST_STAY
+    pub(crate) fn fitness(&self) -> Fitness {
+        Fitness::of(self.health)
     }
 
-    async fn open_first(target: &Target) -> Result<(Self, Welcome), Error> {
+    pub(crate) fn is_an_archives(&self) -> bool {
+        self.health.refusal == Some(Refusal::ReadOnly)
+    }
+
+    /// Reaches the target's first endpoint, and learns its health.
+    pub(crate) async fn greet(target: &Target) -> Result<(Self, Welcome), Error> {
         let limit = target.silence_limit;
         let dialled =
             timeout(limit, dial(&target.endpoint, &target.trust)).await.map_err(|_| Error::Silent(limit))?;
@@ -138,9 +134,9 @@ impl Connection {
             is_flushed: true,
             frame: Vec::new(),
             conditions: None,
-            target: target.clone(),
-            opened: Instant::now(),
-            is_unfit: false,
+            unread: None,
+            health: Health::GOOD,
+            silence_limit: limit,
             heard: Instant::now(),
             alarm: Box::pin(sleep(limit)),
         };
@@ -149,22 +145,13 @@ impl Connection {
             credential: target.credential.clone().unwrap_or_default(),
         });
         match connection.receive().await {
-            Ok(Message::Welcome(welcome)) => Ok((connection, welcome)),
+            Ok(Message::Welcome(welcome)) => {
+                connection.unread = Some(connection.receive().await?);
+                Ok((connection, welcome))
+            }
             Ok(_) => Err(DecodeError::Value.into()),
             Err(_) if connection.input.starts_with(&TLS_ALERT) => Err(Error::Tls(WANTS_TLS.into())),
             Err(error) => Err(error),
-        }
-    }
-
-    /// Tries until the node answers, or gives an answer that trying again would not change.
-    pub(crate) async fn reopen(target: Target) -> Result<(Self, Welcome), Error> {
-        let mut pause = FIRST_PAUSE;
-        loop {
-            sleep(pause).await;
-            match Self::open(&target).await {
-                Err(error) if !error.is_final() => pause = (pause * 2).min(LONGEST_PAUSE),
-                outcome => return outcome,
-            }
         }
     }
 
@@ -202,10 +189,10 @@ impl Connection {
                     self.heard = Instant::now();
                 }
                 () = &mut self.alarm => {
-                    if self.heard.elapsed() >= self.target.silence_limit {
-                        return Err(Error::Silent(self.target.silence_limit));
+                    if self.heard.elapsed() >= self.silence_limit {
+                        return Err(Error::Silent(self.silence_limit));
                     }
-                    self.alarm.as_mut().reset(self.heard + self.target.silence_limit);
+                    self.alarm.as_mut().reset(self.heard + self.silence_limit);
                 }
             }
         }
@@ -213,6 +200,9 @@ impl Connection {
 
     /// The next message if it has already been read from the socket.
     pub fn try_receive(&mut self) -> Result<Option<Message>, Error> {
+        if self.unread.is_some() {
+            return Ok(self.unread.take());
+        }
         while let Some(frame) = binary::split_frame(&mut self.input)? {
             match binary::decode_message(frame) {
                 Ok(Message::Closed { reason }) => return Err(Error::Closed(reason)),
@@ -225,7 +215,7 @@ impl Connection {
                     return Ok(Some(Message::Event(Event::Order(order))));
                 }
                 Ok(message @ Message::Event(Event::Health(health))) => {
-                    self.is_unfit = health.is_unfit();
+                    self.health = health;
                     return Ok(Some(message));
                 }
                 Err(DecodeError::UnknownType(_)) => {}

@@ -1,11 +1,13 @@
 //! The signed batch behind an order: evidence that anyone can check with the venue's roster alone.
 
 use std::io;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use evencast_types::NodeId;
 
-use crate::{Target, http};
+use crate::Target;
+use crate::http::{self, Response};
 
 #[derive(Debug, thiserror::Error)]
 pub enum EvidenceError {
@@ -33,13 +35,29 @@ pub enum EvidenceError {
 pub struct SignedBatch(pub Vec<u8>);
 
 impl SignedBatch {
-    /// Asks a node for the batch that holds an order. It blocks.
+    /// Asks each node in turn for the batch that holds an order. It blocks.
     pub fn fetch(target: &Target, publisher: NodeId, sequence: u64) -> Result<Self, EvidenceError> {
-        let response = http::get(target, &format!("/v1/batch/{publisher}/{sequence}"))?;
-        if response.status != 200 {
-            return Err(EvidenceError::Declined(response.body.trim().into()));
+        fetch_page(target, &format!("/v1/batch/{publisher}/{sequence}"))?.parse()
+    }
+}
+
+/// The page, from the first endpoint that has it. It is declined only if every endpoint declines.
+pub(crate) fn fetch_page(target: &Target, path: &str) -> Result<String, EvidenceError> {
+    loop {
+        let (mut errors, mut is_coming) = (Vec::new(), false);
+        for node in target.each() {
+            match http::get(&node, path) {
+                Ok(Response { status: 200, body }) => return Ok(body),
+                // The node does not show the block yet, and a reader of the tape would wait for it too.
+                Ok(Response { status: 202, .. }) => is_coming = true,
+                Ok(Response { body, .. }) => errors.push(EvidenceError::Declined(body.trim().into())),
+                Err(error) => errors.push(error.into()),
+            }
         }
-        response.body.parse()
+        match errors.into_iter().min_by_key(|it| matches!(it, EvidenceError::Declined(_))) {
+            Some(error) if !is_coming => return Err(error),
+            _ => std::thread::sleep(Duration::from_millis(100)),
+        }
     }
 }
 

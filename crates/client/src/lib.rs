@@ -25,6 +25,7 @@
 pub mod binary;
 mod connection;
 mod cursor;
+mod endpoints;
 mod evidence;
 mod history;
 pub mod http;

@@ -112,9 +112,6 @@ impl From<Endpoint> for String {
     }
 }
 
-/// How long one of several nodes has to answer, before the next is tried.
-pub(crate) const HASTE: Duration = Duration::from_millis(400);
-
 /// A node, as a client reaches it.
 #[derive(Clone)]
 pub struct Target {
@@ -150,20 +147,9 @@ impl Target {
         !self.others.is_empty()
     }
 
-    /// The same nodes, with the first one last.
-    pub(crate) fn rotated(&self) -> Self {
-        let nodes = self.others.iter().cloned().chain([Self { others: Vec::new(), ..self.clone() }]);
-        nodes.reduce(Self::or).expect("there is a node")
-    }
-
-    pub(crate) fn rotations(&self) -> Vec<Self> {
-        std::iter::successors(Some(self.clone()), |it| Some(it.rotated()))
-            .take(1 + self.others.len())
-            .collect()
-    }
-
-    pub(crate) fn first_in_haste(&self) -> Self {
-        Self { others: Vec::new(), silence_limit: HASTE, ..self.clone() }
+    /// One for each endpoint.
+    pub(crate) fn each(&self) -> impl Iterator<Item = Self> {
+        [self].into_iter().chain(&self.others).map(|it| Self { others: Vec::new(), ..it.clone() })
     }
 
     pub fn with_credential(self, credential: impl Into<String>) -> Self {

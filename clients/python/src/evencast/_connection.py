@@ -3,32 +3,34 @@
 import errno
 import http.client
 import os
-import select
 import socket
 import ssl
 import struct
-import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from typing import TypeAlias
+from enum import IntEnum
+from typing import TypeAlias, TypeGuard
 
 from . import _tls, _wire
 from ._errors import Rejected
 from ._events import Health, Refusal
+from ._poll import READ, WRITE, new_poll
 
 DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
 _PAGE_TIMEOUT_S = 5.0
-RECONNECT_PAUSE_S = 0.1
-# How long one of several nodes has to answer, before the next is tried.
-HASTE_S = 0.4
-# All of a client's nodes may be unfit at once.
-_SHORTEST_STAY_S = 1.0
 
 Endpoints: TypeAlias = str | Sequence[str] | None
+
+
+class Fitness(IntEnum):
+    UNFIT = 1
+    # It takes orders, but gets no blocks that confirm them. That may be so at every node.
+    STALLED = 2
+    FIT = 3
 
 
 @dataclass(frozen=True)
@@ -48,13 +50,12 @@ class Target:
         # Every endpoint has a colon, and a socket's path may have a comma.
         return parts if all(":" in part for part in parts) else [text]
 
-    def rotations(self) -> list["Target"]:
-        """The same nodes, beginning with each in turn."""
-        nodes = self.endpoints()
-        return [replace(self, endpoint=nodes[at:] + nodes[:at]) for at in range(len(nodes))]
-
-    def rotated(self) -> "Target":
-        return self.rotations()[:2][-1]
+    def each(self) -> list["Target"]:
+        """One for each endpoint. A mistyped one is refused now, and not when it is needed."""
+        for endpoint in (endpoints := self.endpoints()):
+            if not endpoint.startswith("unix:"):
+                _address(endpoint)
+        return [replace(self, endpoint=[it]) for it in endpoints]
 
     def dial(self) -> socket.socket:
         endpoint = self.endpoints()[0]
@@ -67,10 +68,8 @@ class Target:
                 stream.close()
                 raise
             return stream
-        host, _, port = endpoint.removeprefix("tls:").rpartition(":")
-        if not (host and port.isdecimal()) or "/" in host:
-            raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor tls:HOST:PORT nor unix:PATH")
-        stream = socket.create_connection((host.strip("[]"), int(port)), self.silence_limit_s)
+        host, port = _address(endpoint)
+        stream = socket.create_connection((host, port), self.silence_limit_s)
         # While the node is down the kernel may give its port to this end, which joins the socket to itself.
         if stream.getsockname() == stream.getpeername():
             # Lingering would keep the node from its port.
@@ -78,11 +77,25 @@ class Target:
             stream.close()
             raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED))
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return _tls.secure(stream, host.strip("[]"), self.ca_file) if endpoint.startswith("tls:") else stream
+        return _tls.secure(stream, host, self.ca_file) if endpoint.startswith("tls:") else stream
+
+
+def _address(endpoint: str) -> tuple[str, int]:
+    host, _, port = endpoint.removeprefix("tls:").rpartition(":")
+    if not (host and port.isdecimal() and int(port) < 2**16) or "/" in host:
+        raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor tls:HOST:PORT nor unix:PATH")
+    return host.strip("[]"), int(port)
+
+
+def is_the_nodes(error: BaseException) -> TypeGuard[OSError | Rejected]:
+    """Whether an open connection raised it. A signal's handler may raise a `TimeoutError` there too."""
+    return isinstance(error, Rejected | ConnectionError) or (
+        isinstance(error, OSError) and error.errno is not None
+    )
 
 
 def get_page(
-    path: str, endpoint: str | None, credential: str | None, ca_file: _tls.CaFile = None
+    path: str, endpoint: Endpoints, credential: str | None, ca_file: _tls.CaFile = None
 ) -> tuple[int, str]:
     """The HTTP status and the body."""
     connection = http.client.HTTPConnection("localhost")
@@ -103,12 +116,10 @@ class Connection:
     A signal's handler may raise in any of its methods. No byte is then lost or sent twice.
     """
 
-    def __init__(self, target: Target, greeting_limit_s: float | None = None) -> None:
-        # It begins with this connection's node.
-        self.target = target
-        self._leave_at: float | None = None
+    def __init__(self, target: Target) -> None:
+        self.fitness, self.is_an_archives = Fitness.FIT, False
         self.messages: deque[_wire.Message] = deque()
-        self._silence_limit_s = greeting_limit_s or target.silence_limit_s
+        self._silence_limit_s = target.silence_limit_s
         self._input: list[bytes] = []
         self._is_decoded = True
         # What the next `send` writes first.
@@ -116,32 +127,31 @@ class Connection:
         self._is_in_transit = False
         self._closed: _wire.Closed | None = None
         self._process = os.getpid()
-        self._socket = replace(target, silence_limit_s=self._silence_limit_s).dial()
+        self._socket = target.dial()
         self._socket.setblocking(False)
         self._opened = self._heard = time.monotonic()
-        self._poll = select.poll()
+        self._poll = new_poll()
         try:
             self.send(_wire.hello(target.credential or ""))
             welcome = self.receive()
             if not isinstance(welcome, _wire.Welcome):
                 raise Rejected("this is no Evencast node")
+            self.messages.appendleft(first := self.receive())
         except BaseException as error:
             self.close()
             if isinstance(error, OSError) and b"".join(self._input).startswith(_tls.ALERT):
                 raise Rejected("that port speaks only TLS, so write it as tls:HOST:PORT") from None
             raise
-        self.welcome, self._silence_limit_s = welcome, target.silence_limit_s
+        self.welcome = welcome
+        if isinstance(first, Health):
+            self.handle_health(first)
 
     def handle_health(self, health: Health) -> None:
-        may_leave = health._is_unfit() and len(self.target.endpoints()) > 1
-        self._leave_at = self._opened + _SHORTEST_STAY_S if may_leave else None
-
-    def is_worth_leaving(self) -> bool:
-        return self._leave_at is not None and time.monotonic() > self._leave_at
-
-    def check_fit(self) -> None:
-        if self.is_worth_leaving():
-            raise ConnectionError("the node is cut off or catching up")
+        self.is_an_archives = health.refusal is Refusal.READ_ONLY
+        if health._is_unfit() and not (self.is_an_archives and health.caught_up):
+            self.fitness = Fitness.UNFIT
+        else:
+            self.fitness = Fitness.FIT if health.confirming else Fitness.STALLED
 
     def close(self) -> None:
         # A forked child holds the socket too, and must neither keep it open nor end it.
@@ -153,7 +163,7 @@ class Connection:
 
     def wake_on(self, descriptor: int) -> None:
         """From now on `read` also returns when `descriptor` can be read."""
-        self._poll.register(descriptor, select.POLLIN)
+        self._poll.register(descriptor, READ)
 
     def send(self, frames: bytes = b"") -> None:
         """Never blocks: what the socket does not take now goes with a later call."""
@@ -201,10 +211,10 @@ class Connection:
         """False if nothing came."""
         if (descriptor := self._socket.fileno()) < 0:
             raise ConnectionError("the connection is closed")
-        self._poll.register(descriptor, select.POLLIN | (select.POLLOUT if self.output else 0))
+        self._poll.register(descriptor, READ | (WRITE if self.output else 0))
         # Before the look at the socket, or a stall of this thread after it would pass for the node's silence.
         is_overdue = time.monotonic() - self._heard >= self._silence_limit_s
-        if dict(self._poll.poll(0 if is_overdue else timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
+        if dict(self._poll.poll(0 if is_overdue else timeout_s * 1000)).get(descriptor, 0) & ~WRITE:
             reads = map(self._socket.recv, _ONE_READ)
             # TLS reads in Python, where a handler can run and lose the bytes. That ends the connection.
             self._is_in_transit = isinstance(self._socket, ssl.SSLSocket)
@@ -218,74 +228,3 @@ class Connection:
         if is_overdue:
             raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s")
         return False
-
-
-def connect(target: Target) -> Connection:
-    """Reaches the first of the target's nodes that answers."""
-    rotations, errors = target.rotations(), []
-    for rotated in rotations if len(rotations) > 1 else ():
-        with suppress(OSError, Rejected):
-            return Connection(rotated, HASTE_S)
-    for rotated in rotations:
-        try:
-            return Connection(rotated)
-        except (OSError, Rejected) as error:
-            errors.append(error)
-    raise min(errors, key=lambda error: isinstance(error, Rejected))
-
-
-def connect_to_a_node(target: Target) -> Connection:
-    """It passes over archives, which say what they are in their first health."""
-    for _ in target.endpoints()[1:]:
-        connection = connect(target)
-        connection.messages.appendleft(first := connection.receive())
-        if not (isinstance(first, Health) and first.refusal is Refusal.READ_ONLY):
-            return connection
-        connection.close()
-        target = connection.target.rotated()
-    return connect(target)
-
-
-class Attempt:
-    """One try at a connection, on a thread of its own, since a node that hangs would hold up the caller."""
-
-    def __init__(self, target: Target, pause_s: float, on_done: Callable[[], None] = lambda: None) -> None:
-        self._outcome: Connection | Exception | None = None
-        self._is_wanted = True
-        self._process = os.getpid()
-        self._done = threading.Lock()
-        self._done.acquire()
-        try:
-            threading.Thread(
-                target=self._run, args=(target, pause_s, on_done), name="evencast-connect", daemon=True
-            ).start()
-        except RuntimeError as error:
-            # Any other is from a signal's handler, and the thread may be running.
-            if "new thread" not in str(error):
-                raise
-            # The process is at its limit, or is a Python 3.12 whose main thread has returned.
-            self._run(target, pause_s, on_done)
-
-    def outcome(self, timeout_s: float = 0) -> Connection | Exception | None:
-        """`None` if it is not over within the timeout."""
-        if self._process != os.getpid():
-            return ConnectionError("the process has forked")
-        if self._outcome is None:
-            self._done.acquire(timeout=timeout_s)
-        return self._outcome
-
-    def close(self) -> None:
-        self._is_wanted = False
-        if isinstance(self._outcome, Connection):
-            self._outcome.close()
-
-    def _run(self, target: Target, pause_s: float, on_done: Callable[[], None]) -> None:
-        time.sleep(pause_s)
-        try:
-            self._outcome = connect(target)
-        except (OSError, Rejected, ValueError) as error:
-            self._outcome = error
-        if not self._is_wanted:
-            self.close()
-        self._done.release()
-        on_done()

@@ -42,3 +42,12 @@ class Deadlines:
 
     def at_node_ns(self, moment: float) -> int:
         return self._reached_ns + int((moment - self._heard) * _NODE_NS_PER_S)
+
+
+def widened(margin_s: float) -> float:
+    """The time that an order must have left to be sent again, after one more has reached its node too late.
+
+    The node refuses all that follow such an order. If the next try began with one that is nearly as old, a
+    backlog would never get through.
+    """
+    return min(max(2 * margin_s, 0.02), 2.0)

@@ -8,8 +8,9 @@ from dataclasses import dataclass
 
 from . import _conditions
 from ._conditions import Opening, Turn
-from ._connection import get_page
-from ._errors import NoEvidence
+from ._connection import Endpoints, Target, get_page
+from ._endpoints import most_telling
+from ._errors import NoEvidence, Rejected
 from ._in_force import read_keys
 from ._roster import KeyEnd
 from ._signature import is_signed
@@ -56,16 +57,24 @@ class KeyEnded(NoEvidence):
 def fetch_batch(
     publisher: int,
     sequence: int,
-    endpoint: str | None = None,
+    endpoint: Endpoints = None,
     *,
     credential: str | None = None,
     ca_file: CaFile = None,
 ) -> bytes:
-    """Asks a node for the batch that holds an order, exactly as its publisher signed it."""
-    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential, ca_file)
-    if status != http.client.OK:
-        raise NoEvidence(body)
-    return base64.b64decode(body, validate=True)
+    """Asks each node in turn for the batch that holds an order, exactly as its publisher signed it."""
+    errors: list[Exception] = []
+    for node in Target(endpoint, credential, 0).each():
+        try:
+            status, body = get_page(
+                f"/v1/batch/{publisher:d}/{sequence:d}", node.endpoint, credential, ca_file
+            )
+            if status == http.client.OK:
+                return base64.b64decode(body, validate=True)
+            errors.append(NoEvidence(body))
+        except (OSError, Rejected, http.client.HTTPException) as error:
+            errors.append(error)
+    raise most_telling(errors)
 
 
 def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: int | None = None) -> Verified:

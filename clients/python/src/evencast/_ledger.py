@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from zlib import crc32
 
 from . import _conditions, _wire
-from ._deadlines import Deadlines
+from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
 from ._pending import ID_TAG, Pending, State
@@ -79,26 +79,30 @@ class Ledger:
         self._skew_ns = 0
         self._safe_age_s = SAFE_RETRY_AGE_S
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
+        # Until when an order that ended as unknown may yet get a place on the tape, and the last such turn.
+        self._strays_until, self._last_stray = -math.inf, 0
+        self._margin_s = 0.0
 
-    def follow(self, node: int) -> bool:
-        """Whether orders may go to `node`. Any but the node that took an order would publish it again."""
+    def bound_to(self) -> int | None:
+        """The only node that orders may go to, while it has one that could still get a place on the tape.
+
+        Any other would publish that order again, or publish later ones before it.
+        """
+        stale_by = self._swept_at if self._has_other_nodes else -math.inf
+        may_leave = self._strays_until <= self._swept_at and all(
+            it._is_unsent() or it._stale_at() <= stale_by for it in self.open.values()
+        )
+        return None if may_leave or self._node == NO_NODE_YET else self._node
+
+    def follow(self, node: int) -> None:
+        """A new connection has reached `node`, and the ledger is bound to no other."""
         self.must_reconnect = False
-        if self._node == NO_NODE_YET:
-            self._node = node
-        elif self._node != node and self._may_leave():
+        if self._node not in (node, NO_NODE_YET):
             for order in [order for order in self.open.values() if order._is_in_doubt]:
                 self._note_doubt(self._swept_at, order)
                 self.inquiries.append(self.open.pop(order.id))
-            self._node, self._waiting = node, [(order._turn, order) for order in self.open.values()]
-        return self._node == node
-
-    def must_disconnect(self, is_worth_leaving: bool) -> bool:
-        return self.must_reconnect or (is_worth_leaving and self._may_leave())
-
-    def _may_leave(self) -> bool:
-        """The node has no order that could still get a place on the tape."""
-        stale_by = self._swept_at if self._has_other_nodes else -math.inf
-        return all(it._is_unsent() or it._stale_at() <= stale_by for it in self.open.values())
+            self._waiting = [(order._turn, order) for order in self.open.values()]
+        self._node = node
 
     def add(self, order: Pending) -> None:
         if len(order._data) > _wire.MAX_ORDER_BYTES:
@@ -134,6 +138,8 @@ class Ledger:
         run, frames = self._run, [_wire.ask_time(0)] if self._deadlines.ask(now) else []
         if run.ended_by and (run.last in self._unanswered or run.is_resting):
             return b"".join(frames)
+        if run.ended_by is Refusal.EXPIRED:
+            self._give_up_the_oldest(now)
         if run.ended_by:
             run = self._run = _Run()
         is_ahead = wall > (self._deadlines.at_node_ns(now) + self._skew_ns) / 1e9 + _CLOCK_LEAD_S
@@ -159,13 +165,26 @@ class Ledger:
                 self._unanswered[order.id] = self._unanswered.get(order.id, 0) + 1
         return b"".join(frames)
 
+    def _give_up_the_oldest(self, now: float) -> None:
+        self._margin_s = widened(self._margin_s)
+        while self._waiting:
+            if (order := self._waiting[0][1])._state is State.WAITING:
+                if order._is_in_doubt or order._stale_at() >= now + self._margin_s:
+                    break
+                self._finish(now, order, order._failure())
+            heapq.heappop(self._waiting)
+
     def handle(self, now: float, message: _wire.Message) -> None:
         if isinstance(message, _wire.Acknowledgement):
             if not message.is_confirmed:
                 self._count_answer(message.id)
+                self._margin_s = 0.0
             if order := self.open.get(message.id):
                 order._accept(self._node, message.sequence)
                 if message.is_confirmed:
+                    # A node's orders come onto the tape in turn, so no earlier one can come any more.
+                    if order._turn > self._last_stray and not order._is_in_doubt:
+                        self._strays_until = -math.inf
                     self._finish(now, order, Expired(message.sequence) if message.has_expired else None)
         elif isinstance(message, _wire.Refusing):
             self._count_answer(message.id)
@@ -201,7 +220,7 @@ class Ledger:
             return
         order._refusal = reason
         # Any other refusal speaks of the node just now, which may not even remember an earlier attempt yet.
-        is_final = reason is Refusal.OLD_ID or not order._is_in_doubt
+        is_final = reason in (Refusal.OLD_ID, Refusal.READ_ONLY) or not order._is_in_doubt
         if reason in _FINAL:
             self._finish(now, order, Refused(reason))
         elif self._take_by(order) <= now if reason is Refusal.EXPIRED else is_final:
@@ -228,6 +247,9 @@ class Ledger:
     def _finish(self, now: float, order: Pending, error: EvencastError | None) -> None:
         if isinstance(error, OutcomeUnknown):
             self._note_doubt(now, order)
+            if order._age_s < SAFE_RETRY_AGE_S:
+                self._strays_until = max(self._strays_until, order._submitted + order._expires_in_s)
+                self._last_stray = max(self._last_stray, order._turn)
         del self.open[order.id]
         order._finish(error)
 

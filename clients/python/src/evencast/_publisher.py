@@ -7,26 +7,30 @@ caller adds to a queue and waits at gates, so it holds nothing that an interrupt
 import math
 import operator
 import os
-import select
+import socket
 import threading
 import time
 import weakref
 from collections import deque
 from contextlib import suppress
-from dataclasses import replace
+from functools import partial
 from typing import Self
 
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
-from ._errors import Expired, OutcomeUnknown, Rejected
-from ._events import Health, Refusal
-from ._ledger import NO_NODE_YET, SAFE_RETRY_AGE_S, Ledger
+from ._connection import Connection, Endpoints, Fitness, Target
+from ._endpoints import Nodes
+from ._errors import OutcomeUnknown, Rejected
+from ._events import Health
+from ._inquiries import Inquiries
+from ._ledger import NO_NODE_YET, Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
+from ._poll import READ, new_poll
 from ._tls import CaFile
 from ._turns import Turns
-from ._wire import steady
+from ._wire import Acknowledgement, steady
 
 _MAX_PENDING_ORDERS = 1 << 16
 _SWEEP_PERIOD_S = 0.1
+_SEARCH_TICK_S = 0.02
 READY_POLL_S = 0.002
 # A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
@@ -40,8 +44,6 @@ class Publisher:
     endpoints, an order expires with its timeout at the latest.
     """
 
-    _least_retry_age_s = 0.0
-
     def __init__(
         self,
         endpoint: Endpoints = None,
@@ -50,18 +52,17 @@ class Publisher:
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
-        connection = connect_to_a_node(Target(endpoint, credential, silence_limit_s, ca_file))
-        ledger = Ledger(connection.welcome.node, has_other_nodes=len(connection.target.endpoints()) > 1)
-        self._start(connection.target, connection.welcome.venue, connection, ledger, _SWEEP_PERIOD_S)
+        nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
+        connection, ledger = nodes.connect(lambda it: Ledger(it.welcome.node, nodes.has_others))
+        self._start(nodes, connection, ledger, _SWEEP_PERIOD_S)
 
-    def _start(
-        self, target: Target, venue: str, link: Connection | Attempt, ledger: Ledger | Turns, tick_s: float
-    ) -> None:
-        self._target, self._venue, self._link = target.rotated(), venue, link
-        self._spare: Attempt | None = None
+    def _start(self, nodes: Nodes, link: Connection | None, ledger: Ledger | Turns, tick_s: float) -> None:
+        self._nodes = nodes
+        self._link: Connection | None = None
+        # The node has taken an order on this connection.
+        self._has_served = False
         self._askers: list[_Asker] = []
-        # Orders that any node may have taken, and the question to each.
-        self._inquiries: dict[Pending, list[Pending]] = {}
+        self._inquiries = Inquiries()
         self._ledger, self._tick_s = ledger, tick_s
         self._inbox: deque[Pending] = deque()
         # Orders whose `submit` has yet to return.
@@ -70,13 +71,13 @@ class Publisher:
         self._is_closing = self._has_ended = False
         self._ended = shut_gate()
         self._process = os.getpid()
-        self._bell, self._button = os.pipe()
-        for descriptor in self._bell, self._button:
-            os.set_blocking(descriptor, False)
-            weakref.finalize(self, os.close, descriptor).atexit = False
-        if isinstance(link, Connection):
-            link.send(steady())
-            link.wake_on(self._bell)
+        self._bell, self._button = socket.socketpair()
+        for end in self._bell, self._button:
+            end.setblocking(False)
+            weakref.finalize(self, end.close).atexit = False
+        self._wake = nodes.on_news = partial(_press, self._button)
+        if link:
+            self._use(link)
         threading.Thread(target=self._run, name="evencast-publisher", daemon=True).start()
 
     @property
@@ -137,7 +138,7 @@ class Publisher:
             now=time.monotonic(),
             wall=time.time(),
             timeout_s=timeout_s,
-            age_s=0.0 if retry_of is None else max(_age_s(id), self._least_retry_age_s),
+            age_s=0.0 if retry_of is None else _age_s(id),
             expires_in_s=_checked_expiry(expires_in_s),
         )
         if self._is_closing:
@@ -173,10 +174,6 @@ class Publisher:
                 "this publisher belongs to the process that made it; make another after a fork"
             )
 
-    def _wake(self) -> None:
-        with suppress(BlockingIOError):
-            os.write(self._button, b"!")
-
     def _turn_away(self) -> None:
         with suppress(IndexError):
             while order := self._inbox.popleft():
@@ -186,107 +183,115 @@ class Publisher:
     def _run(self) -> None:
         next_sweep = 0.0
         try:
-            while not self._is_closing or self._inbox or self._ledger.open or self._inquiries:
-                try:
-                    self._take_turn()
-                except (OSError, Rejected):
-                    self._disconnect(RECONNECT_PAUSE_S)
+            while not self._is_closing or self._inbox or self._ledger.open or self._inquiries.open:
+                self._take_turn()
                 if (now := time.monotonic()) >= next_sweep:
                     next_sweep = now + _SWEEP_PERIOD_S
                     self._ledger.sweep(now)
-                self._inquire(now)
+                self._inquire()
                 self._release_callers()
         finally:
             self._is_closing = self._has_ended = True
             self._health = None
-            for order in [*self._ledger.open.values(), *self._inquiries]:
+            for order in [*self._ledger.open.values(), *self._inquiries.open]:
                 order._finish(OutcomeUnknown(order.id, order._refusal))
             for asker in self._askers:
                 asker._is_closing = True
             self._turn_away()
-            self._look_ahead(False)
-            self._link.close()
+            self._nodes.stop_searching()
+            if self._link:
+                self._link.close()
             self._ended.release()
 
     def _take_turn(self) -> None:
-        link, ledger = self._link, self._ledger
-        if isinstance(link, Attempt):
-            bell = select.poll()
-            bell.register(self._bell, select.POLLIN)
-            bell.poll(_SWEEP_PERIOD_S * 1000)
-        elif not link.messages:
-            link.read(self._tick_s)
+        if self._link:
+            try:
+                self._converse(self._link)
+            except (OSError, Rejected) as error:
+                self._handle_loss(error)
+            return
+        try:
+            self._move_to(self._nodes.find(bound_to=self._ledger.bound_to))
+        except Rejected as error:
+            self._ledger.turned_away = str(error)
+        bell = new_poll()
+        bell.register(self._bell.fileno(), READ)
+        bell.poll(_SEARCH_TICK_S * 1000)
+        self._take_orders()
+
+    def _take_orders(self) -> None:
         with suppress(BlockingIOError):
-            os.read(self._bell, 4096)
+            self._bell.recv(4096)
         for _ in range(len(self._inbox)):
             self._held.append(order := self._inbox.popleft())
-            ledger.add(order)
-        if isinstance(link, Attempt):
-            self._adopt(link.outcome())
-        elif isinstance(ledger, Ledger) and ledger.must_disconnect(link.is_worth_leaving()):
-            self._disconnect(0)
-        else:
-            now = time.monotonic()
-            while link.messages:
-                if isinstance(message := link.messages.popleft(), Health):
-                    self._health = message
-                    link.handle_health(message)
-                ledger.handle(now, message)
-            link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
-            if isinstance(ledger, Turns):
-                self._look_ahead(ledger.wants_another_node(now))
+            self._ledger.add(order)
 
-    def _inquire(self, now: float) -> None:
-        """Only the node that took an order can say what became of it, so all are asked."""
-        while isinstance(self._ledger, Ledger) and self._ledger.inquiries:
-            asked = self._inquiries.setdefault(order := self._ledger.inquiries.pop(), [])
-            nodes = (replace(self._target, endpoint=[it]) for it in self._target.endpoints())
-            self._askers = self._askers or [_Asker(node, self._venue) for node in nodes]
-            left_s = order._deadline - now
-            asked += [it.submit(order._data, retry_of=order.id, timeout_s=left_s) for it in self._askers]
-        for order, asked in list(self._inquiries.items()):
-            awaited = [it for it, asker in zip(asked, self._askers, strict=True) if not asker.is_archive()]
-            done = [it for it in awaited if it.done()]
-            if told := next((it for it in done if not it._error or isinstance(it._error, Expired)), None):
-                assert told.publisher is not None and told._sequence is not None
-                order._accept(told.publisher, told._sequence)
-            if told or done == awaited:
-                order._finish(told._error if told else order._failure())
-                del self._inquiries[order]
+    def _converse(self, link: Connection) -> None:
+        ledger, nodes = self._ledger, self._nodes
+        if not link.messages:
+            link.read(self._tick_s)
+        self._take_orders()
+        if isinstance(ledger, Ledger) and ledger.must_reconnect:
+            raise ConnectionError
+        now = time.monotonic()
+        while link.messages:
+            if isinstance(message := link.messages.popleft(), Acknowledgement):
+                self._has_served = True
+            elif isinstance(message, Health):
+                self._health = message
+                link.handle_health(message)
+            ledger.handle(now, message)
+        least = self._least_to_leave_for(link, now)
+        # Each further order would keep it from the better node for longer.
+        if not (least and isinstance(ledger, Ledger) and nodes.has_met(least)):
+            link.output += ledger.take_frames(wall=time.time(), now=time.monotonic())
+        link.send()
+        self._move_to(nodes.find_instead(least, ledger.bound_to))
 
-    def _look_ahead(self, is_wanted: bool) -> None:
-        """A writer keeps its connection until the next is there, since that node may be what hangs."""
-        if not self._spare:
-            self._spare = Attempt(self._target, 0, self._wake) if is_wanted else None
-        elif not is_wanted:
-            self._spare.close()
-            self._spare = None
-        elif isinstance(outcome := self._spare.outcome(), Connection):
-            self._disconnect(0)
-        elif outcome:
-            self._spare = Attempt(self._target, RECONNECT_PAUSE_S, self._wake)
+    def _least_to_leave_for(self, link: Connection, now: float) -> Fitness | None:
+        if isinstance(self._ledger, Turns) and self._ledger.wants_another_node(now):
+            self._nodes.distrust()
+            return link.fitness
+        return self._nodes.better_than(link)
 
-    def _adopt(self, outcome: Connection | Exception | None) -> None:
-        if outcome is None:
-            return
-        if isinstance(outcome, Connection):
-            self._target = outcome.target.rotated()
-        if isinstance(outcome, Connection) and outcome.welcome.venue != self._venue:
-            outcome = Rejected("a node of another venue now answers at this address")
-        self._ledger.turned_away = str(outcome) if isinstance(outcome, Rejected) else None
-        if isinstance(outcome, Connection) and self._ledger.follow(outcome.welcome.node):
-            outcome.wake_on(self._bell)
-            outcome.output += steady()
-            self._link = outcome
-        else:
-            self._disconnect(RECONNECT_PAUSE_S)
+    def _inquire(self) -> None:
+        if isinstance(self._ledger, Ledger) and (orders := self._ledger.inquiries):
+            self._askers = self._askers or [_Asker(it, self._nodes.venue) for it in self._nodes.target.each()]
+            for asker in self._askers:
+                asker._inbox.extend([self._inquiries.question(it) for it in orders])
+                asker._wake()
+            orders.clear()
+        self._inquiries.take_answers()
 
-    def _disconnect(self, pause_s: float) -> None:
-        self._link.close()
-        self._health = None
-        self._ledger.handle_disconnect()
-        self._link, self._spare = self._spare or Attempt(self._target, pause_s, self._wake), None
+    def _move_to(self, connection: Connection | None) -> None:
+        if connection:
+            self._disconnect()
+            self._ledger.turned_away = None
+            self._ledger.follow(connection.welcome.node)
+            self._use(connection)
+
+    def _use(self, connection: Connection) -> None:
+        connection.wake_on(self._bell.fileno())
+        connection.output += steady()
+        self._link = connection
         self._wake()
+
+    def _handle_loss(self, error: Exception) -> None:
+        # Release 0.4.0 closes a writer's connection as `forbidden` at a reload, and then lets it in again.
+        error = ConnectionError() if self._has_served else error
+        self._disconnect()
+        try:
+            self._nodes.leave(error)
+        except Rejected as last_word:
+            self._ledger.turned_away = str(last_word)
+
+    def _disconnect(self) -> None:
+        if self._has_served:
+            self._nodes.handle_service()
+        if self._link:
+            self._link.close()
+            self._ledger.handle_disconnect()
+        self._link, self._health, self._has_served = None, None, False
 
     def _release_callers(self) -> None:
         is_full = len(self._ledger.open) > _MAX_PENDING_ORDERS
@@ -299,15 +304,17 @@ class Publisher:
 
 
 class _Asker(Publisher):
-    """It has one node, which may be down, and each of its retries counts as too old to publish."""
+    """It takes the questions for one node, which may be down."""
 
-    _least_retry_age_s = SAFE_RETRY_AGE_S
+    def __init__(self, node: Target, venue: str | None) -> None:
+        self._start(Nodes(node, venue=venue), None, Ledger(NO_NODE_YET), _SWEEP_PERIOD_S)
 
-    def __init__(self, node: Target, venue: str) -> None:
-        self._start(node, venue, Attempt(node, 0), Ledger(NO_NODE_YET), _SWEEP_PERIOD_S)
 
-    def is_archive(self) -> bool:
-        return (health := self._health) is not None and health.refusal is Refusal.READ_ONLY
+def _press(button: socket.socket) -> None:
+    with suppress(BlockingIOError):
+        # An attempt to connect can outlive its publisher.
+        if button.fileno() >= 0:
+            button.send(b"!")
 
 
 def new_id() -> int:

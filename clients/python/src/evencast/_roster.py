@@ -25,6 +25,8 @@ _RULES = {
     "max_bytes_per_s": 16_000_000,
 }
 _TAPE = {"receipt_lead_ms": 10, "hold_ms": None, "auction_ms": 0}
+# A venue file that names no wire has this one.
+_FIRST_WIRE = 4
 _FIELDS = {
     "admit": ["id", "name", "key", "address", "gateway"],
     "remove": ["id"],
@@ -35,7 +37,10 @@ _FIELDS = {
     "reseed": ["seed"],
     "set_clerks": ["ids"],
     "set_firm": ["ids"],
+    "restart_tape": ["next", "parent"],
+    "set_wire": ["wire", "from_block"],
     "set_tape": list(_TAPE),
+    "set_lenders": ["ids"],
 }
 _OPENING = '# Keep this line and the line "# end of venue file": they show that the file is whole.'
 _ENDING = "# end of venue file"
@@ -170,6 +175,11 @@ def _founding_digest(venue: Table, name: str, is_signed_founding: bool) -> bytes
     tape = {term: venue.get("tape", {}).get(term, default) for term, default in _TAPE.items()}
     if tape != _TAPE:
         facts.append({"do": "set_tape", **tape})
+    if lenders := [seat[0] for seat in seats if seat[0] in venue.get("lenders", [])]:
+        facts.append({"do": "set_lenders", "ids": lenders})
+    wire = venue.get("tape", {}).get("wire", _FIRST_WIRE), venue.get("tape", {}).get("wire_from_block", 0)
+    if wire != (_FIRST_WIRE, 0):
+        facts.append({"do": "set_wire", **dict(zip(_FIELDS["set_wire"], wire, strict=True))})
     value = [name, _signers(venue["signers"]), seats, facts, sorted(set(venue.get("retired_ids", [])))]
     departures = [
         [it["id"], it["last_id"], it["key"].lower() if "key" in it else None]

@@ -6,10 +6,11 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect_to_a_node
+from ._connection import Connection, Endpoints, Target, is_the_nodes
 from ._cursor import Cursor
+from ._endpoints import Nodes
 from ._errors import Rejected
-from ._events import Abandoned, Disconnected, Event, Health, Heartbeat, Order, Superseded
+from ._events import Abandoned, Disconnected, Event, Health, Heartbeat, Live, Order, Superseded
 from ._node_clock import NodeClock, SteadyClock
 from ._tls import CaFile
 
@@ -39,34 +40,29 @@ class Subscriber:
             raise ValueError(f"start is 'now', 'beginning' or a cursor, not {start!r}")
         self._cursor = Cursor({} if isinstance(start, str) else start)
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
-        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
+        self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
         self._is_closed = self._is_receiving = self._wants_time = False
         # The events that the cursor has made of the node's `Abandoned`.
         self._withdrawals, self._may_have_orphans = deque[Abandoned | Superseded](), True
-        self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
-        began_ns = time.monotonic_ns()
-        connection = connect_to_a_node(self._target)
-        self._target = connection.target.rotated()
-        greeted_ns = time.monotonic_ns()
-        early = []
-        try:
-            if self._cursor.venue not in (None, venue := connection.welcome.venue):
-                raise Rejected(
-                    f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}"
-                )
-            connection.send(_wire.steady() + _wire.history(venue, self._cursor.last) + request)
-            while not isinstance(message := connection.receive(), _wire.Subscribed):
-                early.append(message)
-                if isinstance(message, Heartbeat):
-                    self._clock.handle_heartbeat(self._now_ns(), message)
-        except BaseException:
-            connection.close()
-            raise
+        self._now_ns, began_ns = SteadyClock().now_ns, time.monotonic_ns()
+        self._link: Connection | None
+        self._link, self._cursor.positions = self._nodes.connect(
+            lambda it: self._begin(it, request, began_ns)
+        )
+        self._cursor.venue = self._nodes.venue
+
+    def _begin(self, connection: Connection, request: bytes, began_ns: int) -> dict[int, int]:
+        self._clock, greeted_ns, early = NodeClock(), time.monotonic_ns(), []
+        if self._cursor.venue not in (None, venue := connection.welcome.venue):
+            raise Rejected(f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}")
+        connection.send(_wire.steady() + _wire.history(venue, self._cursor.last) + request)
+        while not isinstance(message := connection.receive(), _wire.Subscribed):
+            early.append(message)
+            if isinstance(message, Heartbeat):
+                self._clock.handle_heartbeat(self._now_ns(), message)
         self._clock.round_trip_ns = min(greeted_ns - began_ns, time.monotonic_ns() - greeted_ns)
         connection.messages.extendleft(reversed(early))
-        self._link: Connection | Attempt = connection
-        self._cursor.venue = venue
-        self._cursor.positions = message.cursor
+        return message.cursor
 
     @property
     def cursor(self) -> dict[int, int]:
@@ -103,13 +99,15 @@ class Subscriber:
 
     def close(self) -> None:
         self._is_closed = True
-        self._link.close()
+        self._nodes.stop_searching()
+        if link := self._link:
+            link.close()
 
     def _receive(self, deadline: float | None) -> Event | None:
         """Between the cursor's move past an event and its return, there is no call and no loop. So no
         signal's handler runs there, and an event is either returned or still to come."""
         if self._cursor.must_resubscribe:
-            self._reconnect(0)
+            self._disconnect()
             self._cursor.must_resubscribe = False
         has_waited = False
         while not self._is_closed:
@@ -118,7 +116,7 @@ class Subscriber:
             if self._withdrawals:
                 return self._next_withdrawal()
             link = self._link
-            while isinstance(link, Connection) and link.messages:
+            while link and link.messages:
                 event = link.messages[0]
                 if isinstance(event, Order):
                     self._clock.judge(self._now_ns(), event)
@@ -133,6 +131,8 @@ class Subscriber:
                         self._clock.skew_ns = event.skew_ns
                     elif isinstance(event, Health):
                         link.handle_health(event)
+                    elif isinstance(event, Live):
+                        self._nodes.handle_service()
                     elif isinstance(event, Heartbeat):
                         event = Heartbeat(event.time_ns + self._clock.skew_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
@@ -140,33 +140,34 @@ class Subscriber:
                 if is_news:
                     return event  # type: ignore[return-value]
             left_s = 1.0 if deadline is None else min(max(deadline - time.monotonic(), 0), 1.0)
-            if self._wants_time and isinstance(link, Connection):
+            if self._wants_time and link:
                 self._wants_time = False
                 link.output += _wire.ask_time(self._now_ns())
                 left_s = max(left_s, _NEAR_ANSWER_S)
             if has_waited and not left_s:
                 break
             has_waited = True
-            if isinstance(link, Attempt):
-                self._adopt(link.outcome(left_s))
-                continue
-            try:
-                link.check_fit()
-                link.send()
-                link.read(left_s)
-            except Rejected as error:
-                if not (str(error).endswith("tape_only") and len(self._target.endpoints()) > 1):
-                    raise
-                self._reconnect(RECONNECT_PAUSE_S)
-            except OSError as error:
-                # Such as the `TimeoutError` of a signal's handler.
-                if error.errno is None and not isinstance(error, ConnectionError):
-                    raise
-                if self._is_closed:
-                    break
-                disconnected = Disconnected(str(error))
-                self._reconnect(0)
-                return disconnected
+            if not link:
+                self._adopt(self._nodes.find(left_s))
+            elif lost := self._wait(link, left_s):
+                return lost
+        return None
+
+    def _wait(self, link: Connection, timeout_s: float) -> Disconnected | None:
+        if better := self._nodes.find_instead(self._nodes.better_than(link)):
+            self._disconnect()
+            self._adopt(better)
+            return Disconnected("the node is cut off, behind or not confirming, and another is not")
+        try:
+            link.send()
+            link.read(timeout_s)
+        except Exception as error:
+            if not is_the_nodes(error):
+                raise
+            if not self._is_closed:
+                self._disconnect()
+                self._nodes.leave(error)
+                return Disconnected(str(error))
         return None
 
     def _next_withdrawal(self) -> Event:
@@ -179,23 +180,18 @@ class Subscriber:
             return self._clock.handle_time(self._now_ns(), message.asked_ns, message.time_ns)
         return isinstance(message, Heartbeat) and self._clock.handle_heartbeat(self._now_ns(), message)
 
-    def _reconnect(self, pause_s: float) -> None:
-        self._link.close()
-        self._link = Attempt(self._target, pause_s)
+    def _disconnect(self) -> None:
+        link, self._link = self._link, None
+        if link:
+            link.close()
 
-    def _adopt(self, outcome: Connection | Exception | None) -> None:
-        if isinstance(outcome, Connection) and outcome.welcome.venue != self._cursor.venue:
-            outcome = Rejected("a node of another venue now answers at this address")
-        if isinstance(outcome, Connection):
+    def _adopt(self, connection: Connection | None) -> None:
+        if connection:
             self._clock.handle_reconnection()
-            history = _wire.history(outcome.welcome.venue, self._cursor.last)
-            outcome.output += _wire.steady() + _wire.ask_time(self._now_ns())
-            outcome.output += history + _wire.subscribe(self._cursor.positions)
-            self._link, self._target = outcome, outcome.target.rotated()
-        elif outcome:
-            self._reconnect(RECONNECT_PAUSE_S)
-            if not isinstance(outcome, OSError):
-                raise outcome
+            history = _wire.history(connection.welcome.venue, self._cursor.last)
+            connection.output += _wire.steady() + _wire.ask_time(self._now_ns())
+            connection.output += history + _wire.subscribe(self._cursor.positions)
+            self._link = connection
 
     def __iter__(self) -> Self:
         return self

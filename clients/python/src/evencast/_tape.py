@@ -7,7 +7,8 @@ from typing import Self, TypeVar
 
 from . import _wire
 from ._blocks import Block, Columns, Lacking, Part, TapeStopped, Taping, joined
-from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Endpoints, Target, connect
+from ._connection import Connection, Endpoints, Target, is_the_nodes
+from ._endpoints import Nodes, Useless
 from ._errors import Rejected, TooOld
 from ._events import Disconnected, Heartbeat
 from ._tls import CaFile
@@ -38,22 +39,19 @@ class Tape:
     ) -> None:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
-        self._target = Target(endpoint, credential, silence_limit_s, ca_file)
+        self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file), takes_archives=True)
         self._idle_beats = 0
         self._parent, self._is_closed = parent, False
-        # How many nodes have lacked the next block.
-        self._lacks = 0
-        connection = connect(self._target)
-        self._target = connection.target.rotated()
-        try:
-            connection.send(_wire.tape(start))
-            while not isinstance(message := connection.receive(), Taping):
-                pass
-        except BaseException:
-            connection.close()
-            raise
-        self._next, self._venue = message.next, connection.welcome.venue
-        self._link: Connection | Attempt = connection
+        self._link: Connection | None
+        self._link, self._next = self._nodes.connect(lambda it: self._begin(it, start))
+
+    def _begin(self, connection: Connection, start: int | None) -> int:
+        connection.send(_wire.tape(start))
+        while not isinstance(message := connection.receive(), Taping):
+            self._idle_beats += isinstance(message, Heartbeat)
+            self._check_beats()
+        self._idle_beats = 0
+        return message.next
 
     def __enter__(self) -> Self:
         return self
@@ -88,16 +86,16 @@ class Tape:
         deadline = float("inf") if timeout_s is None else time.monotonic() + timeout_s
         has_waited = False
         while not self._is_closed:
-            link = self._link
-            if isinstance(link, Connection):
+            if link := self._link:
                 event, left = self._peek(link)
                 if isinstance(event, Columns):
                     block = form(event)
+                    self._nodes.handle_service()
                     # No call comes between these and the return, so no signal's handler can.
-                    self._next, self._parent, self._lacks = event.number + 1, event.hash, 0
+                    self._next, self._parent = event.number + 1, event.hash
                     link.messages = left
                     return block
-                if isinstance(event, Lacking):
+                if isinstance(event, Exception):
                     return self._leave(link, event)
                 link.messages = left
                 if event:
@@ -112,23 +110,30 @@ class Tape:
 
     def close(self) -> None:
         self._is_closed = True
-        self._link.close()
+        self._nodes.stop_searching()
+        if link := self._link:
+            link.close()
 
-    def _peek(self, link: Connection) -> tuple[Columns | TapeStopped | Lacking | None, deque[_wire.Message]]:
+    def _peek(
+        self, link: Connection
+    ) -> tuple[Columns | TapeStopped | Exception | None, deque[_wire.Message]]:
         """The first event that has come whole, and the messages that are then left."""
         left = link.messages.copy()
         parts: list[Part] = []
         while left:
             match left.popleft():
-                case Lacking() as lacking:
-                    return lacking, left
+                case Lacking(first):
+                    return Rejected("the node cannot read that block") if first is None else TooOld(
+                        first
+                    ), left
                 case Heartbeat():
                     self._idle_beats += 1
                 case TapeStopped() as stopped if not parts:
                     return stopped, left
                 case Part(block, has_more) as part:
                     if block.number != self._next or self._parent not in (None, block.parent):
-                        raise Rejected(f"the node's block {self._next} does not follow the one before it")
+                        fault = f"the node's block {self._next} does not follow the one before it"
+                        return Rejected(fault), left
                     parts.append(part)
                     self._idle_beats = 0
                     if not has_more:
@@ -136,39 +141,28 @@ class Tape:
         left.extend(parts)
         return None, left
 
-    def _leave(self, link: Connection, lacking: Lacking) -> Disconnected:
-        """Raises unless there is another node to ask, which may be an archive."""
-        error = (
-            Rejected("the node cannot read that block") if lacking.first is None else TooOld(lacking.first)
-        )
-        if self._lacks + 1 >= len(self._target.endpoints()):
-            raise error
+    def _check_beats(self) -> None:
+        if self._idle_beats > _MOST_IDLE_BEATS and self._nodes.has_others:
+            self._idle_beats = 0
+            raise Useless("the node gets no blocks")
+
+    def _leave(self, link: Connection, error: Exception) -> Disconnected:
+        self._link, self._idle_beats = None, 0
         link.close()
-        self._link, self._lacks = Attempt(self._target, 0), self._lacks + 1
+        self._nodes.leave(error)
         return Disconnected(str(error))
 
-    def _wait(self, link: Connection | Attempt, timeout_s: float) -> Disconnected | None:
-        if isinstance(link, Connection):
+    def _wait(self, link: Connection | None, timeout_s: float) -> Disconnected | None:
+        if link:
             try:
-                if self._idle_beats > _MOST_IDLE_BEATS and len(self._target.endpoints()) > 1:
-                    self._idle_beats = 0
-                    raise ConnectionError("the node gets no blocks")
+                self._check_beats()
                 link.send()
                 link.read(timeout_s)
-            except OSError as error:
-                link.close()
-                if self._is_closed:
-                    return None
-                self._link = Attempt(self._target, 0)
-                return Disconnected(str(error))
-        elif isinstance(outcome := link.outcome(timeout_s), Connection):
-            if outcome.welcome.venue != self._venue:
-                outcome.close()
-                raise Rejected("another venue now answers at this address")
-            outcome.output += _wire.tape(self._next)
-            self._link, self._target = outcome, outcome.target.rotated()
-        elif isinstance(outcome, OSError):
-            self._link = Attempt(self._target, RECONNECT_PAUSE_S)
-        elif outcome:
-            raise outcome
+            except Exception as error:
+                if not is_the_nodes(error):
+                    raise
+                return None if self._is_closed else self._leave(link, error)
+        elif connection := self._nodes.find(timeout_s):
+            connection.output += _wire.tape(self._next)
+            self._link = connection
         return None

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
 from ._conditions import Opening, Turn, Void
-from ._deadlines import Deadlines
+from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, Fenced, Refused
 from ._events import Health, Heartbeat, Refusal
 from ._pending import RENEWAL, Pending, State
@@ -64,6 +64,9 @@ class _Link:
     # Nothing has been refused since the last order that followed none.
     follows: bool = False
     rest_until: float = -math.inf
+    margin_s: float = 0.0
+    # An order whose timeout ends before this would reach the node too late.
+    too_late: float = -math.inf
 
 
 class Turns:
@@ -91,9 +94,11 @@ class Turns:
         self._holder_heard: deque[float] = deque(maxlen=2)
         self._link = _Link()
 
-    def follow(self, node: int) -> bool:
+    def bound_to(self) -> None:
+        """Its orders may go to any node."""
+
+    def follow(self, node: int) -> None:
         self._node = node
-        return True
 
     def wants_another_node(self, now: float) -> bool:
         leave_at = self._link.began + _REST_S if self._link.is_unfit else self._link.leave_at
@@ -141,6 +146,7 @@ class Turns:
                 )
             elif turn := self._turns.get(next_turn):
                 fresh = turn.order if turn.order and now < turn.order._stale_at() else None
+                fresh = fresh if fresh and link.too_late < fresh._deadline else None
                 id = turn.id if fresh else _stand_in_for(turn.id)
                 if id != RENEWAL:
                     link.turns[id] = next_turn
@@ -171,6 +177,7 @@ class Turns:
             case _wire.Acknowledgement(id, sequence):
                 if link.turns.pop(id, None) and (order := self.open.get(id)):
                     order._accept(self._node, sequence)
+                    link.margin_s = 0.0
                 link.unanswered, link.window = link.unanswered - 1, link.window + 1
             case _wire.Refusing(id, Refusal.OUT_OF_TURN):
                 link.turns.pop(id, None)
@@ -181,7 +188,10 @@ class Turns:
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
                 link.follows, link.window = False, _WINDOW_AFTER_A_REFUSAL
                 # An order that came after its timeout has its turn sent again at once, empty.
-                if reason is not Refusal.EXPIRED:
+                if reason is Refusal.EXPIRED:
+                    link.margin_s = widened(link.margin_s)
+                    link.too_late = now + link.margin_s
+                else:
                     link.rest_until = now + _REST_S
                     link.is_unfit |= reason not in (Refusal.OVERLOADED, Refusal.OVER_RATE)
             case Part():

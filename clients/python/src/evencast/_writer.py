@@ -4,11 +4,13 @@ import math
 import os
 import re
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 from . import _wire
+from ._attempt import Attempt
 from ._conditions import Opening
-from ._connection import HASTE_S, Connection, Endpoints, Target, connect
+from ._connection import Connection, Endpoints, Target
+from ._endpoints import ANSWER_TIME_S, Nodes, most_telling
 from ._errors import Rejected
 from ._pending import MARKED
 from ._publisher import READY_POLL_S, Publisher
@@ -49,22 +51,14 @@ class Writer(Publisher):
         if timeout_s is None:
             timeout_s = math.inf if standby else _OPENING_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
-        target, told = _firm_of(Target(endpoint, credential, silence_limit_s, ca_file), name)
+        nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
+        told = _firm_of(nodes.target, name)
         self.firm = told.firm
         opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
         self._mark = int.from_bytes(os.urandom(3)) or 1
-        self._turns = Turns(
-            self.firm, opening, has_other_nodes=len(target.endpoints()) > 1, new_id=self._new_id
-        )
-        connection = connect(target)
-        self._turns.follow(connection.welcome.node)
-        self._start(
-            connection.target,
-            connection.welcome.venue,
-            connection,
-            self._turns,
-            self._turns.beat_s / _TICKS_PER_BEAT,
-        )
+        self._turns = Turns(self.firm, opening, has_other_nodes=nodes.has_others, new_id=self._new_id)
+        connection, _ = nodes.connect(lambda it: self._turns.follow(it.welcome.node))
+        self._start(nodes, connection, self._turns, self._turns.beat_s / _TICKS_PER_BEAT)
         try:
             while self._turns.number is None:
                 if self.ended:
@@ -93,25 +87,25 @@ class Writer(Publisher):
         return int.from_bytes(os.urandom(8)) << 64 | self._mark << 40 | MARKED
 
 
-def _firm_of(target: Target, name: str) -> tuple[Target, _wire.Firm]:
-    """Asks every node, so that a stranger among them shows now, and not when it is needed.
+def _firm_of(target: Target, name: str) -> _wire.Firm:
+    """Asks every node, so that a stranger among them shows now, and not when it is needed."""
+    firms: list[_wire.Firm] = []
 
-    The target that it returns begins with a node that answers.
-    """
-    rotations, found = target.rotations(), []
-    for rotated in rotations if len(rotations) > 1 else ():
-        with suppress(OSError):
-            found.append(_ask_firm(Connection(rotated, HASTE_S), name))
-    if len({told.firm for _, told in found}) > 1:
+    def ask(node: Target) -> Connection:
+        with closing(Connection(node)) as connection:
+            # The time is asked second, so it comes first only from a node that knows no writers.
+            connection.send(_wire.writer(name) + _wire.ask_time(0))
+            while not isinstance(message := connection.receive(), _wire.Firm):
+                if isinstance(message, _wire.Time):
+                    raise Rejected("the node is of a release that has no writers")
+            firms.append(message)
+            return connection
+
+    attempts, due = [Attempt(it, lambda: None, ask) for it in target.each()], time.monotonic() + ANSWER_TIME_S
+    while not (all(outcomes := [it.outcome() for it in attempts]) or (firms and time.monotonic() > due)):
+        time.sleep(READY_POLL_S)
+    if not firms:
+        raise most_telling([it for it in outcomes if isinstance(it, Exception)])
+    if len({it.firm for it in firms}) > 1:
         raise Rejected(OTHER_FIRM)
-    return found[0] if found else _ask_firm(connect(target), name)
-
-
-def _ask_firm(connection: Connection, name: str) -> tuple[Target, _wire.Firm]:
-    with closing(connection):
-        # The time is asked second, so it comes first only from a node that knows no writers.
-        connection.send(_wire.writer(name) + _wire.ask_time(0))
-        while not isinstance(message := connection.receive(), _wire.Firm):
-            if isinstance(message, _wire.Time):
-                raise Rejected("the node is of a release that has no writers")
-        return connection.target, message
+    return firms[0]

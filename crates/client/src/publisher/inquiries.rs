@@ -1,6 +1,7 @@
 //! Only the node that took an order can say what became of it. So a publisher with several nodes asks them all.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use evencast_types::Refusal;
 use tokio::sync::OnceCell;
@@ -9,8 +10,10 @@ use tokio::time::{sleep, timeout_at};
 
 use super::entry::{Entry, SAFE_RETRY_AGE};
 use super::submission::Outcome;
-use super::{PublishError, Publisher, Submission, UNFIT_PAUSE};
+use super::{PublishError, Publisher, Submission};
 use crate::Target;
+
+const CONNECT_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Inquiries(Vec<Arc<Node>>);
 
@@ -22,8 +25,7 @@ struct Node {
 
 impl Inquiries {
     pub fn new(target: &Target) -> Self {
-        let alone = target.rotations().into_iter().map(|it| Target { others: Vec::new(), ..it });
-        Self(alone.map(|target| Arc::new(Node { target, asker: OnceCell::new() })).collect())
+        Self(target.each().map(|target| Arc::new(Node { target, asker: OnceCell::new() })).collect())
     }
 
     pub fn settle(&self, entry: Entry) {
@@ -51,7 +53,7 @@ impl Node {
     async fn connect(&self) -> Result<Publisher, crate::Error> {
         loop {
             match Publisher::connect(self.target.clone()).await {
-                Err(error) if !error.is_final() => sleep(UNFIT_PAUSE).await,
+                Err(error) if !error.is_final() => sleep(CONNECT_PAUSE).await,
                 outcome => return outcome.map(|it| Publisher { least_retry_age: SAFE_RETRY_AGE, ..it }),
             }
         }

@@ -10,8 +10,9 @@ use tokio::time::Instant;
 use super::Account;
 use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
-use super::entry::{Entry, State};
+use super::entry::{Entry, SAFE_RETRY_AGE, State};
 use super::ids::tells_its_age;
+use super::margin::Margin;
 use super::spacing::{Spacing, is_held_up};
 use super::submission::{Outcome, PublishError, Published, Submission};
 use super::window::Window;
@@ -34,6 +35,14 @@ struct Run {
     /// A patient publisher's turns, from the oldest that has no answer.
     in_flight: VecDeque<u64>,
     window: Window,
+}
+
+/// The orders that have ended as unknown, and may yet get a place on the tape.
+#[derive(Clone, Copy)]
+struct Strays {
+    last_turn: u64,
+    /// None if one has no expiry.
+    expire: Option<Instant>,
 }
 
 /// Entries are keyed by their turn, so that retries keep the order in which they were submitted.
@@ -59,6 +68,8 @@ pub struct Ledger {
     unanswered: FxHashMap<OrderId, usize>,
     spacing: Spacing,
     doubts: Doubts,
+    strays: Option<Strays>,
+    margin: Margin,
     /// An answer that the connection still owes would be taken for that of another order.
     pub must_reconnect: bool,
     /// The refusal that is being waited out.
@@ -68,13 +79,6 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(is_patient: bool, has_other_nodes: bool) -> Self {
         Self { is_patient, has_other_nodes, ..Self::default() }
-    }
-
-    /// The node has no order that could still get a place on the tape.
-    fn may_leave(&self) -> bool {
-        self.entries
-            .values()
-            .all(|it| it.is_unsent() || self.has_other_nodes && it.expires() <= self.swept_at)
     }
 
     fn handle_refusal(&mut self, now: Instant, id: OrderId, told: Refusal) {
@@ -116,8 +120,24 @@ impl Ledger {
         }
     }
 
+    fn give_up_the_oldest(&mut self, now: Instant) {
+        let too_late = now + self.margin.widen();
+        while let Some(&turn) = self.waiting.first()
+            && self.entries[&turn].is_unsent()
+            && self.entries[&turn].send_by() < too_late
+        {
+            self.give_up(now, turn);
+        }
+    }
+
     fn give_up(&mut self, now: Instant, turn: u64) {
-        self.take_unsettled(now, turn).fail();
+        let entry = self.take_unsettled(now, turn);
+        if !entry.is_unsent() && entry.age < SAFE_RETRY_AGE {
+            let strays = self.strays.get_or_insert(Strays { last_turn: turn, expire: entry.expires() });
+            strays.last_turn = strays.last_turn.max(turn);
+            strays.expire = strays.expire.zip(entry.expires()).map(|(theirs, own)| theirs.max(own));
+        }
+        entry.fail();
     }
 
     fn take_unsettled(&mut self, now: Instant, turn: u64) -> Entry {
@@ -159,9 +179,18 @@ impl Account for Ledger {
         self.inquiries.pop()
     }
 
-    /// Whether orders may go to `node`. Only the node that took an order knows its id, and any other would publish it again.
-    fn follow(&mut self, node: NodeId) -> bool {
-        if self.node.is_none() || self.node != Some(node) && self.may_leave() {
+    /// Only the node that took an order knows its id and its turn. Any other would publish it again, or publish later
+    /// orders before it.
+    fn bound_to(&self) -> Option<NodeId> {
+        let has_expired = |at: Option<Instant>| at.is_some() && at <= self.swept_at;
+        let is_harmless = |it: &Entry| it.is_unsent() || self.has_other_nodes && has_expired(it.expires());
+        let may_leave =
+            self.strays.is_none_or(|it| has_expired(it.expire)) && self.entries.values().all(is_harmless);
+        self.node.filter(|_| !may_leave)
+    }
+
+    fn follow(&mut self, node: NodeId) {
+        if self.node != Some(node) {
             let left = self.entries.iter().filter(|(_, entry)| entry.is_in_doubt);
             for (turn, now) in Vec::from_iter(left.filter_map(|(&turn, _)| Some((turn, self.swept_at?)))) {
                 let entry = self.take_unsettled(now, turn);
@@ -169,7 +198,6 @@ impl Account for Ledger {
             }
             self.node = Some(node);
         }
-        self.node == Some(node)
     }
 
     fn add(&mut self, mut entry: Entry) {
@@ -223,14 +251,18 @@ impl Account for Ledger {
         now: Instant,
         mut send: impl FnMut(Request),
     ) -> Option<Instant> {
-        let (clock, run) = (self.time.read(wall, now, &mut send)?, &mut self.run);
+        let (clock, run) = (self.time.read(wall, now, &mut send)?, &self.run);
         self.is_ahead = wall > clock.at_venue(now) + CLOCK_LEAD;
         if run.ended_by.is_some() {
             if run.last.is_some_and(|last| self.unanswered.contains_key(&last)) || run.is_resting {
                 return None;
             }
-            *run = Run { window: Window::NARROW, ..Run::default() };
+            if run.ended_by == Some(Refusal::Expired) {
+                self.give_up_the_oldest(now);
+            }
+            self.run = Run { window: Window::NARROW, ..Run::default() };
         }
+        let run = &mut self.run;
         let is_answered =
             |turn: &mut u64| self.entries.get(turn).is_none_or(|it| it.state != State::InFlight);
         while run.in_flight.pop_front_if(is_answered).is_some() {}
@@ -274,11 +306,19 @@ impl Account for Ledger {
         {
             self.unanswered.insert(id, attempts - 1);
         }
+        // A node's orders come onto the tape in turn, so no earlier one can come after this.
+        if let Some(Strays { last_turn, .. }) = self.strays
+            && let Message::Confirmed { id, .. } | Message::Expired { id, .. } = message
+            && self.turns.get(id).is_some_and(|turn| *turn > last_turn && !self.entries[turn].is_in_doubt)
+        {
+            self.strays = None;
+        }
         self.time.handle_message(now, message);
         let publisher = self.node.unwrap_or_default();
         match *message {
             Message::Accepted { id, sequence } => {
                 self.run.window.widen();
+                self.margin = Margin::default();
                 self.held_by.take_if(|_| self.run.ended_by.is_none());
                 self.entry(id).into_iter().for_each(|entry| entry.accept(publisher, sequence));
             }
@@ -316,7 +356,7 @@ impl Account for Ledger {
         self.held_by
     }
 
-    fn must_reconnect(&self, is_worth_leaving: bool) -> bool {
-        self.must_reconnect || is_worth_leaving && self.may_leave()
+    fn must_reconnect(&self) -> bool {
+        self.must_reconnect
     }
 }

@@ -6,6 +6,7 @@ mod entry;
 mod ids;
 mod inquiries;
 mod ledger;
+mod margin;
 mod spacing;
 mod submission;
 #[cfg(test)]
@@ -24,8 +25,9 @@ use evencast_types::{NodeId, OrderId, Refusal, WallTime};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
+use crate::endpoints::{Answer, Endpoints, Fitness, Need};
 use crate::node_clock::wall_clock;
-use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
+use crate::{Connection, Error, Event, Health, Message, Request, Target};
 use entry::{Entry, Waiter};
 pub(crate) use ids::RENEWAL;
 pub use ids::{is_a_writers, made_at, tells_its_age, writers_mark};
@@ -38,8 +40,6 @@ pub use writer::{Writer, WriterEnd, WriterOptions};
 /// How many orders may await their outcome. `submit` waits when there are more.
 const MAX_PENDING_ORDERS: usize = 1 << 16;
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
-/// After an answer from a node that cannot be used.
-const UNFIT_PAUSE: Duration = Duration::from_millis(250);
 
 /// A submitted order. Dropping this does not withdraw it.
 #[derive(Debug)]
@@ -101,20 +101,10 @@ impl Publisher {
     }
 
     async fn start<A: Account>(target: Target, mut ledger: A) -> Result<Self, Error> {
-        let (mut next, mut others) = (target.clone(), target.others.iter());
-        let (connection, welcome, first_health) = loop {
-            let (mut connection, welcome) = Connection::open(&next).await?;
-            let first_health = loop {
-                if let Message::Event(Event::Health(health)) = connection.receive().await? {
-                    break health;
-                }
-            };
-            // An archive is passed over.
-            if first_health.refusal != Some(Refusal::ReadOnly) || others.next().is_none() {
-                break (connection, welcome, first_health);
-            }
-            next = connection.target().rotated();
-        };
+        let mut endpoints = Endpoints::new(&target, Need::Node);
+        let (connection, welcome) = endpoints.find(Fitness::Unfit).await?;
+        let first_health = connection.health();
+        endpoints.settle(&welcome.venue);
         ledger.follow(welcome.node);
         ledger.handle_message(Instant::now(), &Message::Event(Event::Health(first_health)));
         let (entries, inbox) = mpsc::unbounded_channel();
@@ -123,8 +113,9 @@ impl Publisher {
         let (has_backlog_out, has_backlog) = watch::channel(false);
         let (turned_away_out, turned_away) = watch::channel(None);
         let submitter = Submitter {
-            target: connection.target().rotated(),
-            venue: welcome.venue,
+            endpoints,
+            connection: Some(with_steady_clock(connection)),
+            has_served: false,
             inbox,
             health: health_out,
             held_by: held_by_out,
@@ -133,7 +124,7 @@ impl Publisher {
             ledger,
             inquiries: Inquiries::new(&target),
         };
-        tokio::spawn(submitter.run(connection));
+        tokio::spawn(submitter.run());
         Ok(Self {
             entries,
             least_retry_age: Duration::ZERO,
@@ -209,8 +200,13 @@ trait Account: Send + 'static {
         None
     }
 
-    /// Whether orders may go to `node`, which a new connection has reached.
-    fn follow(&mut self, node: NodeId) -> bool;
+    /// The only node that orders may go to, while it has one that could still get a place on the tape.
+    fn bound_to(&self) -> Option<NodeId> {
+        None
+    }
+
+    /// A new connection has reached `node`, and the account is bound to no other.
+    fn follow(&mut self, node: NodeId);
 
     fn add(&mut self, entry: Entry);
 
@@ -223,7 +219,7 @@ trait Account: Send + 'static {
 
     fn handle_message(&mut self, now: Instant, message: &Message);
 
-    fn must_reconnect(&self, _is_worth_leaving: bool) -> bool {
+    fn must_reconnect(&self) -> bool {
         false
     }
 
@@ -242,9 +238,10 @@ trait Account: Send + 'static {
 }
 
 struct Submitter<A> {
-    /// For the next connection.
-    target: Target,
-    venue: String,
+    endpoints: Endpoints,
+    connection: Option<Connection>,
+    /// The node has taken an order on this connection.
+    has_served: bool,
     inbox: mpsc::UnboundedReceiver<Entry>,
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
@@ -255,24 +252,27 @@ struct Submitter<A> {
 }
 
 impl<A: Account> Submitter<A> {
-    async fn run(mut self, connection: Connection) {
-        let mut connection = Some(with_steady_clock(connection));
-        let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
+    async fn run(mut self) {
         let mut sweeps = interval(SWEEP_PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut is_wanted, mut is_looking, mut entries) = (true, false, Vec::new());
+        let (mut is_wanted, mut entries) = (true, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
             std::iter::from_fn(|| self.ledger.take_inquiry()).for_each(|entry| self.inquiries.settle(entry));
             let held_by = self.ledger.held_by();
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
             let (wall, now) = (wall_clock(), Instant::now());
-            if connection.as_ref().is_some_and(|it| self.ledger.must_reconnect(it.is_worth_leaving())) {
-                self.disconnect(&mut connection);
+            if self.connection.is_some() && self.ledger.must_reconnect() {
+                self.handle_loss(Error::Ended);
             }
-            is_looking |= self.ledger.wants_another_node(now);
-            let next_send = connection
+            let least = self.least_to_seek(now);
+            // Each further order would keep it from the better node for longer.
+            let is_leaving = !A::IS_A_WRITERS && least.is_some_and(|it| self.endpoints.has_met(it));
+            let next_send = self
+                .connection
                 .as_mut()
+                .filter(|_| !is_leaving)
                 .and_then(|it| self.ledger.send_waiting(wall, now, |request| it.send(&request)));
+            let (is_seeking, least) = (least.is_some(), least.unwrap_or(Fitness::Unfit));
             let has_backlog = next_send.is_some() && self.ledger.is_backed_up(now);
             self.has_backlog.send_if_modified(|told| std::mem::replace(told, has_backlog) != has_backlog);
             tokio::select! {
@@ -281,42 +281,82 @@ impl<A: Account> Submitter<A> {
                     is_wanted = count > 0;
                     entries.drain(..).for_each(|entry| self.ledger.add(entry));
                 }
-                heard = hear(connection.as_mut(), &mut self.ledger, &self.health), if connection.is_some() => {
-                    if heard.is_err() {
-                        self.disconnect(&mut connection);
+                heard = hear(&mut self.connection) => {
+                    if let Err(error) = heard.and_then(|first| self.take_messages(first)) {
+                        self.handle_loss(error);
                     }
                 }
-                reopened = &mut reopening, if connection.is_none() || is_looking => {
-                    is_looking = false;
-                    if connection.is_some() {
-                        if reopened.is_err() || !self.ledger.wants_another_node(Instant::now()) {
-                            reopening.set(reopen(self.target.clone(), Duration::ZERO));
-                            continue;
-                        }
-                        self.disconnect(&mut connection);
-                    }
-                    if let Ok((reached, _)) = &reopened {
-                        self.target = reached.target().rotated();
-                    }
-                    let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
-                    let reopened = reopened.and_then(|it| is_fit(&it.1).then_some(it).ok_or(Error::Replaced));
-                    if reopened.is_err() { self.ledger.handle_turned_away(); }
-                    let why = reopened.as_ref().err().map(Error::to_string);
-                    self.turned_away.send_if_modified(|told| std::mem::replace(told, why.clone()) != why);
-                    let reopened = reopened.ok().filter(|(_, it)| self.ledger.follow(it.node));
-                    connection = reopened.map(|(connection, _)| with_steady_clock(connection));
-                    let pause = if connection.is_some() { Duration::ZERO } else { UNFIT_PAUSE };
-                    reopening.set(reopen(self.target.clone(), pause));
-                }
-                _ = sweeps.tick(), if !self.ledger.is_empty() => self.ledger.sweep(Instant::now()),
+                answer = self.endpoints.next_answer(least), if is_seeking => self.handle_answer(answer, least),
+                _ = sweeps.tick(), if is_seeking || !self.ledger.is_empty() => self.ledger.sweep(Instant::now()),
             }
         }
     }
 
-    fn disconnect(&mut self, connection: &mut Option<Connection>) {
-        *connection = None;
-        self.health.send_replace(None);
-        self.ledger.handle_disconnect();
+    /// How fit an endpoint must be to move to. None if the connection in use will do.
+    fn least_to_seek(&mut self, now: Instant) -> Option<Fitness> {
+        let Some(connection) = &self.connection else { return Some(Fitness::Unfit) };
+        if self.ledger.wants_another_node(now) {
+            self.endpoints.distrust();
+            return Some(connection.fitness());
+        }
+        let least = self.endpoints.better_than(connection);
+        if least.is_none() {
+            self.endpoints.stop_searching();
+        }
+        least
+    }
+
+    /// Takes in a message, and all that came with it.
+    fn take_messages(&mut self, first: Message) -> Result<(), Error> {
+        let mut next = Some(first);
+        while let Some((message, connection)) = next.zip(self.connection.as_mut()) {
+            match message {
+                Message::Event(Event::Health(health)) => _ = self.health.send_replace(Some(health)),
+                Message::Accepted { .. } => self.has_served = true,
+                _ => {}
+            }
+            self.ledger.handle_message(Instant::now(), &message);
+            next = connection.try_receive()?;
+        }
+        Ok(())
+    }
+
+    fn handle_answer(&mut self, answer: Answer, least: Fitness) {
+        match self.endpoints.judge(answer, least, self.ledger.bound_to()) {
+            Ok(Some((connection, welcome))) => {
+                self.disconnect();
+                self.turned_away.send_if_modified(|told| told.take().is_some());
+                self.ledger.follow(welcome.node);
+                self.connection = Some(with_steady_clock(connection));
+            }
+            Err(error) if self.connection.is_none() => self.handle_turned_away(&error),
+            _ => {}
+        }
+    }
+
+    fn handle_loss(&mut self, error: Error) {
+        // Release 0.4.0 closes a writer's connection as `forbidden` at a reload, and then lets it in again.
+        let error = if self.has_served { Error::Ended } else { error };
+        self.disconnect();
+        if let Err(last_word) = self.endpoints.leave(error) {
+            self.handle_turned_away(&last_word);
+        }
+    }
+
+    fn handle_turned_away(&mut self, error: &Error) {
+        self.ledger.handle_turned_away();
+        let why = Some(error.to_string());
+        self.turned_away.send_if_modified(|told| std::mem::replace(told, why.clone()) != why);
+    }
+
+    fn disconnect(&mut self) {
+        if std::mem::take(&mut self.has_served) {
+            self.endpoints.handle_service();
+        }
+        if self.connection.take().is_some() {
+            self.health.send_replace(None);
+            self.ledger.handle_disconnect();
+        }
     }
 }
 
@@ -326,25 +366,9 @@ fn with_steady_clock(mut connection: Connection) -> Connection {
     connection
 }
 
-/// Waits for a message, and takes in all that came with it.
-async fn hear(
-    connection: Option<&mut Connection>,
-    ledger: &mut impl Account,
-    health: &watch::Sender<Option<Health>>,
-) -> Result<(), Error> {
-    let connection = connection.ok_or(Error::Ended)?;
-    let mut next = Some(connection.receive().await?);
-    while let Some(message) = next {
-        if let Message::Event(Event::Health(now)) = message {
-            health.send_replace(Some(now));
-        }
-        ledger.handle_message(Instant::now(), &message);
-        next = connection.try_receive()?;
+async fn hear(connection: &mut Option<Connection>) -> Result<Message, Error> {
+    match connection {
+        Some(connection) => connection.receive().await,
+        None => std::future::pending().await,
     }
-    Ok(())
-}
-
-async fn reopen(target: Target, pause: Duration) -> Result<(Connection, Welcome), Error> {
-    tokio::time::sleep(pause).await;
-    Connection::reopen(target).await
 }

@@ -40,7 +40,8 @@ impl Desk {
     fn connect(&mut self, node: u16) -> bool {
         self.ledger.handle_disconnect();
         self.hear(Message::Event(Event::Heartbeat { time: NODE_TIME }));
-        self.ledger.follow(NodeId(node))
+        let may_follow = self.ledger.bound_to().is_none_or(|it| it == NodeId(node));
+        may_follow.then(|| self.ledger.follow(NodeId(node))).is_some()
     }
 
     /// It has a second to live.
@@ -210,16 +211,43 @@ fn an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() {
 }
 
 #[test]
-fn a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not() {
+fn a_publisher_follows_its_address_to_another_node_only_once_no_earlier_order_can_count() {
     let mut desk = Desk::new(false);
     desk.order(0);
     desk.sent();
     assert!(!desk.connect(2));
-    desk.pass(SECOND);
+    desk.pass(100 * SECOND);
+    assert!(!desk.connect(2) && desk.connect(1));
+    desk.order(1);
+    desk.sent();
+    desk.hear(Message::Confirmed { id: OrderId(1), sequence: 1 });
     assert!(desk.connect(2));
     assert_eq!(desk.retry(0, "buy").try_recv(), Ok(unknown(0, None)));
-    desk.order(1);
-    assert_eq!(desk.sent(), [(1, false)]);
+    desk.add(Submission::new("quote").with_id(OrderId(2)).expires_in(3 * SECOND), Duration::ZERO);
+    assert_eq!(desk.sent(), [(2, false)]);
+    desk.pass(2 * SECOND);
+    assert!(!desk.connect(1));
+    desk.pass(SECOND);
+    assert!(desk.connect(1));
+}
+
+#[test]
+fn a_backlog_gets_through_to_a_far_node() {
+    let (mut desk, mut flying) = (Desk::new(false), Vec::new());
+    for tick in 0..400 {
+        desk.pass(SECOND / 100);
+        desk.order(tick);
+        if tick >= 100 && tick % 30 == 0 {
+            for (id, follows) in flying {
+                desk.refuse(id, if follows { Refusal::OutOfTurn } else { Refusal::Expired });
+            }
+            flying = desk.sent();
+            if flying[0].0 + 100 >= tick + 30 {
+                return;
+            }
+        }
+    }
+    panic!("each try began with an order that came too late");
 }
 
 #[test]

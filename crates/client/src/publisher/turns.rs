@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::deadlines::NodeTime;
 use super::entry::{Entry, State};
 use super::ids::{RENEWAL, new_mark, new_writers_id, stand_in_for};
+use super::margin::Margin;
 use super::spacing::{Spacing, is_held_up};
 use super::window::Window;
 use super::{Account, PublishError, Published, WriterEnd, WriterOptions};
@@ -71,6 +72,9 @@ struct Link {
     /// Nothing has been refused since the last order that followed none.
     follows: bool,
     rest_until: Option<Instant>,
+    margin: Margin,
+    /// An order whose timeout ends before this would reach the node too late.
+    too_late: Option<Instant>,
 }
 
 pub struct Turns {
@@ -251,6 +255,7 @@ impl Turns {
         self.link.window = Window::NARROW;
         // It came after its timeout, so its turn is sent again, empty.
         if reason == Refusal::Expired {
+            self.link.too_late = Some(now + self.link.margin.widen());
             return;
         }
         (self.link.rest_until, self.held_by) = (Some(now + REST), Some(reason));
@@ -279,9 +284,8 @@ impl Account for Turns {
         self.unsent.is_empty() && self.open.iter().rev().all(|it| it.entry.is_none())
     }
 
-    fn follow(&mut self, node: NodeId) -> bool {
+    fn follow(&mut self, node: NodeId) {
         self.node = node;
-        true
     }
 
     fn handle_turned_away(&mut self) {
@@ -342,6 +346,7 @@ impl Account for Turns {
                 (Standing::Opening, _) => break,
                 (Standing::Open(number), Some(Turn { id, expires, entry })) => {
                     let fresh = entry.as_ref().filter(|it| now < it.before_expiry(it.deadline()));
+                    let fresh = fresh.filter(|it| self.link.too_late < Some(it.deadline()));
                     let with_deadline =
                         |it: &Entry| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
                     let order = fresh.map(with_deadline).unwrap_or_default();
@@ -397,9 +402,10 @@ impl Account for Turns {
             Message::Accepted { id, sequence } => {
                 let turn =
                     self.take_answered(id).and_then(|at| self.open.get_mut(at)).filter(|it| it.id == id);
-                turn.and_then(|it| it.entry.as_mut())
-                    .into_iter()
-                    .for_each(|it| it.accept(self.node, sequence));
+                if let Some(entry) = turn.and_then(|it| it.entry.as_mut()) {
+                    entry.accept(self.node, sequence);
+                    self.link.margin = Margin::default();
+                }
                 self.link.window.widen();
                 self.held_by.take_if(|_| self.link.follows);
             }

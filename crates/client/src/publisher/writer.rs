@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use evencast_types::{LEASES_MS, NodeId, WriterName};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use super::Publisher;
 use super::turns::{Standing, Turns};
+use crate::endpoints::{ANSWER_TIME, most_telling};
 use crate::{Connection, Error, Message, Request, Target};
 
 /// A lease is renewed only once in each auction.
@@ -46,7 +49,7 @@ pub enum WriterEnd {
     TooMany,
     #[error("the writer's nodes are not one firm's; `evencast venue firm` makes them so")]
     OtherFirm,
-    #[error("no node lets the writer in any more; has its credential been withdrawn?")]
+    #[error("no node lets the writer in any more; has its credential been withdrawn, or its firm changed?")]
     TurnedAway,
     #[error("a lease is from 0.1 to 60 s")]
     BadLease,
@@ -93,7 +96,7 @@ impl Writer {
         options: WriterOptions,
     ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
         options.check()?;
-        let (target, (firm, auction)) = firm_of(target, name).await?;
+        let (firm, auction) = firm_of(&target, name).await?;
         let options = WriterOptions { lease: options.lease.max(LEAST_AUCTIONS * auction), ..options };
         let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         let publisher = Publisher::start(target, turns).await?;
@@ -133,37 +136,36 @@ impl Deref for Writer {
     }
 }
 
-/// Asks every node, so that a stranger among them shows now, and not when it is needed. The target that it returns
-/// begins with a node that answers. With the firm comes the step of the venue's auctions.
-async fn firm_of(target: Target, name: WriterName) -> Result<(Target, (NodeId, Duration)), Error> {
-    let ask = async |target: &Target| {
-        let (mut connection, _) = Connection::open(target).await?;
-        connection.send(&Request::Writer { name, from: None });
-        loop {
-            match connection.receive().await? {
-                Message::Firm { firm, auction_ms } => {
-                    return Ok((
-                        connection.target().clone(),
-                        (firm, Duration::from_millis(auction_ms.into())),
-                    ));
-                }
-                Message::Invalid { .. } => return Err(Error::NoTape),
-                _ => {}
-            }
+/// Asks every node, so that a stranger among them shows now, and not when it is needed. With the firm comes the step of
+/// the venue's auctions.
+async fn firm_of(target: &Target, name: WriterName) -> Result<(NodeId, Duration), Error> {
+    let mut answers: JoinSet<_> = target.each().map(|node| ask_firm(node, name)).collect();
+    let (due, mut errors) = (Instant::now() + ANSWER_TIME, Vec::new());
+    let first = loop {
+        match answers.join_next().await.map(|it| it.unwrap_or(Err(Error::Ended))) {
+            Some(Ok(told)) => break told,
+            Some(Err(error)) => errors.push(error),
+            None => return Err(most_telling(errors)),
         }
     };
-    let mut found = None;
-    for rotated in if target.has_others() { target.rotations() } else { Vec::new() } {
-        match ask(&rotated.first_in_haste()).await {
-            Ok((_, told)) if found.get_or_insert((rotated, told)).1.0 != told.0 => {
-                return Err(WriterEnd::OtherFirm.into());
-            }
-            Err(error) if error.is_final() => return Err(error),
-            _ => {}
+    while let Ok(Some(answer)) = timeout_at(due, answers.join_next()).await {
+        if matches!(answer, Ok(Ok((firm, _))) if firm != first.0) {
+            return Err(WriterEnd::OtherFirm.into());
         }
     }
-    match found {
-        Some(found) => Ok(found),
-        None => ask(&target).await,
+    Ok(first)
+}
+
+async fn ask_firm(node: Target, name: WriterName) -> Result<(NodeId, Duration), Error> {
+    let (mut connection, _) = Connection::greet(&node).await?;
+    connection.send(&Request::Writer { name, from: None });
+    loop {
+        match connection.receive().await? {
+            Message::Firm { firm, auction_ms } => {
+                return Ok((firm, Duration::from_millis(auction_ms.into())));
+            }
+            Message::Invalid { .. } => return Err(Error::NoTape),
+            _ => {}
+        }
     }
 }

@@ -142,3 +142,24 @@ fn it_ends_at_a_block_that_does_not_follow_the_last() {
     desk.tape(Vec::new());
     assert_eq!(*desk.standing.borrow(), Standing::Ended(WriterEnd::Lapsed));
 }
+
+#[test]
+fn a_backlog_gets_through_to_a_far_node() {
+    let (mut desk, mut flying) = (Desk::open(), Vec::<TapeOrder>::new());
+    for tick in 0..400_u16 {
+        desk.now += SECOND / 100;
+        desk.add(Submission::new(tick.to_le_bytes().to_vec()).with_timeout(SECOND));
+        if tick >= 100 && tick % 30 == 0 {
+            for (at, order) in flying.iter().enumerate() {
+                let reason = if at == 0 { Refusal::Expired } else { Refusal::OutOfTurn };
+                desk.hear(Message::Refused { id: order.id, reason });
+            }
+            flying = desk.sent_after(Duration::ZERO);
+            flying.retain(|it| !it.bytes.is_empty());
+            if u16::from_le_bytes(*flying[0].bytes.first_chunk().unwrap()) + 100 >= tick + 30 {
+                return;
+            }
+        }
+    }
+    panic!("each try began with an order that came too late");
+}

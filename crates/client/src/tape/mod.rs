@@ -4,8 +4,8 @@ pub(crate) mod columns;
 pub(crate) mod message;
 mod proof;
 
-use crate::subscriber::Reopening;
-use crate::{Connection, Error, Message, Request, Target, Welcome};
+use crate::endpoints::{Endpoints, Fitness, Need};
+use crate::{Connection, Error, Event, Message, Request, Target};
 
 pub use message::{Block, BlockHash, TapeMessage, TapeOrder, Wanted};
 pub use proof::BlockProof;
@@ -28,48 +28,39 @@ pub enum TapeEvent {
 }
 
 pub struct Tape {
-    /// For the next connection.
-    target: Target,
-    venue: String,
+    endpoints: Endpoints,
     next: u64,
     last_hash: Option<BlockHash>,
     /// The first parts of the next block.
     begun: Option<Block>,
-    /// How many nodes have lacked that block.
-    lacks: usize,
     /// Heartbeats since this connection's last block.
     idle_beats: u32,
-    state: State,
-}
-
-enum State {
-    Open(Box<Connection>),
-    Reopening(Reopening),
+    connection: Option<Connection>,
 }
 
 impl Tape {
     /// Starts with the block numbered `from`, or else with the next that the node gets. Only this first connection
     /// is not retried.
     pub async fn connect(target: Target, from: Option<u64>) -> Result<Self, Error> {
-        let (mut connection, Welcome { venue, .. }) = Connection::open(&target).await?;
-        connection.send(&Request::Tape { from });
-        let next = loop {
-            match connection.receive().await? {
-                Message::Tape(TapeMessage::Taping { next }) => break next,
-                Message::Invalid { .. } => return Err(Error::NoTape),
-                _ => {}
+        let mut endpoints = Endpoints::new(&target, Need::NodeOrArchive);
+        loop {
+            let (mut connection, welcome) = endpoints.find(Fitness::Unfit).await?;
+            match begin(&mut connection, from, endpoints.has_others()).await {
+                Ok(next) => {
+                    endpoints.settle(&welcome.venue);
+                    let connection = Some(connection);
+                    return Ok(Self {
+                        endpoints,
+                        next,
+                        last_hash: None,
+                        begun: None,
+                        idle_beats: 0,
+                        connection,
+                    });
+                }
+                Err(error) => endpoints.leave(error)?,
             }
-        };
-        Ok(Self {
-            target: connection.target().rotated(),
-            venue,
-            next,
-            last_hash: None,
-            begun: None,
-            lacks: 0,
-            idle_beats: 0,
-            state: State::Open(connection.into()),
-        })
+        }
     }
 
     /// The number of the next block. It is all that is needed to resume, on any node.
@@ -89,12 +80,16 @@ impl Tape {
     /// As [`next`](Self::next), but it also tells why no block comes.
     pub async fn next_event(&mut self) -> Result<TapeEvent, Error> {
         let error = loop {
-            let outcome = match &mut self.state {
-                State::Open(_) if self.idle_beats > MOST_IDLE_BEATS && self.target.has_others() => {
+            let outcome = match &mut self.connection {
+                Some(_) if self.idle_beats > MOST_IDLE_BEATS && self.endpoints.has_others() => {
                     Err(Error::Unfit)
                 }
-                State::Open(connection) => connection.receive().await.and_then(|it| self.take(it)),
-                State::Reopening(reopening) => reopening.await.and_then(|it| self.resume(it)).map(|()| None),
+                Some(connection) => connection.receive().await.and_then(|it| self.take(it)),
+                None => {
+                    let (connection, _) = self.endpoints.find(Fitness::Unfit).await?;
+                    self.connection.insert(connection).send(&Request::Tape { from: Some(self.next) });
+                    continue;
+                }
             };
             match outcome {
                 Ok(Some(event)) => return Ok(event),
@@ -102,23 +97,9 @@ impl Tape {
                 Err(error) => break error,
             }
         };
-        (self.begun, self.idle_beats) = (None, 0);
-        self.state = State::Reopening(Box::pin(Connection::reopen(self.target.clone())));
-        // Another may be an archive.
-        let is_lack = matches!(error, Error::TooOld { .. } | Error::UnreadableBlock { .. });
-        self.lacks += usize::from(is_lack);
-        let is_final = if is_lack { self.lacks > self.target.others.len() } else { error.is_final() };
-        if is_final { Err(error) } else { Ok(TapeEvent::Disconnected { detail: error.to_string() }) }
-    }
-
-    fn resume(&mut self, (mut connection, welcome): (Connection, Welcome)) -> Result<(), Error> {
-        if welcome.venue != self.venue {
-            return Err(Error::Replaced);
-        }
-        connection.send(&Request::Tape { from: Some(self.next) });
-        self.target = connection.target().rotated();
-        self.state = State::Open(connection.into());
-        Ok(())
+        (self.connection, self.begun, self.idle_beats) = (None, None, 0);
+        let detail = error.to_string();
+        self.endpoints.leave(error).map(|()| TapeEvent::Disconnected { detail })
     }
 
     fn take(&mut self, message: Message) -> Result<Option<TapeEvent>, Error> {
@@ -132,7 +113,7 @@ impl Tape {
                 return Ok(Some(TapeEvent::Stopped { lag_ms }));
             }
             Message::Invalid { .. } => return Err(Error::NoTape),
-            Message::Event(crate::Event::Heartbeat { .. }) => {
+            Message::Event(Event::Heartbeat { .. }) => {
                 self.idle_beats += 1;
                 return Ok(None);
             }
@@ -151,7 +132,23 @@ impl Tape {
             self.begun = Some(block);
             return Ok(None);
         }
-        (self.next, self.last_hash, self.lacks) = (block.number + 1, Some(block.hash), 0);
+        (self.next, self.last_hash) = (block.number + 1, Some(block.hash));
+        self.endpoints.handle_service();
         Ok(Some(TapeEvent::Block(block)))
     }
+}
+
+/// The number of the first block. A node that is catching up cannot yet tell which is the next.
+async fn begin(connection: &mut Connection, from: Option<u64>, has_others: bool) -> Result<u64, Error> {
+    connection.send(&Request::Tape { from });
+    let mut idle_beats = 0;
+    while idle_beats <= MOST_IDLE_BEATS || !has_others {
+        match connection.receive().await? {
+            Message::Tape(TapeMessage::Taping { next }) => return Ok(next),
+            Message::Invalid { .. } => return Err(Error::NoTape),
+            Message::Event(Event::Heartbeat { .. }) => idle_beats += 1,
+            _ => {}
+        }
+    }
+    Err(Error::Unfit)
 }

@@ -2,7 +2,8 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use crate::{EvidenceError, Target, http};
+use crate::evidence::fetch_page;
+use crate::{EvidenceError, Target};
 
 /// As text it is [`Self::HEADING`], and then base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,19 +12,10 @@ pub struct BlockProof(pub Vec<u8>);
 impl BlockProof {
     pub const HEADING: &str = "evencast-block-1:";
 
-    /// Asks a node for it. It blocks.
+    /// Asks each node in turn for it. It blocks.
     pub fn fetch(target: &Target, number: u64) -> Result<Self, EvidenceError> {
-        let response = loop {
-            match http::get(target, &format!("/v1/block/{number}"))? {
-                // The node does not show the block yet, and a reader of the tape would wait for it too.
-                http::Response { status: 202, .. } => {
-                    std::thread::sleep(std::time::Duration::from_millis(100))
-                }
-                response => break response,
-            }
-        };
-        let proof = Self::parse(&response.body).filter(|_| response.status == 200);
-        proof.ok_or_else(|| EvidenceError::Declined(response.body.trim().into()))
+        let page = fetch_page(target, &format!("/v1/block/{number}"))?;
+        Self::parse(&page).ok_or_else(|| EvidenceError::Declined(page.trim().into()))
     }
 
     /// Line breaks and spaces do not count.
