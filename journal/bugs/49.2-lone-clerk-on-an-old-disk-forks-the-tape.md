@@ -8,3 +8,5 @@
 
 **Fix.** Since 0ed71a29, a lone clerk asks every member at each start. So one absent member keeps such a tape stopped after the clerk restarts.
 `a_lone_clerk_waits_for_the_member_that_may_hold_its_last_blocks` in testbed/clerks guards it.
+
+**No proof can replace the wait.** A sound disk and an old copy hold equally good certificates, and the second copy of a later block may be at any member. `a_lone_clerk_starts_though_a_member_is_away` in `testbed/clerks` is expected to fail.

@@ -7,4 +7,4 @@ Member 3 loses its disk, and says that it has none. A script of those steps fork
 
 **Cause.** Member 2's answer counted for 3 s.
 
-**Fix.** Since 0ed71a29, the clerk asks everyone a second time. The script then showed no fork in three runs, which is weak evidence for a race. No test in CI plays it.
+**Fix.** Since 0ed71a29, the clerk asks everyone a second time. The script then showed no fork in three runs, which is weak evidence for a race. `blocks_that_pass_to_a_member_which_has_answered_are_not_missed` in `crates/node` now plays those answers.

@@ -16,3 +16,5 @@
 **Why it stays.** A clerk with an empty disk has forgotten its votes, so it counts as one of the faulty. And a quorum of empty disks cannot tell a new venue from one whose tape the others hold, which was [50.1](50.1-empty-disks-begin-a-second-tape.md). The changelog and the operator's page said so, and the page of promises did not.
 
 No order is lost. The record's fault `strand` plays the first row, and the tape goes on once the other clerk is back.
+
+If the empty disk voted, it and one clerk that had missed the last block would be two of a quorum of three. One false clerk could then fork the tape. `a_quorum_goes_on_though_one_of_it_has_a_new_disk` in `testbed/clerks` is expected to fail.

@@ -8,4 +8,4 @@ A reviewer, a model, found it by reading 971e8a31. A tester then showed it on re
 
 **Fix.** The node keeps the ledger as far as it is synced, and starts the clerk from that. It tells the clerk that it has caught up once the block at which that happened is synced.
 
-**Test.** The tester's script, which delays the syncs of a real node.
+**Test.** `a_member_whose_disk_always_has_a_block_to_sync_becomes_a_clerk` in `tests/operate/clerks.rs`.

@@ -1,6 +1,8 @@
 //! `evencast archive`, beside real nodes.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::net::UnixStream;
 
 use serde_json::json;
 
@@ -22,6 +24,12 @@ impl Venue {
     fn wait_until_level(&self, archive: &str, node: &str) {
         let next = self.status(node)["tape"]["next"].as_u64();
         wait_until(|| self.status(archive)["next"].as_u64() > next);
+    }
+
+    fn health(&self, name: &str) -> String {
+        let mut stream = UnixStream::connect(self.path(format!("{name}.sock"))).unwrap();
+        stream.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
     }
 
     fn publish_large(&self, node: &str, count: usize) {
@@ -101,8 +109,9 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
     let read = format!("tape --api unix:a.sock,unix:whole.sock --from 0 --count {orders}");
     assert_eq!(venue.ok(&read).lines().count(), orders);
 
-    venue.start_archive("late", &["a"]);
-    venue.wait_until_healthy("late");
+    venue.start_archive("late", &["a", "twin"]);
+    venue.start_archive("twin", &["late"]);
+    ["late", "twin"].iter().for_each(|name| venue.wait_until_healthy(name));
     assert!(venue.status("late")["first"].as_u64() > gone);
     assert_eq!(venue.run("tape --api unix:late.sock --from 0").status.code(), Some(3));
 
@@ -110,6 +119,8 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
     venue.wait_until_level("away", "a");
     assert!(venue.status("away")["missing"][0]["start"].as_u64() >= Some(held));
     assert_eq!(venue.run("status --api unix:away.sock").status.code(), Some(3));
+    wait_until(|| venue.health("away").contains("\"caught_up\":true"));
+    assert!(venue.health("away").starts_with("HTTP/1.1 503"));
     assert!(venue.fails("tape --api unix:away.sock --from 0").contains("cannot read block"));
     venue.stop("away", "KILL");
     venue.start_archive("away", &["a", "whole"]);
@@ -151,4 +162,19 @@ fn an_archive_with_a_full_disk_deletes_nothing_and_goes_on_when_there_is_room() 
     assert_eq!(venue.blocks("kept", 200), venue.blocks("a", 200));
     venue.shell("mount --options-mode ignore -o remount,size=16m kept");
     assert_eq!(venue.blocks("kept", 600), venue.blocks("a", 600));
+}
+
+#[test]
+fn a_running_archive_takes_up_a_venue_file_that_names_signers() {
+    let mut venue = Venue::new(&[]);
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.3.0/unsigned");
+    venue.shell(&format!("cp '{fixture}/venue.toml' founding.toml"));
+    venue.start_archive("kept", &["a"]);
+    venue.shell("echo nonsense > founding.toml");
+    wait_until(|| venue.status("kept")["config_error"].to_string().contains("founding.toml"));
+    venue.shell(&format!("cp '{fixture}/venue.toml' founding.toml"));
+    venue.ok("venue --venue founding.toml found");
+    wait_until(|| {
+        venue.status("kept")["roster_number"] == 1 && venue.status("kept")["config_error"].is_null()
+    });
 }

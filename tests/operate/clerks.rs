@@ -117,6 +117,9 @@ fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
     let end = |name| Some(venue.status(name)["tape"].clone()).filter(|it| it["needs_restart"] == true);
     wait_until(|| end("a").zip(end("b")).is_some_and(|(a, b)| a["hash"] == b["hash"]));
 
+    let next = end("a").unwrap()["next"].as_u64().unwrap();
+    venue.ok(&format!("venue restart-tape {} {}", next + 100, "7".repeat(64)));
+    wait_until(|| venue.status("a")["tape"]["stopped_because"].to_string().contains("that no peer has"));
     venue.restart_tape("a");
     venue.publish("a", "after");
     venue.wait_for_tape(&["a", "b"], &["before", "after"]);
@@ -142,4 +145,22 @@ fn the_only_clerk_shows_and_confirms_a_block_only_once_another_member_has_it() {
     venue.wait_until_healthy("a");
     venue.ok("publish --api unix:a.sock --timeout 60 after");
     venue.ok(&format!("tape --api unix:a.sock --proof {alone}"));
+}
+
+#[test]
+fn a_member_whose_disk_always_has_a_block_to_sync_becomes_a_clerk() {
+    const SLOW: &str = "#include <unistd.h>\n#include <sys/syscall.h>\n\
+        int fdatasync(int file) { if (!access(\"slow\", F_OK)) usleep(700000); return syscall(SYS_fdatasync, file); }";
+    let mut venue = Venue::new(&["a", "b", "c", "d"]);
+    std::fs::write(venue.path("slow.c"), SLOW).unwrap();
+    venue.shell("cc -shared -fPIC -o slow.so slow.c");
+    venue.ok("venue clerks a b c");
+    ["a", "b", "c"].iter().for_each(|name| venue.start(name));
+    let mut slow = venue.command("node --config d.toml");
+    slow.env("LD_PRELOAD", venue.path("slow.so"));
+    venue.start_with("d", slow);
+    venue.wait_until_healthy("d");
+    venue.shell("touch slow && sleep 2");
+    venue.ok("venue clerks a b c d");
+    wait_until(|| venue.status("d")["tape"]["clerk"]["voting"] == true);
 }

@@ -88,6 +88,11 @@ impl ArchiveConfig {
         self.sources.iter().try_for_each(|source| source.target().map(drop))?;
         self.api.credential()?;
         self.api.certificate()?;
+        self.read_venue()
+    }
+
+    /// The venue file, with the later rosters that the archive has kept.
+    pub fn read_venue(&self) -> Result<Venue, FileError> {
         let venue = read_newest_venue(&self.venue_file, &self.data_dir)?;
         venue.check_in_force(&self.venue_file, false).map(|()| venue)
     }

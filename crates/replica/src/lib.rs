@@ -6,6 +6,7 @@
 //! for somebody who need be no member.
 
 mod archive;
+mod bearings;
 mod entry;
 mod feeder;
 mod follower;

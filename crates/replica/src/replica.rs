@@ -12,6 +12,7 @@ use evencast_tape::{Certified, Evidence, Ledger, Rejection};
 use evencast_types::{Instant, NodeId, Roster, Sequence};
 
 use crate::archive::{Archive, FULL_PATIENCE, Reader, Resumed};
+use crate::bearings::Bearings;
 use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
@@ -19,7 +20,7 @@ use crate::mender::Tape;
 use crate::note::{Form, Note, PRESENT};
 use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
-use crate::second_copy::SecondCopy;
+use crate::second_copy::{SecondCopy, lone_signer};
 use crate::transfer::{Piece, Transfer};
 use crate::{Entry, Outbox};
 
@@ -60,6 +61,10 @@ pub enum Trouble {
         "the signers have restarted it without this node's last blocks; if they mean to give those up, stop the node and delete its folder `tape`"
     )]
     GivenUp,
+    #[error(
+        "its clerks were named by another roster than this node has under that number; that roster must stand, so delete `rosters.toml` and start the node with a venue file that has it"
+    )]
+    OtherRoster,
 }
 
 impl Trouble {
@@ -91,6 +96,7 @@ pub struct Replica<S> {
     follower: Follower,
     feeder: Feeder,
     second_copy: SecondCopy,
+    bearings: Bearings,
     foresight: Foresight,
     foreseen: Option<Ledger>,
     roll_call: Option<RollCall>,
@@ -112,6 +118,7 @@ pub struct Replica<S> {
     full_since: Option<Instant>,
     hold_us: Option<u32>,
     trouble: Option<Trouble>,
+    has_other_roster: bool,
     /// What its clerk has given, and the disk has yet to take. No peer may have it.
     unwritten: VecDeque<Entry>,
     appended: Vec<Arc<Certified>>,
@@ -135,12 +142,14 @@ impl<S: Suite> Replica<S> {
         let mut replica = Self {
             follower: Follower::new(now, ledger.blocks(), seed),
             second_copy: SecondCopy::new(me, ledger.blocks()),
+            has_other_roster: is_of_other_roster::<S>(&ledger, &roster),
             me,
             roster,
             ledger,
             archive,
             base_committee,
             feeder: Feeder::default(),
+            bearings: Bearings::default(),
             foresight: Foresight::default(),
             foreseen: None,
             roll_call: None,
@@ -184,6 +193,8 @@ impl<S: Suite> Replica<S> {
     pub fn trouble(&self) -> Option<&Trouble> {
         if self.ledger.tip().is_given_up(&self.roster) {
             Some(&Trouble::GivenUp)
+        } else if self.has_other_roster {
+            Some(&Trouble::OtherRoster)
         } else {
             self.trouble.as_ref()
         }
@@ -202,6 +213,9 @@ impl<S: Suite> Replica<S> {
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        if !Arc::ptr_eq(&self.roster, &roster) {
+            self.has_other_roster = is_of_other_roster::<S>(&self.ledger, &roster);
+        }
         self.archive.set_roster(Arc::clone(&roster));
         self.roster = roster;
     }
@@ -220,9 +234,11 @@ impl<S: Suite> Replica<S> {
         std::mem::take(&mut self.has_jumped)
     }
 
-    /// A certified ledger that the replica has yet to reach.
+    /// A certified ledger that the replica has yet to reach. The blocks of a lone clerk may be on one disk, so never its.
     pub fn take_foresight(&mut self) -> Option<Ledger> {
-        self.foreseen.take().filter(|it| it.blocks() > self.ledger.blocks())
+        self.foreseen
+            .take()
+            .filter(|it| it.blocks() > self.ledger.blocks() && lone_signer(it, &self.roster).is_none())
     }
 
     /// They are not yet synced.
@@ -263,7 +279,10 @@ impl<S: Suite> Replica<S> {
                         }
                         self.follower.handle_piece(from, piece)
                     }
-                    _ => self.foresight.handle_piece(from, piece),
+                    _ => {
+                        self.bearings.handle_piece(from, piece.clone());
+                        self.foresight.handle_piece(from, piece)
+                    }
                 }
             }
             Note::End { next, will_feed } => {
@@ -344,6 +363,11 @@ impl<S: Suite> Replica<S> {
         {
             self.fail(now, &error);
         }
+        if !self.is_caught_up && self.bearings.are_lacking(&self.ledger, &self.roster) {
+            self.take_bearings(now, stream);
+            self.show(now);
+            return false;
+        }
         let has_more = now >= self.rest_until && (0..ENTRIES_PER_TURN).all(|_| self.take_next(now, stream));
         self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
         self.call_the_roll(now, stream);
@@ -361,11 +385,21 @@ impl<S: Suite> Replica<S> {
         has_more
     }
 
+    fn take_bearings(&mut self, now: Instant, stream: &impl Stream) {
+        let tape = (&self.ledger, &*self.roster);
+        if stream.has_started()
+            && let Some(end) = self.bearings.take::<S>(now, tape, self.follower.sample(0), &mut self.out)
+        {
+            self.skip_to(now, end);
+        }
+    }
+
     fn show(&mut self, now: Instant) {
         let tape = (&self.ledger, &*self.roster);
         self.archive.reader().withhold(self.second_copy.withheld(
             now,
             tape,
+            self.archive.reader().awaited(),
             &mut self.follower,
             &mut self.out,
         ));
@@ -600,6 +634,11 @@ impl<S: Suite> Replica<S> {
             }
         }
     }
+}
+
+/// The signers have signed two rosters of one number, and the tape has taken the clerks of the other.
+fn is_of_other_roster<S: Suite>(ledger: &Ledger, roster: &Roster) -> bool {
+    ledger.blocks() > 0 && ledger.check::<S>(roster) == Err(Rejection::Uncertified)
 }
 
 struct Malformed;

@@ -42,7 +42,7 @@ impl SecondCopy {
         }
     }
 
-    /// A peer has synced the blocks before `next`, but for those that it has leapt over.
+    /// A second disk has synced the blocks before `next`, but for those that it has leapt over.
     pub fn handle_synced(&mut self, next: u64, awaited: Range<u64>) {
         // A new disk that awaits older blocks too would stop confirmation for as long as the whole tape takes to fetch.
         let lacks_withheld = !awaited.is_empty() && (1..=awaited.start).contains(&self.safe);
@@ -54,6 +54,7 @@ impl SecondCopy {
         &mut self,
         now: Instant,
         (ledger, roster): (&Ledger, &Roster),
+        awaited: Range<u64>,
         follower: &mut Follower,
         out: &mut Outbox,
     ) -> u64 {
@@ -63,7 +64,7 @@ impl SecondCopy {
         }
         let signer = lone_signer(ledger, roster);
         match signer {
-            Some(signer) if signer != self.me => self.safe = self.safe.max(self.synced),
+            Some(signer) if signer != self.me => self.handle_synced(self.synced, awaited),
             Some(_) if self.safe < ledger.blocks() => {
                 self.ask(now, follower, out);
                 let mut have_run = ledger.cut().heads().map(|(id, _)| id).chain(self.asked.iter().copied());
@@ -90,7 +91,7 @@ impl SecondCopy {
 }
 
 /// The clerk that has signed the last block, if only one has.
-fn lone_signer(ledger: &Ledger, roster: &Roster) -> Option<NodeId> {
+pub(crate) fn lone_signer(ledger: &Ledger, roster: &Roster) -> Option<NodeId> {
     let [(seat, _)] = ledger.certificate()?.signatures[..] else { return None };
     Some(Bench::of(roster, ledger.tip().committee)?.seats().get(usize::from(seat))?.id)
 }

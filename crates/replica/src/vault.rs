@@ -36,6 +36,8 @@ pub struct Vault {
     ledger: Ledger,
     /// Of the roster that the archive has.
     roster_number: u32,
+    /// How many blocks it had at its start, or when a certificate was last conclusive.
+    proven: u64,
 }
 
 impl Vault {
@@ -47,7 +49,9 @@ impl Vault {
         let mut archive = Archive::open_for_good(reader, Arc::new(roster.clone()))?;
         let ledger = archive.resume(roster)?.ledger;
         keep_unfinished(&mut Tape { archive: &mut archive, ledger: &ledger, roster });
-        Ok(Self { archive, ledger, roster_number: roster.number() })
+        let mut vault = Self { archive, proven: ledger.blocks(), ledger, roster_number: roster.number() };
+        vault.show(roster);
+        Ok(vault)
     }
 
     pub fn reader(&self) -> &Reader {
@@ -80,9 +84,22 @@ impl Vault {
         }
         entry.start_at(first);
         let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
+        if !after.is_conclusive(roster) {
+            self.reader().withhold(self.reader().shown_end().min(first));
+        }
         self.archive.append(first..after.blocks(), bare_bytes, &bytes)?;
         self.ledger = after;
+        self.show(roster);
         Ok(())
+    }
+
+    fn show(&mut self, roster: &Roster) {
+        let mut withheld = u64::MAX;
+        match self.ledger.is_conclusive(roster) {
+            true => self.proven = self.ledger.blocks(),
+            false => withheld = self.proven.min(self.ledger.tip().disputed_from(roster).unwrap_or(u64::MAX)),
+        }
+        self.reader().withhold(withheld);
     }
 
     pub fn believes(&self, checkpoint: &Ledger, roster: &Roster) -> bool {
@@ -99,6 +116,7 @@ impl Vault {
     /// Call it after each [`Reader::sync`]. It writes again what a failed one may have dropped, and goes on through the
     /// sound blocks that lay behind a damaged one.
     pub fn tend(&mut self, roster: &Roster) -> Result<(), VaultError> {
+        self.show(roster);
         self.archive.recover()?;
         self.archive.note_lacking();
         while let Ok((entry, _)) = self.reader().held_entry(self.ledger.blocks()) {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::convert::Infallible;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +13,9 @@ use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offer
 use evencast_replica::{Mender, Vault};
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
+use tokio::sync::Notify;
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::source::{Download, goes_on_at, is_lack};
 
@@ -31,6 +33,8 @@ pub struct Progress {
     /// Why no source has given the next block.
     pub trouble: Option<String>,
     pub roster_number: u32,
+    /// Why the venue file, as it is now, is not in use.
+    pub venue_error: Option<String>,
 }
 
 /// Its tasks share one thread, and none holds a cell while it waits.
@@ -38,6 +42,8 @@ pub struct Follower {
     config: ArchiveConfig,
     venue: RefCell<Venue>,
     vault: RefCell<Vault>,
+    /// The sources are about to retire the blocks that it has leapt over.
+    has_leapt: Notify,
     progress: Arc<ArcSwap<Progress>>,
     wake_readers: Box<dyn Fn() + Send>,
 }
@@ -50,13 +56,20 @@ impl Follower {
         progress: Arc<ArcSwap<Progress>>,
         wake_readers: Box<dyn Fn() + Send>,
     ) -> Self {
-        let follower = Self { config, venue: venue.into(), vault: vault.into(), progress, wake_readers };
+        let follower = Self {
+            config,
+            venue: venue.into(),
+            vault: vault.into(),
+            has_leapt: Notify::new(),
+            progress,
+            wake_readers,
+        };
         follower.announce_growth(None);
         follower
     }
 
     pub async fn run(self) {
-        tokio::join!(self.keep_up(), self.keep_whole(), self.keep_synced());
+        tokio::join!(self.keep_up(), self.keep_whole(), self.keep_synced(), self.watch_venue_file());
     }
 
     async fn keep_up(&self) {
@@ -110,23 +123,38 @@ impl Follower {
     async fn fetch_rosters(&self, source: &SourceConfig) -> anyhow::Result<()> {
         let file =
             self.download(source, Wanted::Rosters).await?.whole().await.ok().context("it gave no rosters")?;
-        let mut venue = self.venue.borrow_mut();
-        if let Some(chain) = with_offered_rosters(&venue, "its venue file".as_ref(), str::from_utf8(&file)?)?
-        {
-            keep_chain(&self.config.data_dir, &chain)?;
+        let newer =
+            with_offered_rosters(&self.venue.borrow(), "its venue file".as_ref(), str::from_utf8(&file)?)?;
+        newer.map_or(Ok(()), |chain| self.take_up(chain.into()))
+    }
+
+    fn take_up(&self, venue: Venue) -> anyhow::Result<()> {
+        let rank = |it: &Venue| it.chain.as_ref().map(|chain| chain.number());
+        if let Some(chain) = venue.chain.as_ref().filter(|_| rank(&venue) > rank(&self.venue.borrow())) {
+            keep_chain(&self.config.data_dir, chain)?;
             tracing::info!("took up roster {}", chain.number());
-            *venue = chain.into();
+            self.venue.replace(venue);
         }
         Ok(())
     }
 
-    /// Goes on from the earliest checkpoint, since waiting for blocks that are gone would lose later ones too. But an
-    /// empty archive hears every source first, because it will never ask for what came before its first block.
-    async fn leap(&self, failures: &[(&SourceConfig, anyhow::Error)]) -> bool {
-        let is_empty = self.vault.borrow().reader().numbers().is_empty();
-        if is_empty && !failures.iter().all(|(_, error)| is_lack(error)) {
-            return false;
+    async fn watch_venue_file(&self) {
+        let mut taken = None;
+        loop {
+            sleep(ASK_FOR_ROSTERS_EVERY).await;
+            let stamp = std::fs::metadata(&self.config.venue_file)
+                .map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+                .ok();
+            if stamp != taken {
+                let read = self.config.read_venue().map_err(Into::into).and_then(|it| self.take_up(it));
+                taken = stamp.filter(|_| read.is_ok());
+                self.report(|progress| progress.venue_error = read.err().map(|why| format!("{why:#}")));
+            }
         }
+    }
+
+    /// Goes on from the earliest checkpoint, since waiting for blocks that are gone would lose later ones too.
+    async fn leap(&self, failures: &[(&SourceConfig, anyhow::Error)]) -> bool {
         let mut checkpoints = Vec::new();
         for (source, _) in failures.iter().filter(|(_, error)| is_lack(error)) {
             checkpoints.extend(self.fetch_checkpoint(source).await);
@@ -140,6 +168,7 @@ impl Follower {
             }
             Err(error) => tracing::error!("{error}"),
         }
+        self.has_leapt.notify_one();
         leapt.is_ok()
     }
 
@@ -159,7 +188,7 @@ impl Follower {
 
     async fn keep_whole(&self) {
         loop {
-            sleep(MEND_EVERY).await;
+            let _ = timeout(MEND_EVERY, self.has_leapt.notified()).await;
             for source in &self.config.sources {
                 let mut mender = Mender::default();
                 if let Err(why) = self.mend(source, &mut mender).await {

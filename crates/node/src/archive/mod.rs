@@ -121,6 +121,7 @@ impl Archive {
         self.link.set_health(Health {
             refusal: Some(Refusal::ReadOnly),
             caught_up: is_level,
+            disk_ok: status.missing.is_empty(),
             ..Health::GOOD
         });
         while self.link.take_submissions(|_, _, _| Err(Refusal::ReadOnly)) {}
@@ -132,7 +133,7 @@ impl Archive {
     }
 
     fn status(&mut self, now: Instant) -> ArchiveStatus {
-        let Progress { source, trouble, roster_number } = Progress::clone(&self.progress.load());
+        let Progress { source, trouble, roster_number, venue_error } = Progress::clone(&self.progress.load());
         let (blocks, lag) = (self.tape.numbers(), self.tape.lag(now));
         let is_behind = blocks.is_empty() || lag > STOPPED_AFTER;
         ArchiveStatus {
@@ -147,7 +148,7 @@ impl Archive {
             lag_ms: lag.as_millis() as u64,
             source,
             behind_because: is_behind.then(|| trouble.unwrap_or_else(|| "it is catching up".into())),
-            config_error: self.config_error.clone(),
+            config_error: self.config_error.clone().or(venue_error),
             connections: self.link.connections(),
             api: self.link.counters(),
         }

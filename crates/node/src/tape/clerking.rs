@@ -1,6 +1,5 @@
 //! Runs the node's clerk while the roster or the tape names it, and gives it the log's batches.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,14 +11,13 @@ use evencast_sys::host::lower_priority;
 use evencast_tape::{Certified, Ledger, Row};
 use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
+use super::canvass::Canvass;
 use super::conveyor::Conveyor;
 use super::{ClerkStatus, Desk, Input, Setup, Voice};
 
 const START_AGAIN: Duration = Duration::from_secs(5);
 const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_millis(500);
-/// In one round, blocks could pass to a member that has answered from one that then loses them.
-const ROUNDS: u8 = 2;
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
 const WANTED_BATCHES: usize = 1000;
@@ -28,8 +26,6 @@ pub(super) struct Clerking {
     /// The tape as far as it is synced, which is all that a clerk may rely on.
     stored: Ledger,
     office: Option<Office>,
-    /// Where each member last said that its tape ends, in this round.
-    ends: BTreeMap<NodeId, u64>,
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
     first_tried_at: Instant,
@@ -43,8 +39,7 @@ struct Office {
     is_caught_up: bool,
     accused: Vec<NodeId>,
     inheritance: Vec<Row>,
-    /// How often every member has said that it has no more blocks.
-    rounds: u8,
+    canvass: Canvass,
     polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
@@ -53,13 +48,7 @@ struct Office {
 
 impl Clerking {
     pub fn new(stored: &Ledger) -> Self {
-        Self {
-            stored: stored.clone(),
-            office: None,
-            ends: BTreeMap::new(),
-            failure: None,
-            first_tried_at: Instant::ZERO,
-        }
+        Self { stored: stored.clone(), office: None, failure: None, first_tried_at: Instant::ZERO }
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -133,7 +122,7 @@ impl Clerking {
         match started.map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
-                let (roster, (is_caught_up, accused, rounds, polled_at, asked_hold_at)) =
+                let (roster, (is_caught_up, accused, canvass, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
                 self.office = Some(Office {
                     clerk,
@@ -142,7 +131,7 @@ impl Clerking {
                     is_caught_up,
                     accused,
                     inheritance,
-                    rounds,
+                    canvass,
                     polled_at,
                     asked_hold_at,
                     sound_at: now,
@@ -191,13 +180,14 @@ impl Clerking {
         let Some(office) = self.office.as_mut() else { return };
         let others = || office.roster.ids().iter().copied().filter(|&id| id != me);
         let is_waiting = office.clerk.status().standing == Standing::AwaitingMembers;
-        let had_heard = office.rounds >= ROUNDS;
-        if !is_waiting || others().all(|id| self.ends.get(&id).is_some_and(|&next| next <= blocks)) {
-            office.rounds = if is_waiting { ROUNDS.min(office.rounds + 1) } else { 0 };
-            office.polled_at = Instant::ZERO;
-            self.ends.clear();
+        let had_heard = office.canvass.has_heard_everyone();
+        if !is_waiting {
+            office.canvass = Canvass::default();
         }
-        if had_heard != (office.rounds >= ROUNDS) {
+        if !is_waiting || office.canvass.ends_round(others(), blocks) {
+            office.polled_at = Instant::ZERO;
+        }
+        if had_heard != office.canvass.has_heard_everyone() {
             office.clerk.tell(ToClerk::HearsEveryone(!had_heard));
         }
         if is_waiting && now >= office.polled_at + POLL_EVERY {
@@ -210,7 +200,7 @@ impl Clerking {
 
     /// A member's tape ends before block `next`.
     pub fn handle_end(&mut self, from: NodeId, next: u64) {
-        self.ends.insert(from, next);
+        self.office.iter_mut().for_each(|it| it.canvass.handle_end(from, next));
     }
 
     pub fn bequeath(&mut self, log: &evencast_store::Reader, ledger: &Ledger) {

@@ -20,7 +20,7 @@ pub(super) struct Herald {
     untold: VecDeque<Final>,
     /// The first block that has not been read.
     next: u64,
-    /// The ledger at the start, and where each chain in the log ended then. None once that ledger has been told.
+    /// The ledger at the start or past a hole, and where each chain in the log ended then. None once that ledger has been told.
     start: Option<(Ledger, BTreeMap<NodeId, Sequence>)>,
 }
 
@@ -63,8 +63,9 @@ impl Herald {
     }
 
     pub fn has_unread(&self, ledger: &Ledger) -> bool {
-        self.untold.is_empty()
-            && (self.start.is_some() || self.next < ledger.blocks().min(self.archive.shown_end()))
+        let shown = self.archive.shown_end();
+        let is_start_due = self.start.as_ref().is_some_and(|(it, _)| it.blocks() <= shown);
+        self.untold.is_empty() && (is_start_due || self.next < ledger.blocks().min(shown))
     }
 
     pub fn awaits_core(&self) -> bool {
@@ -72,16 +73,18 @@ impl Herald {
     }
 
     fn read(&mut self, ledger: &Ledger, mut on_read: impl FnMut(&Batch, WallTime)) {
-        if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next) {
+        // The core confirms what it is told, so it hears of no block that readers may not see.
+        let shown = self.archive.shown_end();
+        if let Some((at_start, _)) = self.start.take_if(|(it, _)| it.blocks() <= self.next.min(shown)) {
             return self.queue(at_start.as_final());
         }
-        if self.next >= ledger.blocks().min(self.archive.shown_end()) {
+        if self.next >= ledger.blocks().min(shown) {
             return;
         }
         // Past a checkpoint, or damage, the heads are enough for the core to fetch the rest.
         let Ok(entry) = self.archive.entry(self.next) else {
-            (self.next, self.start) = (ledger.blocks(), None);
-            return self.queue(ledger.as_final());
+            (self.next, self.start) = (ledger.blocks(), Some((ledger.clone(), BTreeMap::new())));
+            return;
         };
         let mut news = entry.as_final();
         self.next = entry.certified.tip().blocks;
@@ -126,8 +129,20 @@ fn trim_for_replay(news: &mut Final, ends: &BTreeMap<NodeId, Sequence>) {
 mod tests {
     use evencast_proto::batch::Place;
     use evencast_proto::{Closure, Link};
+    use evencast_tape::{Cut, RosterMark, Tip, encode};
 
     use super::*;
+
+    #[test]
+    fn the_core_hears_of_no_ledger_whose_blocks_are_not_shown() {
+        let (hash, cut) = ([0; 32], Cut::default());
+        let (end, roster) = (WallTime::ZERO, RosterMark { number: 0, digest: hash });
+        let tip = Tip { epoch: 0, committee: 0, blocks: 1, hash, end, roster, cut: cut.hash(), next: None };
+        let ledger = Ledger::decode(&encode(&(tip, cut, None::<()>))).unwrap();
+        let (core, _news) = std::sync::mpsc::sync_channel(1);
+        let mut herald = Herald::new(Reader::new("".as_ref(), Default::default()), core, &ledger, &[]);
+        assert!(!herald.tell(&ledger, |_, _| ()) && !herald.has_unread(&ledger));
+    }
 
     #[test]
     fn a_replay_closes_no_chain_whose_head_it_leaves_out() {

@@ -404,7 +404,11 @@ impl Keeper {
         let last_block = tip.map(|it| Arc::new((self.setup.clocks.read().wall - it.end, it.roster.number)));
         self.desk.shared.last_block.store(last_block);
         let bench = self.replica.ledger().bench(&self.outlook.roster);
-        let is_stranded = bench.as_ref().is_some_and(|it| it.is_stranded()) || self.clerking.awaits_signers();
+        // With no bench, a restart has named a block that no peer has.
+        let has_roster = self.outlook.roster.number() >= self.replica.ledger().tip().term().1;
+        let is_stranded =
+            bench.as_ref().map_or(has_roster && self.replica.trouble().is_none(), |it| it.is_stranded())
+                || self.clerking.awaits_signers();
         if !is_stranded || !self.replica.is_caught_up() || !self.unsynced.is_empty() {
             self.hopeful_at = now;
         }

@@ -1,5 +1,6 @@
 //! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
 
+mod canvass;
 mod clerking;
 mod conveyor;
 mod herald;

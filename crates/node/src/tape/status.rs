@@ -79,9 +79,14 @@ impl TapeStatus {
         let is_stopped = lag > STOPPED_AFTER && tape.is_still(now);
         let no_quorum = || {
             if self.needs_restart {
+                let cause = match self.quorum {
+                    0 => "the signers have restarted it at a block that no peer has",
+                    _ => {
+                        "too many clerks were removed or replaced before they had handed over, or have never run"
+                    }
+                };
                 return format!(
-                    "too many clerks were removed or replaced before they had handed over, or have never run; if no \
-                     node has more blocks, the signers can go on with `evencast venue restart-tape {} {}`",
+                    "{cause}; if no node has more blocks, the signers can go on with `evencast venue restart-tape {} {}`",
                     self.next, self.hash
                 );
             }

@@ -54,9 +54,21 @@ fn a_member_that_leaps_over_withheld_blocks_is_no_second_copy_of_them() {
     for _ in 0..4000 {
         venue.run(STEP);
         let awaited = venue.nodes[1].reader.awaited();
-        assert!(awaited.is_empty() || venue.nodes[0].reader.shown_end() <= awaited.start);
+        assert!(awaited.is_empty() || venue.nodes.iter().all(|it| it.reader.shown_end() <= awaited.start));
         has_leapt |= !awaited.is_empty();
     }
     assert!(has_leapt);
     venue.assert_all_agree();
+}
+
+#[test]
+fn a_member_far_behind_takes_no_word_for_blocks_that_only_the_clerk_has() {
+    let mut venue = Venue::new(2, 1);
+    (venue.nodes[1].replica, venue.nodes[1].has_stream, venue.orders_per_block) = (None, false, 40);
+    venue.run(20 * SECOND);
+    venue.start(1);
+    while venue.behind(1) > 3 {
+        venue.run(STEP);
+        assert!(venue.nodes[1].replica.as_mut().unwrap().take_foresight().is_none());
+    }
 }

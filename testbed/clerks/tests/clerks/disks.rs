@@ -277,3 +277,27 @@ fn a_clerk_that_stalls_cannot_make_a_forgetful_one_vote() {
     venue.hosts[1].drops_blocks = false;
     assert_live(&mut venue, 20_000);
 }
+
+/// Clerk 0 starts again while the last host is away.
+fn goes_on_without_the_last(mut venue: Venue, disk: Option<SimDisk>) -> bool {
+    [0, venue.hosts.len() - 1].into_iter().for_each(|at| venue.kill(at));
+    disk.into_iter().for_each(|it| venue.swap_disk(0, it));
+    venue.run(1000);
+    let blocks = venue.record.blocks.len();
+    venue.start(0);
+    venue.run(20_000);
+    venue.record.blocks.len() > blocks
+}
+
+#[test]
+#[should_panic(expected = "open bug 68.1")]
+fn a_quorum_goes_on_though_one_of_it_has_a_new_disk() {
+    assert!(goes_on_without_the_last(running(14, 4, 4), None));
+    assert!(goes_on_without_the_last(running(14, 4, 4), Some(SimDisk::default())), "open bug 68.1");
+}
+
+#[test]
+#[should_panic(expected = "open bug 49.2")]
+fn a_lone_clerk_starts_though_a_member_is_away() {
+    assert!(goes_on_without_the_last(running(13, 1, 3), None), "open bug 49.2");
+}

@@ -1,0 +1,81 @@
+//! A replica that starts among clerks whom the roster has replaced first asks the present ones where the tape ends.
+//!
+//! Former clerks can sign any blocks, so it would otherwise follow whoever answered first. But nobody can forge a later
+//! committee's checkpoint, so one true answer is enough. The replica leaps there, and proves the rest from that.
+
+use std::time::Duration;
+
+use evencast_proto::Suite;
+use evencast_tape::{Evidence, Ledger};
+use evencast_types::{Instant, NodeId, Roster};
+
+use crate::Outbox;
+use crate::follower::Peer;
+use crate::note::{Form, PRESENT};
+use crate::transfer::{Piece, Transfer};
+
+/// A checkpoint is large, and the first answer is usually enough.
+const NEXT_AFTER: Duration = Duration::from_millis(30);
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// The clerks that the roster names may never have run, so it cannot wait for them.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct Bearings {
+    are_taken: bool,
+    asked: Vec<NodeId>,
+    next_at: Instant,
+    /// Each with when it is given up.
+    transfers: Vec<(Transfer, Instant)>,
+    latest: Option<Ledger>,
+}
+
+impl Bearings {
+    pub fn are_lacking(&self, ledger: &Ledger, roster: &Roster) -> bool {
+        !self.are_taken && is_replaced(ledger, roster)
+    }
+
+    pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
+        if let Some((transfer, _)) = self.transfers.iter_mut().find(|it| it.0.peer == from) {
+            transfer.handle_piece(0, piece);
+        }
+    }
+
+    /// Once all have been asked, returns the checkpoint of the latest committee, if that is later than the ledger's.
+    pub fn take<S: Suite>(
+        &mut self,
+        now: Instant,
+        (ledger, roster): (&Ledger, &Roster),
+        clerks: Vec<Peer>,
+        out: &mut Outbox,
+    ) -> Option<Ledger> {
+        let unasked =
+            clerks.iter().find(|it| roster.clerks().contains(&it.id) && !self.asked.contains(&it.id));
+        if let Some(peer) = unasked.filter(|_| now >= self.next_at) {
+            self.asked.push(peer.id);
+            self.transfers
+                .push((Transfer::new(peer.id, peer.round_trip), now + PATIENCE + 12 * peer.round_trip));
+            self.next_at = now + NEXT_AFTER;
+        }
+        for (transfer, _) in self.transfers.extract_if(.., |it| now >= it.1 || it.0.checkpoint().is_some()) {
+            let known = self.latest.as_ref().unwrap_or(ledger).tip().term().1;
+            let is_later = |it: &Ledger| {
+                it.tip().term().1 > known && ledger.admit::<S>(Evidence::Checkpoint(it), roster).is_ok()
+            };
+            let later = transfer.checkpoint().and_then(|it| Ledger::decode(&it)).filter(is_later);
+            self.latest = later.or(self.latest.take());
+        }
+        for (transfer, _) in &mut self.transfers {
+            if now >= transfer.asked_at + transfer.round_trip + ASK_AGAIN {
+                transfer.ask(now, PRESENT, Form::Start, false, out);
+            }
+        }
+        let is_done = unasked.is_none() && self.transfers.is_empty()
+            || self.latest.as_ref().is_some_and(|it| !is_replaced(it, roster));
+        is_done.then(|| std::mem::replace(self, Self { are_taken: true, ..Self::default() }))?.latest
+    }
+}
+
+fn is_replaced(ledger: &Ledger, roster: &Roster) -> bool {
+    roster.committees().last().is_some_and(|it| it.from > ledger.tip().term().1)
+}
