@@ -1,6 +1,6 @@
 """Runs the scripts of the open bugs, each of which is expected to fail.
 
-    python3 tests/open_bugs/run.py target/debug/evencast [--all] [SCRIPT...]
+    python3 tests/open_bugs/run.py target/debug/evencast [--all] [--runs N] [SCRIPT...]
 
 It fails unless each bug shows, and each control passes. A script whose docstring has a line
 "Not in CI:" runs only with --all.
@@ -70,12 +70,13 @@ def main() -> int:
     parser.add_argument("binary", type=Path)
     parser.add_argument("scripts", type=Path, nargs="*")
     parser.add_argument("--all", action="store_true")
+    parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     args = parser.parse_intermixed_args()
     found = [it for it in sorted(HERE.glob("*/*.py")) if os.access(it, os.X_OK)]
     scripts = args.scripts or [it for it in found if args.all or "\nNot in CI:" not in it.read_text()]
     with ThreadPoolExecutor(args.jobs) as pool:
-        sound = list(pool.map(lambda it: check(it.resolve(), args.binary.resolve()), scripts))
+        sound = list(pool.map(lambda it: check(it.resolve(), args.binary.resolve()), scripts * args.runs))
     return int(not all(sound))
 
 
