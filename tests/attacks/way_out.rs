@@ -1,7 +1,7 @@
 //! Queues in publishers' uplinks, with lenders to turn to and without.
 
 use evencast_colluders::cast;
-use evencast_measure::Variant;
+use evencast_measure::{Report, Variant};
 use evencast_proto::fairness::Reason;
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
@@ -9,6 +9,8 @@ use crate::duel::{options, run};
 use crate::each_form::each_form;
 
 const MOST_HEAD_START_US: f64 = 500.0;
+/// The posts' clocks differ by up to 800 us.
+const MOST_THROUGH_POSTS_US: f64 = 1000.0;
 
 fn with_lenders(attack: &str) -> RunOptions {
     RunOptions { vouch: Vouch::All, pin_subnets: true, lenders: 5, seconds: 7.0, ..options(attack) }
@@ -53,18 +55,34 @@ fn a_lender_that_sides_with_the_colluders_wins_them_nothing_by_a_flicker() {
     assert!(head_start_us.p99.is_some_and(|us| us <= MOST_HEAD_START_US), "{head_start_us:?}");
 }
 
+fn flickering_owners(posts: u8, borrow: bool) -> Report {
+    run(&RunOptions { posts, borrow, ..alone("flicker-out") }, Variant::Attacked, |_| ()).0.report
+}
+
+/// The most peers that any owner times from its own host.
+fn most_own_peers(report: &Report) -> u64 {
+    let fleets = report.extra["fleets"].as_object().unwrap();
+    fleets.values().map(|fleet| fleet["own_peers"].as_u64().unwrap()).max().unwrap()
+}
+
 #[test]
 fn an_owner_whose_uplink_flickers_leaves_every_peer_to_its_posts_and_feeds_them_in_time() {
-    let report =
-        run(&RunOptions { posts: 60, borrow: true, ..alone("flicker-out") }, Variant::Attacked, |_| ())
-            .0
-            .report;
-    let fleets = report.extra["fleets"].as_object().unwrap();
-    let queued: Vec<_> = fleets.values().filter(|fleet| fleet["uplink_queue_us"] != 0).collect();
-    assert!(!queued.is_empty() && queued.iter().all(|fleet| fleet["own_peers"] == 0), "{queued:?}");
-    // The posts' clocks differ by up to 800 us.
-    let head_start_us = report.settled_head_start_us;
-    assert!(head_start_us.p99.is_some_and(|us| us < 1000.0), "{head_start_us:?}");
+    let [alone, borrowing] = [false, true].map(|borrow| flickering_owners(60, borrow));
+    assert_eq!([&alone, &borrowing].map(most_own_peers), [0, 0]);
+    assert!(borrowing.extra["fleets"].as_object().unwrap().values().any(|it| it["uplink_queue_us"] != 0));
+    let head_start_us = borrowing.settled_head_start_us.p99.unwrap();
+    assert!(head_start_us < MOST_THROUGH_POSTS_US, "{head_start_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.3")]
+fn an_owner_of_four_posts_does_so_too() {
+    let own_peers = most_own_peers(&flickering_owners(4, false));
+    let head_start_us = flickering_owners(4, true).settled_head_start_us.p99.unwrap();
+    assert!(
+        own_peers == 0 && head_start_us < MOST_THROUGH_POSTS_US,
+        "open bug 83.3: {own_peers} own peers, and {head_start_us} us"
+    );
 }
 
 #[test]

@@ -197,6 +197,7 @@ fn a_listed_venue_on_three_hubs_keeps_its_promises_under_every_lie() {
     assert_eq!(report["extra"]["promises"]["broken"], serde_json::json!({}));
     let tape = &report["extra"]["tape"];
     assert_eq!(tape["nodes"], 10);
+    assert!(tape["confirmed"].as_u64() > Some(0), "{tape}");
     assert_eq!(tape["confirmed_but_not_taped_once"], 0);
     assert_eq!(tape["versions_of_last_block"], 1);
 }

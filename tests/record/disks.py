@@ -37,19 +37,21 @@ def drop_unsynced(n, rng):
 
 
 def spoil_tape(n, rng):
-    """Damages the clerk's file, the newest file of the tape, or both. Returns what it did."""
+    """Damages the newest file or a note of the clerk, of the tape, or of both. Returns what it did."""
     done = []
     for name in rng.choice((["clerk"], ["tape"], ["clerk", "tape"])):
         folder, how = Path(f"data{n}", name), rng.choice(("flip", "zeros", "cut", "delete", "old"))
-        if not (
-            files := [it for it in folder.glob("*.tape" if name == "tape" else "*.log") if it.stat().st_size]
-        ):
+        files = sorted(it for it in folder.rglob("*") if it.is_file() and it.stat().st_size)
+        if not files:
             continue
+        segments = [it for it in files if it.suffix in (".tape", ".log")]
+        others = [it for it in files if it not in segments]
+        victim = rng.choice(rng.choice([it for it in (segments[-1:], segments[-1:], others) if it]))
         if how in ("delete", "old"):
             shutil.rmtree(folder)
             how == "old" and (old := Path(f"backup{n}", name)).exists() and shutil.copytree(old, folder)
         else:
-            with max(files).open("r+b", 0) as file:
+            with victim.open("r+b", 0) as file:
                 size = file.seek(0, os.SEEK_END)
                 at = file.seek(size - rng.randint(1, min(size, rng.choice((300, 30_000, size)))))
                 if how == "cut":

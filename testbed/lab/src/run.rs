@@ -33,6 +33,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 const QUIET: Duration = Duration::from_secs(5);
 /// The same, for a machine whose nodes have only just been started again.
 const QUIET_AFTER_RETURN: Duration = Duration::from_secs(30);
+/// The same, for a run that is to be checked against the tape and has no confirmed order yet.
+const QUIET_UNCONFIRMED: Duration = Duration::from_secs(120);
 /// From deciding when the first order is due until then, on one machine and on several.
 const LEAD_NS: [u64; 2] = [10_000_000, 500_000_000];
 const CORES_PER_TRADER_THREAD: usize = 3;
@@ -193,7 +195,7 @@ impl Run {
         lab.machines.set_underway(None);
         let (load, clock) =
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
-        await_deliveries(&mut lab, &traders.book)?;
+        await_deliveries(&mut lab, &traders.book, reads_tape)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
         let finality = reads_tape.then(|| Finality::read(&lab, first_block)).transpose()?;
         Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started, finality })
@@ -256,7 +258,7 @@ fn trade(
     })
 }
 
-fn await_deliveries(lab: &mut Lab, book: &Book) -> anyhow::Result<()> {
+fn await_deliveries(lab: &mut Lab, book: &Book, reads_tape: bool) -> anyhow::Result<()> {
     let (mut before, mut quiet_since_ns) = ((0, 0), 0);
     loop {
         std::thread::sleep(TICK);
@@ -276,8 +278,13 @@ fn await_deliveries(lab: &mut Lab, book: &Book) -> anyhow::Result<()> {
             let (quiet, outages) = (Duration::from_nanos(now_ns - quiet_since_ns), lab.machines.outages());
             let has_all = now.0 == 0 && parts.iter().all(|part| part.3 >= sum(|part| part.2));
             // What a lost machine's traders were told is not in these sums.
-            let longest =
-                if outages.iter().any(|it| it.until_ns.is_some()) { QUIET_AFTER_RETURN } else { QUIET };
+            let longest = if reads_tape && now.0 > 0 && sum(|part| part.2) == 0 {
+                QUIET_UNCONFIRMED
+            } else if outages.iter().any(|it| it.until_ns.is_some()) {
+                QUIET_AFTER_RETURN
+            } else {
+                QUIET
+            };
             quiet >= longest || (has_all && (outages.is_empty() || quiet >= QUIET))
         })?;
         if is_over {

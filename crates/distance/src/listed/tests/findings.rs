@@ -9,15 +9,24 @@ fn a_site_that_may_have_moved_gets_no_credit_while_the_first_probes_to_its_gatew
     let anchor = Ipv4Addr::new(203, 0, 113, 8);
     let left = Word::Left(Left { station: anchor, nearer: Micros::ZERO, evidence: Shown::Parted });
     for (word, credit_ms) in [(None, 60), (Some(left), 0), (Some(Word::Delayed(Micros(90_000))), 0)] {
-        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
-        bench.run(20);
+        let [mut starting, mut idle] =
+            [(); 2].map(|()| Bench::new(Shape { has_anchors: true, has_others: true }, 0));
+        idle.run(20);
         // An idle sender of a large venue has asked only once by now.
-        bench.listed.place(Ipv4Addr::new(198, 51, 101, 1)).misses = 1;
+        idle.listed.place(Ipv4Addr::new(198, 51, 101, 1)).misses = 1;
         let note = Note::Watched(Page::all(anchor, Vec::from_iter(word.map(|it| (NodeId(1), it))))).encode();
-        for watcher in [1, 2] {
-            bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
+        for bench in [&mut starting, &mut idle] {
+            for watcher in [1, 2] {
+                bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
+            }
         }
-        assert_eq!(bench.listed.one_way(NodeId(1)).unwrap().as_millis(), credit_ms, "{word:?}");
+        assert_eq!(idle.listed.one_way(NodeId(1)).unwrap().as_millis(), credit_ms, "{word:?}");
+        // After four misses, the gateway is taken to be silent by nature.
+        let is_awaited = |it: &Listed| it.places.values().all(|place| place.misses < 4);
+        for bench in [&mut starting, &mut idle] {
+            let credits = bench.watch(5, |it| it.one_way(NodeId(1)).filter(|_| is_awaited(it)));
+            assert!(credits.iter().flatten().all(|it| it.as_millis() == credit_ms), "{word:?}: {credits:?}");
+        }
     }
 }
 
@@ -32,4 +41,16 @@ fn a_route_that_is_hidden_from_the_start_is_never_credited_as_listed() {
         let credits = bench.run(120);
         assert!(credits.iter().all(|&it| it <= Some(5)) && credits.last() >= Some(&Some(4)), "{credits:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.1")]
+fn a_route_that_shortens_loses_its_credit_at_once() {
+    let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+    bench.gateway_answers = true;
+    assert_eq!(bench.run(60).pop(), Some(Some(60)));
+    bench.way = &super::BESIDE;
+    let credits = bench.run(20);
+    assert!(credits.last() <= Some(&Some(5)), "{credits:?}");
+    assert!(credits.iter().all(|&it| it <= Some(5)), "open bug 5.1: {credits:?}");
 }
