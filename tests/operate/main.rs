@@ -16,6 +16,7 @@ mod lenders;
 mod post_clocks;
 mod posts;
 mod proposals;
+mod sender;
 mod signers;
 mod sites;
 mod tape;
