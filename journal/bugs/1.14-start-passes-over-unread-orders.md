@@ -1,4 +1,4 @@
-# 1.14 A read error of a few seconds at a start lost accepted orders
+# 1.14 A read error of a few seconds at a start lost accepted orders (open, no test in CI)
 
 **Found by** the second tester of the operator's tools, a model, as a lead. Its grade is Loss.
 

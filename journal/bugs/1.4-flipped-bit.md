@@ -1,4 +1,4 @@
-# 1.4 One flipped bit hid 300,000 orders that peers held
+# 1.4 One flipped bit hid 300,000 orders that peers held (open)
 
 **Found by** the tester of disks, a model.
 

@@ -1,4 +1,4 @@
-# 10.2: after a failover, a listed site keeps the credit of a dead hop
+# 10.2: after a failover, a listed site keeps the credit of a dead hop (open)
 
 **Found by** the second fairness tester, a model, on real daemons and Linux routers. **Fixed.** Its grade is Wrong.
 

@@ -1,4 +1,4 @@
-# 10.7: a member hides a shorter route by answering traces late
+# 10.7: a member hides a shorter route by answering traces late (open)
 
 **Found by** the second fairness tester, a model, on real daemons and Linux routers. **Partly fixed:** what the tester showed is mended, and narrower forms are left. Its grade was Wrong.
 

@@ -1,4 +1,4 @@
-# 11.4: A running node that was cut off past retention withdraws an order with no proof
+# 11.4: A running node that was cut off past retention withdraws an order with no proof (open)
 
 Found by the third core tester, a model. Its grade is Promise, and it is fixed for the last 8 starts of a publisher. It came with the fix for 3.9.
 

@@ -1,4 +1,4 @@
-# 2.16 Overload fed itself
+# 2.16 Overload fed itself (open, no test in CI)
 
 **Found by** the project's own runs of 512 and 4,000 daemons, and narrowed down by a model that tested overload.
 

@@ -1,4 +1,4 @@
-# 2.17 Members or a stranger can overload a node, or stall an opening
+# 2.17 Members or a stranger can overload a node, or stall an opening (open)
 
 **Found by** the project's own hostile benchmark, and by a model that reviewed rosters and borrowing. It is partly open.
 

@@ -1,4 +1,4 @@
-# 2.2 A node with a new disk opened on the founding roster
+# 2.2 A node with a new disk opened on the founding roster (open)
 
 **Found by** the storage tester, a model.
 

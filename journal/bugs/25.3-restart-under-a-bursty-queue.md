@@ -1,4 +1,4 @@
-# 25.3: A node that restarts while its uplink is busy in bursts credits some peers too little
+# 25.3: A node that restarts while its uplink is busy in bursts credits some peers too little (open)
 
 The fourth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. The fix of 5.2 for a queue that outlasts a restart made it more frequent and larger.
 

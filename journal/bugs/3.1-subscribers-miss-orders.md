@@ -1,4 +1,4 @@
-# 3.1: subscribers missed confirmed orders in silence
+# 3.1: subscribers missed confirmed orders in silence (open)
 
 The testers of release 0.2.0's clients, who were models, found it. The project's own campaigns had shown the last part.
 

@@ -1,4 +1,4 @@
-# 3.5: the documented retry published an order twice
+# 3.5: the documented retry published an order twice (open)
 
 The testers of release 0.2.0's clients, who were models, found it.
 

@@ -1,4 +1,4 @@
-# 30.1: Once a venue has named signers, a key that it had revoked before comes back unremarked
+# 30.1: Once a venue has named signers, a key that it had revoked before comes back unremarked (open, no test in CI)
 
 The seventh tester of the operator's tools, a model, found it. Its grade is Hole.
 

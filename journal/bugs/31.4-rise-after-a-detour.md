@@ -1,4 +1,4 @@
-# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples
+# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples (open)
 
 The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong.
 

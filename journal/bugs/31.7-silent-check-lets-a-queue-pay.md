@@ -1,4 +1,4 @@
-# 31.7: Once the router that a listed sender checks is silent, a neighbour's queue pays
+# 31.7: Once the router that a listed sender checks is silent, a neighbour's queue pays (open)
 
 The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. It needs the member's own host, and one router that makes no ICMP.
 

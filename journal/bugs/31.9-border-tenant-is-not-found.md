@@ -1,4 +1,4 @@
-# 31.9: An unlisted tenant of the router above a publisher's reads early by its queue
+# 31.9: An unlisted tenant of the router above a publisher's reads early by its queue (open, no test in CI)
 
 The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. It needs only the member's own host, in a mixed or an open venue.
 

@@ -1,4 +1,4 @@
-# 32.1: The remedy for a bad sector loses every accepted order after that sector
+# 32.1: The remedy for a bad sector loses every accepted order after that sector (open, no test in CI)
 
 The ninth tester of the log, a model, found it. Its grade is Loss. The second fix of [1.14](1.14-start-passes-over-unread-orders.md) caused it.
 

@@ -1,4 +1,4 @@
-# 35.2: A host that keeps its own port leaves a peer late, and says `fair`
+# 35.2: A host that keeps its own port leaves a peer late, and says `fair` (open, no test in CI)
 
 The sixth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. It came with the fix of 31.1.
 

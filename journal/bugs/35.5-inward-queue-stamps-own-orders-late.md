@@ -1,4 +1,4 @@
-# 35.5: A queue into a sender's site stamps its own orders late
+# 35.5: A queue into a sender's site stamps its own orders late (open)
 
 The sixth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Promise. It came with the fix of 25.1.
 

@@ -1,4 +1,4 @@
-# 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute
+# 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute (open, no test in CI)
 
 The lead, a model, found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong, and it is open.
 

@@ -1,4 +1,4 @@
-# 39.3: A short queue that returns every few seconds pays each time
+# 39.3: A short queue that returns every few seconds pays each time (open, no test in CI)
 
 A fairness tester, a model, found it in the simulator. Its grade is Wrong, and it is fixed. It was a regression from 8dbe794.
 

@@ -1,4 +1,4 @@
-# 4.1 A cut venue file passed as whole
+# 4.1 A cut venue file passed as whole (open)
 
 **Found by** the tester of the operator's tools, a model.
 

@@ -1,4 +1,4 @@
-# 4.11 A wrong paste froze the roster, and a full proposal could not be signed
+# 4.11 A wrong paste froze the roster, and a full proposal could not be signed (open)
 
 **Found by** a reviewer and the tester of the operator's tools, a model.
 

@@ -1,4 +1,4 @@
-# 4.6 The roster could fork, and raise no alarm
+# 4.6 The roster could fork, and raise no alarm (open)
 
 **Found by** a reviewer of the code and two testers, all models.
 

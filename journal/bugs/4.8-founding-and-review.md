@@ -1,4 +1,4 @@
-# 4.8 Nobody signed the founding, and `review` skipped a link set by a rule
+# 4.8 Nobody signed the founding, and `review` skipped a link set by a rule (open)
 
 **Found by** a reviewer and the tester of the operator's tools, a model.
 

@@ -1,4 +1,4 @@
-# 40.1: A silent anchor costs an honest site credit, and a venue waits for its watchers
+# 40.1: A silent anchor costs an honest site credit, and a venue waits for its watchers (open)
 
 The author of [watchers](../watchers.md), a model, found it. It is open. Figures are simulated.
 

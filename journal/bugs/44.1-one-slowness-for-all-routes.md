@@ -1,4 +1,4 @@
-# 44.1: A site has one listed slowness, whichever router a sender times
+# 44.1: A site has one listed slowness, whichever router a sender times (open)
 
 A model found it on real Linux routers, in seed 22006 with 8 members. Its grade is Wrong.
 

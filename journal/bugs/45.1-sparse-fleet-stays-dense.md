@@ -1,4 +1,4 @@
-# 45.1: A sparse fleet stays dense, and makes its far peers late
+# 45.1: A sparse fleet stays dense, and makes its far peers late (open, no test in CI)
 
 A developer, a model, found it in the simulator. Its grade is Wrong, and it is fixed.
 

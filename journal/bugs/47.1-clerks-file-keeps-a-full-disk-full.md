@@ -1,4 +1,4 @@
-# 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long
+# 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long (open, no test in CI)
 
 A model found it, with an earlier tester's script. Its grade is Stuck, and it is fixed.
 

@@ -1,4 +1,4 @@
-# 49.2: The only clerk starts on an old copy of its disk, and makes final blocks again
+# 49.2: The only clerk starts on an old copy of its disk, and makes final blocks again (open)
 
 [The tape's long record](../tape-record.md), by a model, found it at 388d33c0. Its grade is Loss, and it is fixed.
 

@@ -1,4 +1,4 @@
-# 49.7: A tape that is behind stops, with all clerks voting, after a clerk's key has ended
+# 49.7: A tape that is behind stops, with all clerks voting, after a clerk's key has ended (open, no test in CI)
 
 [The tape's long record](../tape-record.md), by a model, found it in two builds in which the tape alone confirms orders. Its grade is Stall, and it is fixed in 8dd40545.
 

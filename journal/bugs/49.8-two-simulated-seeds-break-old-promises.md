@@ -1,4 +1,4 @@
-# 49.8: Two simulated seeds break Proof and Retention
+# 49.8: Two simulated seeds break Proof and Retention (open, no test in CI)
 
 [The tape's long record](../tape-record.md), by a model, found them at 388d33c0, with witnesses. Their grade is Promise, and they are closed with no cause known. A seed replays only on that commit.
 

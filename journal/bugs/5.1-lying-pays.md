@@ -1,4 +1,4 @@
-# 5.1: one firewall rule buys a head start of 55 ms
+# 5.1: one firewall rule buys a head start of 55 ms (open)
 
 **Found by** the fairness tester, a model, on real daemons and Linux routers at 44c44f3.
 

@@ -1,4 +1,4 @@
-# 5.10: colluders make honest peers late
+# 5.10: colluders make honest peers late (open)
 
 **Found by** the project's own attack runs, and listed by the reader of its records, a model. **Partly fixed.** Figures are simulated.
 

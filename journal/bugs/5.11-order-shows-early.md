@@ -1,4 +1,4 @@
-# 5.11: an order shows early
+# 5.11: an order shows early (open)
 
 **Found by** the fairness tester, a model, on real daemons at 44c44f3, and in the project's own records.
 

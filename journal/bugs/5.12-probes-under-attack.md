@@ -1,4 +1,4 @@
-# 5.12: a router gets thousands of probes a second under attack
+# 5.12: a router gets thousands of probes a second under attack (open)
 
 **Found by** the project's own measurements, and listed by the reader of its records, a model. **Open.** Figures are simulated.
 

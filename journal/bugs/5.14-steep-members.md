@@ -1,4 +1,4 @@
-# 5.14: an unlisted member just behind a long link is late by that link
+# 5.14: an unlisted member just behind a long link is late by that link (open)
 
 **Found by** the lead, a model, while tracing a test that passed by luck. **Open.**
 

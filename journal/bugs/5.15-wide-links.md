@@ -1,4 +1,4 @@
-# 5.15: links that are numbered as /24s cost an unlisted member its credit
+# 5.15: links that are numbered as /24s cost an unlisted member its credit (open)
 
 **Found by** the tester of public bug reports, a model, on real Linux routers at 44c44f3, as one part of bug 5.8. **Partly fixed.**
 

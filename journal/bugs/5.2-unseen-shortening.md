@@ -1,4 +1,4 @@
-# 5.2: a route that has shortened goes unseen
+# 5.2: a route that has shortened goes unseen (open)
 
 **Found by** the fairness tester and the tester of hosts, both models, on real daemons and Linux routers at 44c44f3.
 

@@ -1,4 +1,4 @@
-# 5.3: an outage or a silent router leaves a peer late for good
+# 5.3: an outage or a silent router leaves a peer late for good (open, no test in CI)
 
 **Found by** the fairness tester, a model, on real daemons and Linux routers at 44c44f3. The study of the flaky tests met the same cause.
 

@@ -1,4 +1,4 @@
-# 5.4: the sender's own queueing skews arrivals
+# 5.4: the sender's own queueing skews arrivals (open, no test in CI)
 
 **Found by** the fairness, stress, hosts and public-reports testers, all models, on real daemons at 44c44f3. The figures are from single runs of their scripts.
 0.3.0 had already mended the large batch that overbooked its link.

@@ -1,4 +1,4 @@
-# 5.7: other lies pay
+# 5.7: other lies pay (open)
 
 **Found by** the project's own attack runs, and listed by the reader of its records, a model. **Partly fixed.**
 

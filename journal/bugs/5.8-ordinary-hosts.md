@@ -1,4 +1,4 @@
-# 5.8: ordinary hosts and routers make peers read apart
+# 5.8: ordinary hosts and routers make peers read apart (open)
 
 **Found by** the hosts tester, a model, on real daemons and Linux routers at 44c44f3. 0.3.0 had already mended routers that send errors with a TTL of 255.
 The figures are from one run each of the tester's scripts, on a crowded machine. They ran at a raised priority, since without it the slew's control failed too, by 100 ms.

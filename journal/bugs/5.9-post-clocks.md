@@ -1,4 +1,4 @@
-# 5.9: a post's clock is believed when it is wrong
+# 5.9: a post's clock is believed when it is wrong (open)
 
 **Found by** testers, all models, on real daemons at 44c44f3, and in the project's own records.
 

@@ -1,4 +1,4 @@
-# 53.1: A route that enters a border router by a longer link leaves its whole site late
+# 53.1: A route that enters a border router by a longer link leaves its whole site late (open)
 
 A model found it in the rehearsal of real routers, in seed 31082 with 8 members. Its grade is Wrong.
 

@@ -1,4 +1,4 @@
-# 55.9: A node exits if its disk fails for a moment while it starts
+# 55.9: A node exits if its disk fails for a moment while it starts (open, no test in CI)
 
 [The tape's long record](../tape-record.md), by a model, found it at 70690aff, and twice before. Its grade is Crash, and it is fixed.
 

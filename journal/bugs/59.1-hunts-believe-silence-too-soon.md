@@ -1,4 +1,4 @@
-# 59.1: In an open venue, a flood sometimes leaves an honest member late for minutes
+# 59.1: In an open venue, a flood sometimes leaves an honest member late for minutes (open, no test in CI)
 
 A model found it, when two tests of attacks failed after [the switch to the tape](../one-answer.md). Two causes are fixed, and one is open. Figures are simulated.
 

@@ -1,4 +1,4 @@
-# 59.3: Among 4,000 listed nodes, a few orders still have a head start of over 100 ms
+# 59.3: Among 4,000 listed nodes, a few orders still have a head start of over 100 ms (open, no test in CI)
 
 A model found it in [the runs at full size](../landing-the-watchers.md#at-full-size), which give the command. Its grade is Wrong, and the cause that was traced is fixed.
 

@@ -1,4 +1,4 @@
-# 6.1: tests that fail now and then
+# 6.1: tests that fail now and then (open)
 
 **Found by** CI, which refused two submissions, and traced by the tester of flaky tests, a model, at 44c44f3. The lead, a model, traced the rest. Figures from the rehearsal are simulated.
 

@@ -1,4 +1,4 @@
-# 6.4: tests skip the cases that fail, or had their limits loosened
+# 6.4: tests skip the cases that fail, or had their limits loosened (open)
 
 **Found by** a reviewer of the project's records, a model, at 44c44f3, who listed thirty as E21 to E50. A model that wrote none of the code then read today's tests against that list. It ran none of the tests of attacks or real routers. **Mostly open.**
 

@@ -1,4 +1,4 @@
-# 60.3: A publisher with several endpoints stalls for 30 s, and then cannot settle its order
+# 60.3: A publisher with several endpoints stalls for 30 s, and then cannot settle its order (open)
 
 A tester, a model, found it at e6427c91 on real daemons, working from the manual. No order is lost or doubled.
 

@@ -1,4 +1,4 @@
-# 61.1: A gateway that is loaded in pulses makes its honest members late
+# 61.1: A gateway that is loaded in pulses makes its honest members late (open, no test in CI)
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs only the colluder's own host.
 

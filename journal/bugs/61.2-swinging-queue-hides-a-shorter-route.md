@@ -1,4 +1,4 @@
-# 61.2: A queue that swings hides a route that has shortened for a few
+# 61.2: A queue that swings hides a route that has shortened for a few (open, no test in CI)
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs a route that has shortened, and the colluder's own host.
 

@@ -1,4 +1,4 @@
-# 61.3: Controls that float away make an honest member milliseconds late
+# 61.3: Controls that float away make an honest member milliseconds late (open, no test in CI)
 
 A second reader, a model, found it in the simulator. Its grade is Wrong. It needs addresses of the victim's subnet to be routed to a colluder.
 

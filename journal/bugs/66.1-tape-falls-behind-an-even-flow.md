@@ -1,4 +1,4 @@
-# 66.1: The tape fell far behind an even flow of 20,000 orders a second
+# 66.1: The tape fell far behind an even flow of 20,000 orders a second (open, no test in CI)
 
 [256 real daemons on 130 machines](../machines-with-the-tape.md#an-even-flow-and-failures-at-its-peak) showed it, with 31 clerks. Its grade is Stall. It may be fixed, but that is not shown.
 

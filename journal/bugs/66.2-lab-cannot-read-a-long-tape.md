@@ -1,4 +1,4 @@
-# 66.2: A checked lab run says that no order is on a long tape
+# 66.2: A checked lab run says that no order is on a long tape (open, no test in CI)
 
 After [80 s at 20,000 orders/s](../machines-with-the-tape.md#the-last-run), `lab run --check` reported 0 of 1,385,713 orders on the tape, though nearly all were confirmed and every node had the same last block. It is the lab's fault, and is open, with no test.
 

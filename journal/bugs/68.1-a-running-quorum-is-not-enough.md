@@ -1,4 +1,4 @@
-# 68.1: The tape stops though a quorum of the clerks is running
+# 68.1: The tape stops though a quorum of the clerks is running (open)
 
 [The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b. Its grade is Stuck. The promise is corrected, and the limit stays.
 

@@ -1,4 +1,4 @@
-# 68.2: A prompt replay is cut off as `slow_reader`
+# 68.2: A prompt replay is cut off as `slow_reader` (open, no test in CI)
 
 [The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b, on seed 68001. Its grade is Promise, and it is fixed.
 

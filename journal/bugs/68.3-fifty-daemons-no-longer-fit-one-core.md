@@ -1,4 +1,4 @@
-# 68.3: Fifty daemons on one core fall ever further behind at 102 orders a second
+# 68.3: Fifty daemons on one core fall ever further behind at 102 orders a second (open, no test in CI)
 
 [The final check](../final-check-with-the-tape.md), by a model, found it at 891fc32b. Its grade is Stall, and it is open, as a form of [2.16](2.16-overload-feeds-itself.md).
 

@@ -1,4 +1,4 @@
-# 68.4: A route that becomes two hops shorter is seen late
+# 68.4: A route that becomes two hops shorter is seen late (open, no test in CI)
 
 [The final check](../final-check-with-the-tape.md), by a model, found it at f33efab1. Its grade is Hole, and it is open.
 

@@ -1,4 +1,4 @@
-# 7.2: With a new key and a new disk, one witness's stray keeps a node from starting
+# 7.2: With a new key and a new disk, one witness's stray keeps a node from starting (open)
 
 Found by the core tester, a model. Its grade is Stuck, and it is open.
 

@@ -1,4 +1,4 @@
-# 7.6: When just a third of the members are slow, the others refuse orders
+# 7.6: When just a third of the members are slow, the others refuse orders (open, no test in CI)
 
 Found by the core tester, a model. Its grade is Promise. It is fixed in small venues, as the last section says.
 

@@ -1,4 +1,4 @@
-# 77.5: Timely orders are late, and quotes expire, after clerks return
+# 77.5: Timely orders are late, and quotes expire, after clerks return (open)
 
 A tester, a model, found it at 971e8a31 on real daemons, in about one outage of ten. It is fixed for the outage itself, and open for its last slot.
 

@@ -1,4 +1,4 @@
-# 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have
+# 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have (open)
 
 The second clients tester, a model, found it. Its grade is Wrong.
 

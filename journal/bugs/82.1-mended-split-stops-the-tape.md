@@ -1,4 +1,4 @@
-# 82.1: Mending two rosters of one number can stop the tape
+# 82.1: Mending two rosters of one number can stop the tape (open, no test in CI)
 
 A tester, a model, found this in release 0.4.0. It is open.
 

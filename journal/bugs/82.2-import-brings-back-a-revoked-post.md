@@ -1,4 +1,4 @@
-# 82.2: `posts import` brings back a revoked post
+# 82.2: `posts import` brings back a revoked post (open, no test in CI)
 
 A tester, a model, found this in release 0.4.0. It is open.
 

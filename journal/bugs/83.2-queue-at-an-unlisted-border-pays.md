@@ -1,4 +1,4 @@
-# 83.2: A queue at an unlisted site's border pays on some seeds
+# 83.2: A queue at an unlisted site's border pays on some seeds (open)
 
 A model found it in the simulator, and [recorded it](../held-back.md) with no number.
 

@@ -1,4 +1,4 @@
-# 83.3: An owner of four posts times some peers through its own queue
+# 83.3: An owner of four posts times some peers through its own queue (open)
 
 A model found it by [putting back](../restored-tests.md) a test that had been eased. The figures are simulated, from one seed.
 

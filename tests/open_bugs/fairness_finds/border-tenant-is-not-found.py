@@ -5,7 +5,7 @@ Every router answers. Node 3 hangs on the router above node 1's, and its host fi
 8 Mbit/s. All other sites are listed, or none with OPEN=1. CONTROL=1 lists node 3 too, and its router among
 node 1's anchors.
 
-Not in CI: its set-up has not had 20 runs.
+Not in CI: its control fails on a very busy machine.
 """
 
 import os

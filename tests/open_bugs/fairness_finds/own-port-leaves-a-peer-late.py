@@ -4,7 +4,7 @@
 Nobody lies. The rule picks another address of the same router. Three of the four branches to node 3 are
 15 ms longer than the other, and the node's own port is put on one of those. CONTROL=1 has no rule.
 
-Not in CI: its set-up has not had 20 runs.
+Not in CI: its control fails on a very busy machine.
 """
 
 import time
