@@ -1,4 +1,4 @@
-# 32.2: While one peer is down, damage just before a gap that retention made stalls a replay (open, no test in CI)
+# 32.2: While one peer is down, damage just before a gap that retention made stalls a replay (open)
 
 The ninth tester of the log, a model, found it. Its grade is Stuck. The second fix of [13.7](13.7-damage-just-before-a-gap-is-never-mended.md) caused it.
 

@@ -3,8 +3,6 @@
 
 In a venue of five, node 5 is away while its peers' logs wrap, so it takes a gap. Node 2 stops, and node 5
 restarts after a bit has flipped in its last order before the gap. CONTROL=1 leaves node 2 running.
-
-Not in CI: it takes over two minutes, and its set-up has not had 20 runs.
 """
 
 import time

@@ -3,8 +3,6 @@
 
 Nodes 2 and 3 share an address, and their ports fall on uplinks that differ by 10 ms. The node says
 `degraded`, but they still read apart. CONTROL=1 leaves the slow uplink out of the route.
-
-Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import time
