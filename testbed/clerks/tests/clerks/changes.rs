@@ -228,16 +228,18 @@ fn one_false_clerk_of_four_makes_no_second_tape_while_two_are_removed() {
 
 #[test]
 fn votes_under_a_revoked_key_do_not_stop_the_engine() {
-    let mut venue = running(41, 3, 3);
-    venue.signers.replace_key(1);
+    let mut venue = running(41, 5, 5);
+    // The old holders go on voting, and the others wait in vain for clerk 1.
+    (3..5).for_each(|id| venue.signers.replace_key(id));
     venue.sign_roster_for([0, 2]);
+    venue.kill(1);
     for _ in 0..500 {
         venue.run(10);
         for status in [0, 2].map(|at| venue.status(at).unwrap()) {
             assert!(!matches!(status.standing, Standing::Failed(_)), "{status:?}");
         }
     }
-    venue.start(1);
+    [1, 3, 4].into_iter().for_each(|at| venue.start(at));
     assert_live(&mut venue, 6000);
 }
 

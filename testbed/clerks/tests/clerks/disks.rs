@@ -255,11 +255,12 @@ fn an_engine_that_keeps_failing_erases_no_vote() {
     start_after(&mut venue, spoiled.into());
     let has_failed = |_: &u32| {
         venue.run(100);
-        matches!(venue.status(at).unwrap().standing, Standing::Failed(_))
+        let standing = venue.status(at).unwrap().standing;
+        assert_ne!(standing, Standing::AwaitingEveryone, "it has lost its votes");
+        matches!(standing, Standing::Failed(_))
     };
     assert!((0..80).filter(has_failed).count() > 25);
     venue.hosts.iter_mut().for_each(|it| it.drops_blocks = false);
-    // Without its votes, it would have to wait for the fourth clerk.
     start_after(&mut venue, sound);
     assert_live(&mut venue, 8000);
 }
