@@ -1,4 +1,4 @@
-# 32.1: The remedy for a bad sector loses every accepted order after that sector (open, no test in CI)
+# 32.1: The remedy for a bad sector loses every accepted order after that sector (open)
 
 The ninth tester of the log, a model, found it. Its grade is Loss. The second fix of [1.14](1.14-start-passes-over-unread-orders.md) caused it.
 
@@ -25,4 +25,14 @@ To take every bad frame with a sound one after it for damage would need no note.
 
 `a_sector_that_is_given_up_after_a_refused_start_is_not_taken_for_a_torn_write` in `crates/store/src/tests/sole_copies.rs` shows it.
 
-**What is left.** The tenth core tester, a model, saw one sound accepted order lost, with no `gap`, when the sector that was given up lay just before the node's last own batch. That was in 2 runs of 4, and in 1 of 3 on 8dbe794. It was not traced, and has no test.
+**What is left.** The tenth core tester, a model, saw one sound accepted order lost, with no `gap`, when the sector that was given up lay just before the node's last own batch. That was in 2 runs of 4, and in 1 of 3 on 8dbe794.
+
+## The likely cause of what is left
+
+[72.1](72.1-bad-byte-cuts-off-accepted-orders.md) has since replaced the note, so the log cuts off no sound frame. But a batch's two copies lie side by side, and one sector can take both. Each later batch names its hash, so the tape can take none of them, and the next opening passes over them.
+`accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them` in `crates/proto/tests/venue/disks.rs` shows that in virtual time, and is expected to fail. We did not repeat the tester's run.
+
+| Option | Verdict |
+|---|---|
+| Sign the later batches again, on the last sound one | Rejected on paper. A peer may hold the first version, and the two would prove that the publisher had equivocated. |
+| Keep the two copies a sector apart | Not built. It takes up to 4 KiB of padding for each batch, and a new kind of frame. |

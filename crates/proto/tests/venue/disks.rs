@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use evencast_proto::Store;
-use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
+use evencast_proto::store::{MAX_UNCONFIRMED_BYTES, Record};
+use evencast_proto::wire::Frame;
 use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
 
-use crate::faults::replace_disk;
+use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, ms};
+use crate::strays::Losing;
 
 fn damage(net: &mut Net, node: usize, orders: &[(Sequence, u128)]) {
     net.core(node).store_mut().damaged.extend(orders.iter().map(|&(sequence, _)| (id(0), sequence + 1)));
@@ -189,4 +191,46 @@ fn a_new_disk_leaves_unread_only_the_ids_that_two_thirds_of_its_peers_call_old()
         assert_knows_the_last_ids(&mut net, &numbers, if is_known { 0 } else { 9000 });
         assert_eq!(net.submit(0, 4000, b"") == Ok(numbers[4000]), is_known);
     }
+}
+
+#[test]
+fn a_new_disk_is_not_caught_up_while_its_fetches_stall() {
+    let mut net = Net::new(4, 12).with_clerks([0, 1, 2]);
+    (0..3).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let orders = net.publish(0, 100, 10, ms(10));
+    net.run(ms(1000));
+    net.tape().retire_all();
+    let lose = |net: &mut Net, is_lost| {
+        (0..3).for_each(|node| net.core(node).set_conduct(Box::new(Losing(is_lost))));
+    };
+    lose(&mut net, |frame| matches!(frame, Frame::Repair { .. }));
+    net.start(3);
+    net.run(ms(60_000));
+    assert!(net.handed_over(3, 0).len() < orders.len());
+    assert!(!net.core(3).health().caught_up);
+    lose(&mut net, |_| false);
+    net.run(ms(15_000));
+    assert!(net.handed_over(3, 0) == orders && net.core(3).health().caught_up);
+}
+
+#[test]
+#[should_panic(expected = "open bug 32.1")]
+fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
+    let mut net = Net::new(4, 13).started();
+    net.publish(0, 1, 10, ms(1000));
+    split(&mut net, &[&[0], &[1, 2, 3]]);
+    let orders = net.publish(0, 4, 10, ms(100));
+    net.run(ms(500));
+    net.kill(0);
+    // Its two copies lie side by side, so one sector can take both.
+    net.nodes[0].disk.retain(|record| match record {
+        Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().first != orders[1].0,
+        _ => true,
+    });
+    heal(&mut net);
+    net.start(0);
+    net.run(ms(60_000));
+    assert_eq!(net.core(0).health().refusal, None);
+    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 32.1");
 }

@@ -91,7 +91,12 @@ impl Reader {
     pub(crate) fn held_entry(&self, number: u64) -> Result<(Entry, Bytes), ReadError> {
         loop {
             let (name, found) = self.locate(number)?;
-            match found.entry() {
+            let read = match found.entry() {
+                Err(error) if !self.does_disk_read() => return Err(error.into()),
+                // The disk may only just have come back.
+                read => read.or_else(|_| found.entry()),
+            };
+            match read {
                 Ok(entry) => return Ok(entry),
                 Err(_) => self.doubt(name, found.place.numbers),
             }
@@ -247,6 +252,15 @@ impl Reader {
         Ok(found)
     }
 
+    /// An error is a bad sector only if the disk reads elsewhere. One that reads nothing may have lost no block.
+    fn does_disk_read(&self) -> bool {
+        let contents = self.lock();
+        let Some(index) = contents.last.as_ref().map(|it| &it.index) else { return true };
+        let ends = [0, index.places.len() - 1].map(|at| index.found(at));
+        drop(contents);
+        ends.iter().flatten().any(|it| it.read_unchecked(0..1).is_ok())
+    }
+
     /// The file has not given these blocks.
     fn doubt(&self, name: Name, numbers: Range<u64>) {
         let mut contents = self.lock();
@@ -266,6 +280,7 @@ impl Reader {
         drop(contents);
         let mut scan = match Scan::of(&self.path(name), &roster) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Ok(Scan { failure: Some(error), .. }) if !self.does_disk_read() => return Err(error),
             scan => Some(scan?),
         };
         // A patch may end in entries that were never proven.

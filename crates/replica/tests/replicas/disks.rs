@@ -138,6 +138,20 @@ fn damage_that_no_reader_meets_is_mended_before_the_other_copy_goes() {
 }
 
 #[test]
+fn a_disk_that_reads_nothing_for_a_moment_has_lost_no_block() {
+    let mut venue = Venue::new(2, 1);
+    venue.run(2 * SECOND);
+    let (path, reader) = (&files(&venue.path(0))[0], &venue.nodes[0].reader);
+    // Every read of an empty file fails.
+    let mut sound = Vec::new();
+    edit(path, |bytes| sound = std::mem::take(bytes));
+    assert!(matches!(reader.entry(5), Err(ReadError::Unreadable(_))));
+    assert_eq!((reader.next_held(5), reader.missing()), (5, vec![]));
+    fs::write(path, sound).unwrap();
+    assert!(reader.entry(5).is_ok());
+}
+
+#[test]
 fn a_joiner_gets_every_block_around_those_that_its_only_peer_has_lost() {
     let mut venue = Venue::new(2, 1);
     (venue.nodes[1].replica, venue.nodes[1].has_stream) = (None, false);
