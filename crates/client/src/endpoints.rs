@@ -157,7 +157,8 @@ impl Endpoints {
     pub async fn next_answer(&mut self, least: Fitness) -> Answer {
         if !self.is_searching {
             // When the whole tape stops, its nodes do not all notice at once.
-            self.begin_search(if least == Fitness::Fit { REST } else { Duration::ZERO });
+            let has_only_stalled = least == Fitness::Fit && self.slots[self.current].let_down == 0;
+            self.begin_search(if has_only_stalled { REST } else { Duration::ZERO });
         }
         loop {
             let now = Instant::now();
@@ -282,4 +283,19 @@ pub fn most_telling(errors: impl IntoIterator<Item = Error>) -> Error {
         _ => (error.is_final(), 0),
     };
     errors.into_iter().min_by_key(rank).expect("there is an endpoint")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_next_endpoint_is_dialled_at_once_when_a_node_that_calls_itself_fit_hangs() {
+        let [first, second] =
+            ["a", "b"].map(|it| Target::new(format!("unix:/nonexistent/{it}").parse().unwrap()));
+        let mut endpoints = Endpoints::new(&first.or(second), Need::Node);
+        endpoints.distrust();
+        let answer = timeout_at(Instant::now(), endpoints.next_answer(Fitness::Fit)).await;
+        assert!(answer.is_ok() || endpoints.slots[0].attempt.is_some());
+    }
 }

@@ -132,7 +132,8 @@ class Nodes:
         """The best endpoint that is at least so fit, or `None` if the search goes on. It may return early."""
         if not self._is_searching:
             # When the whole tape stops, its nodes do not all notice at once.
-            self._begin_search(_REST_S if least is Fitness.FIT else 0.0)
+            has_only_stalled = least is Fitness.FIT and not self._current.let_down
+            self._begin_search(_REST_S if has_only_stalled else 0.0)
         if wait_s := min(timeout_s, self._dial()):
             self._news.acquire(timeout=wait_s)
         for slot in self._slots:
