@@ -61,6 +61,8 @@ class Program:
                 return json.dumps(self.cursor.save()[words[0]], sort_keys=True, separators=",:")
             case "restart":
                 self.admit(Restart(*words))
+            case "load":
+                self.cursor = Cursor(json.loads(words[0]))
             case "level":
                 self.is_level = True
         return ""

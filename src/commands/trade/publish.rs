@@ -122,8 +122,11 @@ impl Args {
     /// The exit status of the orders that were sent, and what kept the rest from being sent.
     async fn publish(&self) -> anyhow::Result<(u8, anyhow::Result<()>)> {
         let deadline = Instant::now() + self.timeout();
+        let early = self.life().map(|_| self.orders(MAX_UNREPORTED_ORDERS));
         let Some(name) = self.writer else {
-            return self.publish_by(self.connect(deadline).await?, deadline, std::future::pending()).await;
+            return self
+                .publish_by(self.connect(deadline).await?, deadline, early, std::future::pending())
+                .await;
         };
         let options = WriterOptions { lease: self.lease, standby: self.standby };
         let (publisher, opening) =
@@ -143,17 +146,18 @@ impl Args {
         // A producer's lines would go stale in the pipe, with their expiries yet to begin.
         if self.order.is_none() && self.file.is_none() && has_producer() {
             return self
-                .publish_by(publisher, deadline, async { Err(opening.await?.ended().await.into()) })
+                .publish_by(publisher, deadline, early, async { Err(opening.await?.ended().await.into()) })
                 .await;
         }
         let writer = opening.await?;
-        self.publish_by(publisher, deadline, async { Err(writer.ended().await.into()) }).await
+        self.publish_by(publisher, deadline, early, async { Err(writer.ended().await.into()) }).await
     }
 
     async fn publish_by(
         &self,
         publisher: Publisher,
         deadline: Instant,
+        early: Option<Orders>,
         writers_end: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<(u8, anyhow::Result<()>)> {
         tokio::spawn(tell_why_orders_wait(publisher.held_by()));
@@ -163,13 +167,19 @@ impl Args {
         // Whatever goes wrong with the input, the orders that were sent still get their outcomes.
         let send = async {
             tokio::select! {
-                sent = self.send(&publisher, submitted, deadline) => sent,
+                sent = self.send(&publisher, submitted, deadline, early) => sent,
                 end = writers_end => end,
                 () = stop_sending.next() => Err(anyhow!("interrupted")),
             }
         };
         let (sent, status) = tokio::join!(send, self.report(pending, stop_waiting));
         Ok((status, sent))
+    }
+
+    /// How long a producer's quotes are of use. They age while they wait, so none may wait unread.
+    fn life(&self) -> Option<Duration> {
+        let is_piped = self.order.is_none() && self.file.is_none() && has_producer();
+        self.expires_in.filter(|_| is_piped).map(|it| it.min(self.timeout()))
     }
 
     fn timeout(&self) -> Duration {
@@ -214,13 +224,16 @@ impl Args {
         publisher: &Publisher,
         submitted: mpsc::Sender<Pending>,
         retry_deadline: Instant,
+        early: Option<Orders>,
     ) -> anyhow::Result<()> {
         let (mut due, is_live) = (Instant::now(), has_producer());
-        // A producer's quotes age while they wait for their turn, so none may wait unread.
-        let life = self.expires_in.filter(|_| is_live).map(|it| it.min(self.timeout()));
-        let mut orders = self.orders(if life.is_some() { MAX_UNREPORTED_ORDERS } else { 1024 });
+        let (life, mut orders) = (self.life(), early.unwrap_or_else(|| self.orders(1024)));
         while let Some((order, read_at)) = orders.recv().await {
-            let is_stale = life.is_some_and(|life| read_at + life <= due.max(Instant::now()));
+            // The rate is not spent on a line that has too little time left for the venue's hold.
+            let is_stale = life.is_some_and(|life| {
+                let now = Instant::now();
+                read_at + life <= now || now < due && read_at + life / 4 < due
+            });
             let mut submission = Submission::new(order?);
             if let Some(rate) = self.rate.filter(|_| !is_stale) {
                 let now = Instant::now();

@@ -99,6 +99,9 @@ class ShownTurns:
         return max(here)[1] if here else None
 
     def has(self, key: WriterKey, turn: int, second: int) -> bool:
+        # A cursor of 0.4.0 has each writer's turns without its mark.
+        if (old := self._get((*key[:3], 0))) and old.heard[0] < 0 and contains(old.turns, turn):
+            return True
         # All of a writer's orders that count have been shown by the time it is forgotten.
         number, before_s = self._forgotten.get(key[0], (0, 0))
         shown = self._get(key)

@@ -52,6 +52,10 @@ fn play(cursor: &mut Cursor, words: &[&str], round: u64) -> String {
             admit(cursor, Event::Restart { publisher: publisher(), next: number(2) });
             String::new()
         }
+        "load" => {
+            *cursor = Cursor::load(words[1]).unwrap();
+            String::new()
+        }
         "level" => String::new(),
         "position" => cursor.positions()[&publisher()].to_string(),
         "writers" => saved["writers"]["1"].as_array().unwrap().len().to_string(),

@@ -82,12 +82,15 @@ impl ShownTurns {
 
     /// True if the turn has been shown before.
     pub fn note(&mut self, key: WriterKey, turn: u64, (second, publisher): (u64, NodeId)) -> bool {
-        let WriterKey(firm, number, ..) = key;
+        let WriterKey(firm, number, name, _) = key;
+        // A cursor of 0.4.0 has each writer's turns without its mark.
+        let unmarked = self.get(WriterKey(firm, number, name, 0));
+        let was_saved = unmarked.is_some_and(|it| it.heard.is_none() && it.turns.contains(turn));
         let writers = &mut self.firms.entry(firm).or_default().writers;
         let shown = writers.entry(key).or_default();
         // All of a writer's orders that count have been shown by the time it is forgotten.
         let is_forgotten = self.forgotten.get(&firm).is_some_and(|it| number <= it.0 && second < it.1);
-        let is_repeat = shown.turns.contains(turn) || is_forgotten;
+        let is_repeat = shown.turns.contains(turn) || is_forgotten || was_saved;
         shown.turns.add((turn, turn));
         shown.heard = Some((shown.heard.map_or(second, |it| it.0.max(second)), publisher));
         if writers.len() > MAX_WRITERS {
