@@ -164,3 +164,16 @@ fn a_member_whose_disk_always_has_a_block_to_sync_becomes_a_clerk() {
     venue.ok("venue clerks a b c d");
     wait_until(|| venue.status("d")["tape"]["clerk"]["voting"] == true);
 }
+
+#[test]
+fn a_clerk_names_the_member_that_it_waits_for() {
+    let mut venue = Venue::new(&["a", "b", "c"]);
+    venue.ok("venue clerks a");
+    ["a", "b", "c"].iter().for_each(|name| venue.start(name));
+    venue.wait_until_healthy("a");
+    venue.publish("a", "before");
+    ["a", "c"].iter().for_each(|name| venue.stop(name, "TERM"));
+    venue.start("a");
+    let detail = || venue.status("a")["tape"]["clerk"]["detail"].as_str().map(str::to_owned);
+    wait_until(|| detail().is_some_and(|it| it.ends_with("has not from \"c\"")));
+}

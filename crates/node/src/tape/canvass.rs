@@ -28,6 +28,10 @@ impl Canvass {
         is_over
     }
 
+    pub fn awaits(&self, id: NodeId) -> bool {
+        !self.ends.contains_key(&id)
+    }
+
     pub fn has_heard_everyone(&self) -> bool {
         self.rounds == ROUNDS
     }

@@ -20,6 +20,7 @@ const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
+const MOST_NAMED: usize = 8;
 const WANTED_BATCHES: usize = 1000;
 
 pub(super) struct Clerking {
@@ -32,6 +33,7 @@ pub(super) struct Clerking {
 }
 
 struct Office {
+    me: NodeId,
     clerk: Arc<Running>,
     roster: Arc<Roster>,
     /// How many blocks the replica had when it had caught up, and whether the clerk has been given those.
@@ -44,6 +46,19 @@ struct Office {
     asked_hold_at: Instant,
     /// When it last had not failed.
     sound_at: Instant,
+}
+
+impl Office {
+    fn status(&self) -> ClerkStatus {
+        let status = self.clerk.status();
+        let mut detail = status.standing.to_string();
+        if status.standing == Standing::AwaitingMembers {
+            let silent = self.roster.members().filter(|it| it.id != self.me && self.canvass.awaits(it.id));
+            let names = Vec::from_iter(silent.take(MOST_NAMED).map(|it| format!("{:?}", it.name)));
+            detail.extend((!names.is_empty()).then(|| format!(", and has not from {}", names.join(", "))));
+        }
+        ClerkStatus { voting: status.is_voting(), detail: (!status.is_voting()).then_some(detail) }
+    }
 }
 
 impl Clerking {
@@ -72,13 +87,7 @@ impl Clerking {
     pub fn status(&self) -> Option<ClerkStatus> {
         let failed =
             self.failure.as_ref().map(|(why, _)| ClerkStatus { voting: false, detail: Some(why.clone()) });
-        let running = self.office.as_ref().map(|it| it.clerk.status());
-        running
-            .map(|it| ClerkStatus {
-                voting: it.is_voting(),
-                detail: (!it.is_voting()).then(|| it.standing.to_string()),
-            })
-            .or(failed)
+        self.office.as_ref().map(Office::status).or(failed)
     }
 
     pub fn start(&mut self, now: Instant, setup: &Setup, desk: &Arc<Desk>, roster: &Arc<Roster>) {
@@ -125,6 +134,7 @@ impl Clerking {
                 let (roster, (is_caught_up, accused, canvass, polled_at, asked_hold_at)) =
                     (Arc::clone(roster), Default::default());
                 self.office = Some(Office {
+                    me,
                     clerk,
                     roster,
                     caught_up_at: None,
