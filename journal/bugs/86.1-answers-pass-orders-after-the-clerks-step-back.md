@@ -1,0 +1,11 @@
+# 86.1: After the clerks' clocks step back, answers pass another member's orders (open, no test in CI)
+
+A tester, a model, found it on real daemons, while it tested the fix of [77.4](77.4-small-step-lets-answers-pass.md). It is open.
+
+**The promise.** An order that answers another cannot get ahead of it on the tape while the clocks agree.
+
+**How it shows.** Four clerks' clocks were 0.9 s fast, and were set right together. The publisher was no clerk, and its clock was right all along. After three such steps, 79 of 83, 72 of 99 and 57 of 100 answers came before their orders, most by about 815 ms. Of those 208 orders, 202 had no `late` mark. The publisher said `fair` for most of the third trial.
+
+**Cause.** This is read from the code. A member whose own clock has not stepped asks the clerks only every 4 s. Until then it adds the old offset, so its orders land 0.9 s before the instants that they name. The clerks take such an instant as it is, and the answer names an earlier one.
+
+**Script.** `tests/open_bugs/fairness_finds/answers-pass-orders-after-the-clerks-step-back.py`. Answers passed 26 and 69 orders of 140 in two runs, and none in the control.
