@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Bug 86.1: after the clerks' clocks are set back by under a second, answers pass another member's orders.
 
-The clerks' clocks are 0.9 s fast, and are set right. Node 1's is right all along. A trader at node 2 answers each of
-node 1's orders. CONTROL=1 leaves the clocks fast.
+The clerks' clocks are 0.9 s fast, and are set right. Node 1's is right all along.
+A trader at node 2 answers each of node 1's orders. CONTROL=1 leaves the clocks fast.
 
 Not in CI: it has not had its 20 runs, and a step just before node 1's next question does no harm.
 """

@@ -1,4 +1,4 @@
-"""A listed venue of five, whose clocks can be set. All but node 1 are clerks. The machine's clock is never set."""
+"""A listed venue of five, whose clocks can be set. All but node 1 are clerks."""
 
 import os
 import struct

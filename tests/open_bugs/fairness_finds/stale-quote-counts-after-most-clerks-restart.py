@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Bug 86.2: while the venue's time is ahead, a restart of three clerks of four sets it back, and a stale quote counts.
+"""Bug 86.2: while the venue's time is ahead, a stale quote counts after three clerks of four restart.
 
-All clocks are two minutes fast, and are set right. Node 1 is cut off for 10 s as it takes a quote that expires in 3 s.
-Three clerks are down for most of that time. CONTROL=1 has right clocks from the start.
+All clocks are two minutes fast, and are set right. Node 1 is cut off for 10 s as it takes a quote
+that expires in 3 s. Three clerks are down for most of that time.
+CONTROL=1 has right clocks from the start.
 
 Not in CI: it has not had its 20 runs.
 """
