@@ -9,3 +9,4 @@ A tester, a model, found it at 971e8a31 on real daemons. It is fixed.
 **Fix.** The clerk's own time is deleted. [One time](../one-time.md) serves everything.
 
 **Test.** `nor_do_clocks_that_are_set_forward` in `testbed/clerks/tests/clerks/outages.rs`.
+It checks that no order is late, and no expiry, and was not run with the doubt put back. The first script, on real daemons, now has the quote expire.

@@ -1,4 +1,4 @@
-# 86.1: After the clerks' clocks step back, answers pass another member's orders (open, no test in CI)
+# 86.1: After the clerks' clocks step back, answers pass another member's orders (open)
 
 A tester, a model, found it on real daemons, while it tested the fix of [77.4](77.4-small-step-lets-answers-pass.md). It is open.
 
@@ -11,3 +11,5 @@ At 971e8a31 the same three steps let 18, 19 and 17 answers of 100 pass, and thos
 **Cause.** This is read from the code. A member whose own clock has not stepped asks the clerks only every 4 s. Until then it adds the old offset, so its orders land 0.9 s before the instants that they name. The clerks take such an instant as it is, and the answer names an earlier one.
 
 **Script.** `tests/open_bugs/fairness_finds/answers-pass-orders-after-the-clerks-step-back.py`. Answers passed 26 and 69 orders of 140 in two runs, and none in the control.
+
+**The fix to try.** Begin a lead at any step back of a clerk's clock, however small. Three tests of the clients need another way to make a node's time fall first. `crates/replica/src/venue_time/tests.rs` has the expected failure.

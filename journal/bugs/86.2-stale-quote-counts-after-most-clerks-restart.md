@@ -1,4 +1,4 @@
-# 86.2: A stale quote counts after most clerks restart during a lead (open, no test in CI)
+# 86.2: A stale quote counts after most clerks restart during a lead (open)
 
 A tester, a model, found it on real daemons, while it tested [one time](../one-time.md). It is open, and new: at 971e8a31 the same script's quote expired.
 
@@ -9,3 +9,5 @@ A tester, a model, found it on real daemons, while it tested [one time](../one-t
 **Cause.** This is read from the code. In `VenueTime::review`, a clerk that starts behind the tape takes the tape's end for its lead, and answers with that at once. Three such answers outvote the one clerk that has counted the stop.
 
 **Script.** `tests/open_bugs/fairness_finds/stale-quote-counts-after-most-clerks-restart.py`.
+
+**The fix to try.** Save the lead, so that a clerk that restarts goes on from it. `crates/replica/src/venue_time/tests.rs` has the expected failure.

@@ -191,16 +191,20 @@ fn clerks_that_start_behind_the_tape_go_on_from_its_end() {
     assert!((HOUR_MS - 500..HOUR_MS).contains(&venue.ahead_ms()));
 }
 
-#[test]
-#[should_panic(expected = "open bug 38.1")]
-fn the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks() {
+fn ahead_ms_after_a_stop_of(clerks: usize) -> i64 {
     let mut venue = Venue::new(4, HOUR_MS);
     venue.set_all(0);
     venue.run(5000);
-    venue.nodes[..4].iter_mut().for_each(|it| it.0 = VenueTime::default());
+    venue.nodes[..clerks].iter_mut().for_each(|it| it.0 = VenueTime::default());
     venue.ms += 60_000;
     venue.run(5000);
-    assert!(venue.ahead_ms() > HOUR_MS - 500, "open bug 38.1");
+    venue.time(0, 0).wall.nanos_after(venue.host(0, 0).wall) / MS
+}
+
+#[test]
+#[should_panic(expected = "open bug 38.1")]
+fn the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks() {
+    assert!(ahead_ms_after_a_stop_of(4) > HOUR_MS - 500, "open bug 38.1");
 }
 
 #[test]
@@ -217,4 +221,19 @@ fn under_a_third_of_the_clerks_cannot_lengthen_a_notices_delay() {
     venue.out_ms = vec![5, 47, 9, 47, 7, 3, 1];
     venue.run(9000);
     assert_eq!(venue.nodes[7].0.notice_delay(&venue.clerks).as_millis(), 9);
+}
+
+#[test]
+#[should_panic(expected = "open bug 86.1")]
+fn a_member_has_the_clerks_time_soon_after_their_clocks_are_set_back_a_little() {
+    let mut venue = Venue::new(4, 900);
+    venue.nodes[..4].iter_mut().for_each(|it| it.1 = 0);
+    venue.run(1000);
+    assert!(venue.time(4, 0).wall.nanos_after(venue.time(0, 0).wall).abs() < 50 * MS, "open bug 86.1");
+}
+
+#[test]
+#[should_panic(expected = "open bug 86.2")]
+fn the_time_counts_a_stop_of_most_clerks_while_it_is_ahead_of_their_clocks() {
+    assert!(ahead_ms_after_a_stop_of(3) > HOUR_MS - 500, "open bug 86.2");
 }
