@@ -6,4 +6,4 @@ The publisher's clock was stepped 80 ms forward. A neighbour that then uploaded 
 
 `Direction` took any rise in other publishers' offsets for a queue that points inward, and its baselines followed at only 200 us a second. So the publisher gave no margin.
 
-[A rise now counts only if it came with the queue](../own-side.md). The tests are `a_step_of_the_clock_hides_no_outward_queue_whenever_it_comes` and `a_step_during_a_queue_does_not_hide_that_it_grows`.
+[A rise now counts only if it came with the queue](../own-side.md). The test is `a_step_of_the_clock_hides_no_outward_queue_whenever_it_comes`.
