@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::Micros;
 use crate::level::{self, KEPT};
 
-/// A queue this short is simply taken off each round trip.
+/// A queue this short is taken off round trips with no check to go with each.
 pub const SLIGHT: Micros = Micros(1100);
 /// No two checks are closer. One this near a probe shows the queue that the probe met.
 pub const SHORTEST_GAP: Duration = Duration::from_millis(25);
@@ -196,10 +196,12 @@ impl Queue {
 
     /// The queue that the latest checks have all met, unless it is as slight as an access link.
     pub fn standing(&self) -> Micros {
-        let readings = self.latest_of(|check| check.reading, CHECKS_TO_STAND);
-        Some(readings.into_iter().fold(self.latest.0, Micros::min))
-            .filter(|&it| it > SLIGHT)
-            .unwrap_or_default()
+        Some(self.least()).filter(|&it| it > SLIGHT).unwrap_or_default()
+    }
+
+    /// The same, however slight.
+    pub fn least(&self) -> Micros {
+        self.latest_of(|check| check.reading, CHECKS_TO_STAND).into_iter().fold(self.latest.0, Micros::min)
     }
 
     /// How much longer the queue may be than it has lately been at its shortest.

@@ -210,7 +210,8 @@ impl Listed {
             self.uplink.demand();
             self.held.push(Held { station: key, rtt, arrived: self.now });
         } else {
-            self.sample(key, rtt - self.uplink.queue(self.now));
+            let floor = gauge.map_or(Micros::ZERO, |it| it.floor);
+            self.sample(key, self.uplink.without_queue(self.now, rtt, floor));
         }
     }
 

@@ -181,6 +181,14 @@ impl Uplink {
         self.queue.standing()
     }
 
+    /// A round trip without a slight queue. The probe may have missed what does not stand, so that takes it no lower than `floor`.
+    pub fn without_queue(&self, now: Instant, rtt: Micros, floor: Micros) -> Micros {
+        match self.queue(now) {
+            Micros::ZERO => rtt,
+            queue => (rtt - queue).max((rtt - self.queue.least()).min(floor)),
+        }
+    }
+
     /// A queue that is too short for any one check to show. Only a vigilant host checks often enough to follow one.
     pub fn faint_queue(&self) -> Micros {
         let least = self.excess.into_iter().min().filter(|&it| self.is_vigilant && it <= Micros::NOISE);
