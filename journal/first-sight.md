@@ -43,3 +43,5 @@ A hidden queue is no longer than the gateway's round trip from any honest watche
 | Most probes a second at a router | 288 | 287 to 364 |
 
 So colluders who flood anchors can no longer read early, but can make an eighth of the honest members late for about a minute after the whole venue starts.
+
+On the new seeds 8101 and 8102, and on 7522 again, the early side at 55 s was 162, 187 and 163 us at p99. No run was made with 4,000 nodes.

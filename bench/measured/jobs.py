@@ -6,7 +6,8 @@ from .table import Json, Table
 
 LISTED = "--vouch all --pin-subnets"
 SIM = "evencast sim run --seed $seed --out $out --cipher stand-in --no-noise"
-PEAK = f"{SIM} --nodes 4000 --rate 20000 --seconds 1 {LISTED} --warm-up-limit 125 --threads 8"
+SETTLED = "--warm-up-least 180 --warm-up-limit 330"
+PEAK = f"{SIM} --nodes 4000 --rate 20000 --seconds 1 {LISTED} {SETTLED} --threads 8"
 SMALL = f"{SIM} --nodes 500 --rate 2000 --seconds 2 --warm-up-limit 180 --threads 1"
 ROUTED = f"{SMALL} {LISTED} --profile routed"
 POSTS = "--posts 80 --tried-posts 127 --borrow"

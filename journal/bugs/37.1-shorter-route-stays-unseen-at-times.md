@@ -22,5 +22,10 @@ tests/open_bugs/fairness_finds/shorter-route-stays-unseen-at-times.py showed it 
 
 ## The cause
 
-It was not traced, and no fix was tried. The sender goes on timing a router of the old way, which still answers pings. A guess from reading is that `compare_ways_in_turn` in crates/survey/src/track/course.rs
-makes no routine comparison while a survey runs, and leaves 20 s between the others.
+A capture of the sender's probes showed that the subnet does have a blind address, so the first guess, about `compare_ways_in_turn`, was wrong. The trace that would show the new route waits for its turn, behind two kinds of probe.
+Up to thirteen probes of the member's own flow take the trace's turns, and their silence raised no doubt. And pings go first while an anchor is not sounded, which jitter can prolong.
+
+## The fix so far
+
+A flow's probe that misses the anchor is now followed by a trace. In a venue of up to 32, a trace also competes with those pings after four turns for each job at its router.
+`probes_of_a_members_flow_do_not_keep_a_shorter_way_from_being_traced` fails without these. The script showed nothing in 14 runs of 971e8a31, so no failing run was captured, and these may not be its only causes. The bug stays open for that reason.

@@ -4,6 +4,7 @@ A model that read [an earlier account](../../docs/figures.md) found that it had 
 
 **How it shows.** In simulated listed venues of 4,000, colluders gain milliseconds, and the worst-off honest member is 9 to 16 ms later than with no attack.
 
-**Cause.** The causes were not traced. Such a run is too large for CI.
+**Cause.** A model traced seed 7412 at 971e8a31. The colluder that gained 4.3 ms was late in both runs, by 14.3 and 9.8 ms, and the measure counts being less late as a gain.
+The harm of 9.4 ms fell on a city in which most members collude and relay nothing, which costs one round trip to the publisher (5.10). Seed 7411 was not traced. Such a run is too large for CI.
 
 No fix has been tried since, and no test is expected to fail for it.
