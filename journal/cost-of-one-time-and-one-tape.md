@@ -68,6 +68,28 @@ We read `tape.hold_us` from each node's status every 4 s. The last readings were
 | | 2 | 621 | 786 | 1,246 | **0.572%** | 0.14 |
 | | 3 | 644 | **1,717** | 1,779 | **0.276%** | 0.09 |
 
+To learn whether the host had caused those misses, we ran that command twelve more times on a fresh machine of the same kind, two at once, on cores 0-15 (a) and 16-31 (b). Half used the later dd3c4ce9, and all used its script. The cores waited at most 0.24 s in any pair of runs.
+
+| Commit | Run | p50 | p99 | Most | Late |
+|---|---|---|---|---|---|
+| 29162b22 | 4a | 619 | 825 | 943 | **0.286%** |
+| | 4b | 618 | 831 | 942 | **0.286%** |
+| | 5a | 643 | **1,718** | 1,779 | 0.000% |
+| | 5b | 645 | **1,853** | 1,916 | 0.000% |
+| | 6a | 618 | 779 | 944 | **0.286%** |
+| | 6b | 618 | 825 | 943 | **0.286%** |
+| dd3c4ce9 | 4a | 619 | 781 | 784 | 0.000% |
+| | 4b | 618 | 798 | 942 | **0.286%** |
+| | 5a | 618 | 711 | 779 | 0.000% |
+| | 5b | 618 | 824 | 942 | **0.286%** |
+| | 6a | 667 | **1,768** | 1,826 | 0.000% |
+| | 6b | 642 | 748 | 938 | **0.276%** |
+
+So both happen on a quiet host too. Neither was traced.
+
+- **Nine of the 15 runs with auctions missed the target.** 0.286% is 30 orders, which is as many as one publisher puts into one auction.
+- **Four of the 15 had a p99 of 1.7 to 1.9 s.** In those, and in dd3c4ce9's 6b, the median was at least 20 ms higher, and each node's tape received 46 to 67 KB/s, against 80 to 100 in the rest. That suggests fewer rounds among the clerks, but we did not count them.
+
 ## What was not measured
 
 Each part has one seed, right clocks and no faults. So nothing here shows what the fixes cost during a restart, a step of a clock or a change of clerks, or in a larger venue.
