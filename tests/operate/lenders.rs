@@ -17,7 +17,7 @@ fn a_signed_roster_names_the_lenders_and_one_that_leaves_lends_no_more() {
     assert!(venue.fails("venue lenders a b b").contains("each named once"));
     venue.ok("venue lenders d c b a");
     assert!(venue.ok("venue list").contains(r#"lenders: "a", "b", "c", "d""#));
-    assert!(venue.ok("posts borrow --from-venue --config a.toml").contains("any 2 of the venue's 4"));
+    assert!(venue.ok("posts borrow --from-venue --config a.toml").contains("any 3 of the venue's 4"));
     assert!(read_posts(&venue.path("posts.toml")).unwrap().trusts_venue);
     venue.ok("posts borrow --config a.toml");
     assert!(!read_posts(&venue.path("posts.toml")).unwrap().trusts_venue);

@@ -38,6 +38,7 @@ pub struct Chores {
 
 pub struct NodeChores {
     pub estimates: EstimatesFile,
+    pub post_estimates: EstimatesFile,
     /// This node's entry in the roster with which it started.
     pub member: Member,
     pub horizon: Horizon,
@@ -112,8 +113,11 @@ impl Chores {
     }
 
     pub fn save_estimates(&self) {
-        if let Some((node, state)) = self.node.as_ref().zip(self.shared.estimates.swap(None)) {
-            node.estimates.save(&state);
+        let Some(node) = &self.node else { return };
+        for (file, state) in
+            [(&node.estimates, &self.shared.estimates), (&node.post_estimates, &self.shared.post_estimates)]
+        {
+            state.swap(None).into_iter().for_each(|state| file.save(&state));
         }
     }
 
@@ -125,7 +129,8 @@ impl Chores {
             // Nothing that this host holds could prove a founding that came over the network.
             let cause = "a member offers signed rosters, and the venue file names no signers; take a newer file from \
                          `evencast venue export` at a member whom you trust";
-            if !notes.is_empty() && self.shared.roster_error.load().is_none() {
+            // A post only asks.
+            if notes.iter().any(|(_, note)| *note != has_rosters_question()) && self.shared.roster_error.load().is_none() {
                 tracing::error!("{cause}");
                 self.shared.roster_error.store(Some(Arc::new(cause.into())));
             }

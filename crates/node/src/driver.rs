@@ -38,6 +38,8 @@ const READS_PER_TURN: usize = 16;
 /// A larger backlog is handed over in two halves, which clears it sooner.
 const DATAGRAMS_PER_HAND_OVER: usize = 32;
 const SAVE_PERIOD: Duration = Duration::from_secs(20);
+/// A large fleet's figures take milliseconds to gather, so they are saved less often.
+const REST_PER_SAVED_BYTE: Duration = Duration::from_micros(200);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 
@@ -72,6 +74,7 @@ pub struct Driver {
     /// What traders were last told.
     health: Option<Health>,
     next_save: Instant,
+    next_fleet_save: Instant,
     was_fair: bool,
 }
 
@@ -118,6 +121,7 @@ impl Driver {
             presence: Presence::default(),
             health: None,
             next_save: now + SAVE_PERIOD,
+            next_fleet_save: now,
             was_fair: false,
             pieces,
         }
@@ -167,6 +171,7 @@ impl Driver {
             if is_stopping {
                 stop_by = stop_by.min(now.mono + LONGEST_DRAIN);
                 if self.pieces.core.confirmed() >= self.submitted || now.mono >= stop_by {
+                    self.next_fleet_save = now.mono;
                     self.save_estimates(now.mono);
                     return Ok(());
                 }
@@ -183,6 +188,7 @@ impl Driver {
         let host = clocks.of_host(clock::now());
         core.set_host_clock(host);
         time_source.poll(host, |error| core.set_clock_error(error));
+        core.set_clock_checks(time_source.checks());
     }
 
     fn receive_datagrams(&mut self) {
@@ -271,6 +277,7 @@ impl Driver {
     fn visit_peers(&mut self, now: Instant) {
         let core = &mut self.pieces.core;
         core.take_echoes().for_each(|(peer, is_full)| self.presence.handle_answer(peer, is_full));
+        core.review_reach(now, |peer| self.presence.reach(peer));
         let has_session = |peer| core.peer(peer).is_some_and(|peer| peer.up);
         for (peer, is_full) in self.presence.poll(now, core.roster().ids(), has_session) {
             core.send_echo(now, peer, is_full);
@@ -373,6 +380,10 @@ impl Driver {
     fn save_estimates(&mut self, now: Instant) {
         self.pieces.shared.estimates.store(Some(Arc::new(self.pieces.core.estimator().save())));
         self.next_save = now + SAVE_PERIOD;
+        if let Some(saved) = (now >= self.next_fleet_save).then(|| self.pieces.core.save_fleet()).flatten() {
+            self.next_fleet_save = now + REST_PER_SAVED_BYTE * saved.len() as u32;
+            self.pieces.shared.post_estimates.store(Some(Arc::new(saved)));
+        }
     }
 }
 

@@ -14,6 +14,11 @@ impl EstimatesFile {
         Self(data_dir.join("estimates"))
     }
 
+    /// How near each of this node's posts was to each peer.
+    pub fn of_posts(data_dir: &Path) -> Self {
+        Self(data_dir.join("post-estimates"))
+    }
+
     /// A file that cannot be used costs only a fresh survey, so it does not stop the node.
     pub fn load(&self) -> Option<Vec<u8>> {
         let cause = match std::fs::read(&self.0) {

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use evencast_proto::fairness::Reach;
 use evencast_types::{Instant, NodeId};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -17,15 +18,6 @@ const REST: Duration = Duration::from_secs(2);
 const VISITS_PER_CHANGE: usize = 8;
 const MOST_VISITS_PER_TICK: usize = 16;
 const MOST_VISITS_WHILE_BEHIND: usize = 3;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Reach {
-    #[default]
-    Whole,
-    /// The path's MTU is too small.
-    Narrow,
-    Silent,
-}
 
 #[derive(Clone, Copy, Default)]
 struct Path {

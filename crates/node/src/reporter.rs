@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
+use evencast_proto::fairness::Reach;
 use evencast_proto::fairness::Standing;
 use evencast_proto::{Core, Health, PeerInfo, Production};
 use evencast_store::Log;
@@ -11,7 +12,7 @@ use evencast_types::{Instant, NodeId, Roster};
 
 use crate::dispatch::Dispatch;
 use crate::metrics;
-use crate::presence::{Presence, Reach};
+use crate::presence::Presence;
 use crate::shared::Shared;
 use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
 use crate::tape::Tape;

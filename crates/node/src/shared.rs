@@ -47,6 +47,7 @@ pub struct Shared {
     pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
     pub estimates: ArcSwapOption<Vec<u8>>,
+    pub post_estimates: ArcSwapOption<Vec<u8>>,
     /// Posts that the core has not yet taken.
     pub fleet: ArcSwapOption<FleetPlan>,
     /// Why the posts file as it stands is not in use.
@@ -77,6 +78,7 @@ impl Shared {
             letters: Mailbox::default(),
             chores_waker: WakeFd::new()?,
             estimates,
+            post_estimates: ArcSwapOption::empty(),
             fleet,
             posts_error,
         })

@@ -111,6 +111,8 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let mut core = Core::new(setup, now);
     core.set_fleet(now, fleet.plan().clone());
+    let post_estimates = EstimatesFile::of_posts(&config.data_dir);
+    post_estimates.load().into_iter().for_each(|saved| core.recall_fleet(&saved));
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
     #[cfg(feature = "testbed")]
@@ -133,6 +135,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         uplinks,
         node: Some(NodeChores {
             estimates,
+            post_estimates,
             member,
             horizon,
             fleet,

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_config::{
-    NodeConfig, add_posts, checked_name, day_of, lend_posts, read_fleet, read_posts, renew_posts,
+    NodeConfig, add_posts, checked_name, day_of, lend_posts, read_fleet, read_key, read_posts, renew_posts,
     revoke_post, set_lenders, trust_venue_lenders,
 };
 use evencast_proto::post::{
@@ -89,7 +89,7 @@ enum Action {
         #[command(flatten)]
         node: ConfigArg,
     },
-    /// Split each key among these members' posts. Half of them together could read early
+    /// Split each key among these members' posts. Most of them together could read early
     Borrow {
         /// Their names in the venue file. With none, this node stops borrowing
         lenders: Vec<String>,
@@ -184,6 +184,14 @@ fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
     if let Some(name) = lenders.iter().find(|name| !is_member(name)) {
         anyhow::bail!("no member is called {name:?}");
     }
+    // The key file may be the service's alone to read.
+    let key = read_key(&config.key_file).ok().map(|it| it.public());
+    let me = roster.members().find(|it| key.is_some_and(|key| it.keys.contains(&key)));
+    let is_me = |name: &String| checked_name(name).is_ok_and(|name| me.is_some_and(|it| it.name == name));
+    anyhow::ensure!(
+        !lenders.iter().any(is_me),
+        "a node cannot lend to itself; name from 3 to 16 lenders besides it"
+    );
     set_lenders(&config.posts_file(), lenders)?;
     Ok(match lenders.len() {
         0 => "no longer borrowing".into(),

@@ -21,6 +21,7 @@ const PACKET_BYTES: usize = 104;
 /// Places in a reply.
 const REFERENCE: usize = 28;
 const LEAP_STATUS: usize = 54;
+const MEASURED_AT_S: usize = 56;
 const CORRECTION: usize = 68;
 const ROOT_DELAY: usize = 92;
 const ROOT_DISPERSION: usize = 96;
@@ -34,6 +35,9 @@ pub struct Chrony {
     ask_at: Instant,
     /// The latest bound, and until when it is believed.
     answer: Option<(Duration, Instant)>,
+    /// The second of chronyd's latest measurement, and how often that has changed.
+    measured_at: [u8; 8],
+    pub checks: u32,
 }
 
 impl Chrony {
@@ -42,6 +46,9 @@ impl Chrony {
         let mut reply = [0; PACKET_BYTES];
         while self.socket.as_ref().is_some_and(|it| it.recv(&mut reply).is_ok_and(|n| n == PACKET_BYTES)) {
             self.answer = bound_in(&reply).map(|bound| (bound, now + ANSWER_LIFE));
+            let at = *reply[MEASURED_AT_S..].first_chunk().expect("it lies inside the reply");
+            self.checks +=
+                u32::from(std::mem::replace(&mut self.measured_at, at) != at && self.answer.is_some());
         }
         if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;

@@ -63,6 +63,7 @@ impl Driver {
             }
             let now = self.clocks.read();
             self.time_source.poll(now, |error| self.post.set_clock_error(error));
+            self.post.set_clock_checks(self.time_source.checks());
             if let Some(roster) = shared.take_roster() {
                 self.longest_hold = roster.rules().max_delay;
                 self.status.is_listed = roster.site_at(*self.status.address.ip()).is_some();

@@ -30,6 +30,11 @@ impl TimeSource {
         Self { given, next: Instant::ZERO, chrony: Chrony::default(), kernel: KernelBound::default() }
     }
 
+    /// How often the daemon has been seen to measure the clock. Only chrony says.
+    pub fn checks(&self) -> u32 {
+        self.chrony.checks
+    }
+
     /// Calls `tell` with the bound, if it is time to look again.
     pub fn poll(&mut self, now: Now, tell: impl FnOnce(Option<Duration>)) {
         if now.mono >= self.next {

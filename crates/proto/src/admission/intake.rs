@@ -7,6 +7,8 @@
 //! In a long backlog, a source that fills far more than its part goes behind all the rest, and takes turns with its
 //! like until it has been caught up with. When there is no room, it is theirs that are dropped. So members that send
 //! without restraint delay only themselves.
+//!
+//! This node's own posts have a queue and room of their own, so that no member can make a post seem silent.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 use rustc_hash::FxHashMap;
 
+use crate::post::PostNumber;
 use crate::repair::anti_entropy::NO_PAGE;
 use crate::wire::{Envelope, Frame, Lane, MAX_FRAMES_BYTES};
 
@@ -30,6 +33,8 @@ const FEWEST_DATAGRAMS: usize = 8;
 const FEWEST_RELAYS: usize = 8;
 /// Those who take turns get one read in this many, however busy the rest are.
 const TURN_EVERY: u64 = 8;
+/// An honest post has fewer under way. Any more wait with the members', so a stolen post gains little.
+const ROOM_FOR_A_POST: usize = 32;
 const RATION_BYTES: usize = 5;
 /// The room that a backlog took is given back down to this, once it is over.
 const USUAL_ROOM: usize = 64;
@@ -51,6 +56,7 @@ pub(crate) enum Source {
         in_turn: bool,
     },
     Control(NodeId),
+    OwnPost(PostNumber),
 }
 
 impl Source {
@@ -88,6 +94,9 @@ fn is_one_signal(mut frames: &[u8]) -> bool {
 }
 
 pub(crate) struct Intake {
+    /// They are read at every other turn.
+    of_posts: VecDeque<(PostNumber, Now, Box<[u8]>)>,
+    has_just_read_a_post: bool,
     passing: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
     /// Of the sources that take turns, with at most one from each in a round.
@@ -123,14 +132,27 @@ impl Default for Intake {
     fn default() -> Self {
         let (passing, others, rounds, round, holdings, len, newest, pushed, popped, has_just_passed) =
             Default::default();
-        let room = INTAKE_DATAGRAMS;
-        Self { passing, others, rounds, round, holdings, len, room, newest, pushed, popped, has_just_passed }
+        Self {
+            of_posts: VecDeque::new(),
+            has_just_read_a_post: false,
+            passing,
+            others,
+            rounds,
+            round,
+            holdings,
+            len,
+            room: INTAKE_DATAGRAMS,
+            newest,
+            pushed,
+            popped,
+            has_just_passed,
+        }
     }
 }
 
 impl Intake {
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len == 0 && self.of_posts.is_empty()
     }
 
     /// Whether what others sent later is being read before `source`'s datagrams.
@@ -160,6 +182,12 @@ impl Intake {
     /// The venue has so many `members`. False if a datagram was dropped for want of room, which need not be this one.
     pub fn push(&mut self, source: Source, members: usize, arrived: Now, datagram: &[u8]) -> bool {
         self.newest = arrived.mono;
+        if let Source::OwnPost(post) = source
+            && self.of_posts.iter().filter(|it| it.0 == post).count() < ROOM_FOR_A_POST
+        {
+            self.of_posts.push_back((post, arrived, datagram.into()));
+            return true;
+        }
         let (payer, is_full) = (source.payer(), self.len == self.room);
         let is_long = self.usual_wait() > LONG_WAIT || 2 * self.len > self.room;
         let among =
@@ -214,6 +242,11 @@ impl Intake {
     }
 
     pub fn pop(&mut self) -> Option<(Now, Box<[u8]>)> {
+        self.has_just_read_a_post =
+            !self.of_posts.is_empty() && (!self.has_just_read_a_post || self.len == 0);
+        if self.has_just_read_a_post {
+            return self.of_posts.pop_front().map(|(_, arrived, datagram)| (arrived, datagram));
+        }
         self.popped += 1;
         let in_turn = self.popped.is_multiple_of(TURN_EVERY).then(|| self.pop_in_turn()).flatten();
         let waiting = in_turn.or_else(|| self.pop_ahead()).or_else(|| self.pop_in_turn())?;

@@ -341,7 +341,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
         }
-        self.fairness.shortfall.review(now.mono, &self.context, self.estimator.as_ref());
+        let Fairness { shortfall, unreached, .. } = &mut self.fairness;
+        shortfall.review(now.mono, &self.context, self.estimator.as_ref(), &self.fleet, unreached);
         #[cfg(feature = "testbed")]
         if self.conduct.as_ref().is_some_and(|conduct| conduct.poll_timeout() <= now.mono) {
             self.run_conduct(|conduct, out| conduct.handle_timeout(now, out));

@@ -19,6 +19,16 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
     }
 
+    /// What [`Self::recall_fleet`] wants after a restart. None without posts.
+    pub fn save_fleet(&self) -> Option<Vec<u8>> {
+        self.fleet.save(&self.context)
+    }
+
+    /// Call it after the first [`Self::set_fleet`].
+    pub fn recall_fleet(&mut self, saved: &[u8]) {
+        self.fleet.recall(&self.context, saved);
+    }
+
     /// A fresh reading of this host's own clocks, where other calls give the venue's time.
     pub fn set_host_clock(&mut self, host: Now) {
         self.host_clock = Some(host);
@@ -34,6 +44,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn set_clock_error(&mut self, error: Option<Duration>) {
         self.fleet.clock.error = error;
         self.fairness.set_clock_bound(self.fleet.clock.state().lateness());
+    }
+
+    /// How often the time source has measured the clock since this node's start.
+    pub fn set_clock_checks(&mut self, checks: u32) {
+        self.fleet.clock.checks = checks;
     }
 
     pub fn fleet(&self) -> FleetStatus {

@@ -9,6 +9,7 @@ use crate::admission::cost;
 use crate::admission::intake::Source;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
+use crate::post::handshake::owner_of;
 use crate::store::Store;
 use crate::wire::{Datagram, Frame, MAX_DATAGRAM_BYTES};
 
@@ -21,6 +22,12 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn queue_datagram(&mut self, arrived: Now, datagram: &[u8]) -> bool {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         let (source, first) = self.peek(arrived, datagram, &mut buffer).unwrap_or((Source::Unproven, None));
+        if let (Source::Signals(from), Some(Frame::Ration { .. })) = (source, &first)
+            && !self.may_ration(from)
+        {
+            self.context.counters.dropped_unasked += 1;
+            return true;
+        }
         if let Source::Control(from) | Source::Signals(from) = source
             && self.context.intake.usual_wait() > FREE_WAIT
             && !self.pay_for_waiting(arrived, from, first.as_ref())
@@ -80,6 +87,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         let copy = buffer.get_mut(..datagram.len())?;
         copy.copy_from_slice(datagram);
         let post = PostNumber::unmark(copy);
+        if let Some(post) = post.filter(|_| owner_of(copy) == Some(self.context.me)) {
+            return self.fleet.is_from(post, copy).then_some((Source::OwnPost(post), None));
+        }
         let Datagram::Sealed(envelope) = Datagram::decode(copy)? else { return None };
         let frames = match post {
             Some(post) => self.leases.peek(arrived.mono, post, envelope, copy)?,

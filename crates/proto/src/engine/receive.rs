@@ -178,9 +178,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
             Frame::Fork { fork } => self.handle_fork(now, from, &fork),
-            Frame::Ration { ration }
-                if self.assessors.binary_search(&from).is_ok() || self.is_clerk(from) =>
-            {
+            Frame::Ration { ration } if self.may_ration(from) => {
                 #[cfg(feature = "testbed")]
                 let ration = self.ration_heeded(ration);
                 let seats = Panels {
@@ -196,6 +194,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,
         }
+    }
+
+    pub(super) fn may_ration(&self, peer: NodeId) -> bool {
+        self.assessors.binary_search(&peer).is_ok() || self.is_clerk(peer)
     }
 
     fn expects_repair(&self, publisher: NodeId, from: NodeId) -> bool {

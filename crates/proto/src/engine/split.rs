@@ -37,9 +37,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         let lateness =
             self.fleet.clock.observe(now).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
         let planner = &mut self.publisher.planner;
-        planner.borrowing = lateness
+        let terms = lateness
             .filter(|_| wants_lenders)
             .and_then(|lateness| self.borrower.terms(now, lateness, self.way_out.queue));
+        planner.offer_loans(now.mono, terms);
         planner.clock_lateness = lateness.unwrap_or_default();
     }
 
@@ -109,13 +110,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {
-        self.borrower.handle_lent(
-            self.by_host(arrived),
-            self.fleet.clock.state().error_us,
-            from,
-            loan,
-            posts,
-        );
+        self.borrower.handle_lent(self.by_host(arrived), &self.fleet.clock, from, loan, posts);
     }
 
     pub(super) fn lend(&mut self, asked: Now, borrower: NodeId) {
@@ -123,12 +118,13 @@ impl<S: Suite, L: Store> Core<S, L> {
         if !(self.lends() && self.publisher.is_open() && (has_posts || clock.is_usable())) {
             return;
         }
+        let claim = self.own_grounds().claim();
+        if claim == Claim::Surveying {
+            return;
+        }
         self.publisher.planner.refresh(&self.context, self.estimator.as_ref());
         let needs = desk::lead(&self.publisher.planner).saturating_sub(clock.lateness().unwrap_or_default());
-        let is_late = match has_posts {
-            true => self.fleet.is_degraded(&self.context),
-            false => !clock.is_tight() || self.way_out.is_unfair || self.claim() == Claim::Degraded,
-        };
+        let is_late = claim != Claim::Fair || !clock.is_tight();
         self.context
             .send(borrower, &self.fleet.loan(self.by_host(asked), borrower, (needs, &self.desk), is_late));
     }

@@ -5,7 +5,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::fairness::{self, Claim, Grounds, Host, Reason, Spread, Standing, Summary, Way};
+use crate::fairness::{self, Claim, Grounds, Host, Reach, Reason, Spread, Standing, Summary, Way};
 use crate::post::MOST_QUEUE;
 use crate::store::Store;
 
@@ -47,26 +47,49 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fairness.is_placed_late = is_so;
     }
 
-    fn grounds(&self) -> Grounds<'_> {
-        let is_borrowing = self.publisher.planner.borrowing.is_some();
+    /// What the driver's echoes show of each peer. Cheap enough for every turn.
+    pub fn review_reach(&mut self, now: Instant, reach: impl Fn(NodeId) -> Reach) {
+        self.fairness.review_reach(now, &mut self.context, reach);
+    }
+
+    /// What bears on all that this node and its posts send, be it their own copies or borrowers' shares.
+    pub(super) fn own_grounds(&self) -> Grounds<'_> {
         Grounds {
             host: self.fairness.host,
-            is_placed_late: self.fairness.is_placed_late,
-            estimates: self.times_peers().then(|| (self.estimator.readiness(), self.estimator.trouble())),
-            shortfall: &self.fairness.shortfall,
-            spread: self.spread(),
-            uses_posts: self.fleet.has_posts() || (self.borrower.has_lenders() && !self.borrower.lacks_posts),
-            lenders_fall_short: match is_borrowing {
-                true => !self.borrower.is_served,
-                false => self.wants_lenders() && !self.fleet.serves_most,
+            is_placed_late: false,
+            estimates: (!self.fleet.serves_most)
+                .then(|| (self.estimator.readiness(), self.estimator.trouble())),
+            shortfall: Some(&self.fairness.shortfall),
+            peers: self.context.peer_count(),
+            unreached: self.fairness.unreached.running(),
+            spread: if self.publisher.planner.borrowing.is_some() {
+                Spread::default()
+            } else {
+                self.spread()
             },
-            times_through_a_queue: !is_borrowing
-                && match self.fleet.has_posts() {
-                    true => self.way_out.queue > MOST_QUEUE && self.fleet.left_peers > 0,
-                    false => self.way_out.is_unfair,
-                },
-            posts_fall_short: (!is_borrowing || self.fleet.has_posts())
-                && self.fleet.is_degraded(&self.context),
+            uses_posts: self.fleet.has_posts() || (self.borrower.has_lenders() && !self.borrower.lacks_posts),
+            lenders_fall_short: false,
+            times_through_a_queue: match self.fleet.has_posts() {
+                true => self.way_out.queue > MOST_QUEUE && self.fleet.left_peers > 0,
+                false => self.way_out.is_unfair,
+            },
+            posts_fall_short: self.fleet.is_degraded(&self.context),
+        }
+    }
+
+    fn grounds(&self) -> Grounds<'_> {
+        let own = Grounds { is_placed_late: self.fairness.is_placed_late, ..self.own_grounds() };
+        match self.publisher.planner.borrowing {
+            None => Grounds { lenders_fall_short: self.wants_lenders() && !self.fleet.serves_most, ..own },
+            // Each lender's word stands for its own grounds.
+            Some(_) => Grounds {
+                estimates: None,
+                shortfall: None,
+                spread: self.spread(),
+                lenders_fall_short: !self.borrower.is_served,
+                times_through_a_queue: false,
+                ..own
+            },
         }
     }
 
@@ -86,6 +109,6 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// How this node serves `peer`, and why.
     pub fn verdict(&self, peer: NodeId) -> Verdict {
-        fairness::verdict(&self.context, self.estimator.as_ref(), peer)
+        fairness::verdict(&self.context, (self.estimator.as_ref(), self.fleet.is_capped(peer)), peer)
     }
 }

@@ -8,7 +8,7 @@ use evencast_distance::Readiness;
 use serde::{Deserialize, Serialize};
 
 use super::Spread;
-use super::shortfall::Shortfall;
+use super::shortfall::{Shortfall, is_too_wide};
 
 pub const SEVERAL_UPLINKS: &str = "a multipath route, a firewall's mark or a port picks this host's uplink, so its copies \
     may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
@@ -53,7 +53,11 @@ pub(crate) struct Grounds<'a> {
     pub host: Host,
     /// How sure the estimator is of the credits, and why not. None where posts do the timing.
     pub estimates: Option<(Readiness, Option<&'static str>)>,
-    pub shortfall: &'a Shortfall,
+    /// None where lenders serve the peers, and count them.
+    pub shortfall: Option<&'a Shortfall>,
+    pub peers: usize,
+    /// Those that run, and that this node's datagrams do not reach.
+    pub unreached: usize,
     /// What receivers report.
     pub spread: Spread,
     pub uses_posts: bool,
@@ -72,6 +76,7 @@ pub enum Reason {
     Uplink,
     Withheld,
     ManyLate,
+    Unreached(usize),
     Spread { us: u32, uses_posts: bool },
     SendsLate,
     QueuesForLink,
@@ -80,21 +85,18 @@ pub enum Reason {
 
 impl Grounds<'_> {
     pub fn reasons(&self) -> impl Iterator<Item = Reason> + use<> {
-        let &Self { host, estimates, shortfall, spread, uses_posts, .. } = self;
+        let &Self { host, estimates, shortfall, peers, unreached, spread, uses_posts, .. } = self;
         let doubt = estimates.filter(|it| it.0 != Readiness::Fair);
-        // Until every peer has been timed, those that wait would all count.
-        let has_timed = estimates.is_some() && doubt.is_none();
-        // Both count the same peers, so the wider says it all.
-        let peers = shortfall
-            .is_too_wide
-            .then_some(Reason::ManyLate)
-            .or(shortfall.withholds.then_some(Reason::Withheld));
+        let (late, withholds) =
+            shortfall.filter(|_| doubt.is_none()).map_or((0, false), |it| (it.late, it.withholds));
         let reasons = [
             doubt.map(|(_, why)| Reason::Estimates(why.unwrap_or("some distances are not known"))),
             self.lenders_fall_short.then_some(Reason::Lenders),
             self.posts_fall_short.then_some(Reason::Posts),
             self.times_through_a_queue.then_some(Reason::Uplink),
-            peers.filter(|_| has_timed),
+            // Both count the same peers, so the wider says it all.
+            is_too_wide(late, peers).then_some(Reason::ManyLate).or(withholds.then_some(Reason::Withheld)),
+            (unreached > 0 && is_too_wide(late + unreached, peers)).then_some(Reason::Unreached(unreached)),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
             host.sends_late.then_some(Reason::SendsLate),
@@ -135,6 +137,13 @@ impl fmt::Display for Reason {
             }
             Self::ManyLate => {
                 "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why"
+            }
+            Self::Unreached(peers) => {
+                return write!(
+                    out,
+                    "its datagrams do not reach {peers} of the members that are running, so those get its orders late; \
+                     `evencast peers` shows them as down"
+                );
             }
             Self::Spread { us, uses_posts } => {
                 let posts = if uses_posts { "more posts" } else { "posts near the members" };

@@ -10,6 +10,7 @@ mod floor;
 pub(crate) mod shortfall;
 mod spread;
 mod standing;
+mod unreached;
 mod window;
 
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub(crate) use self::spread::Way;
 use self::spread::{Pollster, Reading};
 use self::standing::{Evidence, FEWEST_REPORTS};
 pub use self::standing::{Finding, Standing, Summary, TOLERANCE_US};
+pub use self::unreached::Reach;
+use self::unreached::Unreached;
 use self::window::{Window, micros};
 use crate::context::Context;
 use crate::relay::locality::METRO_RTT;
@@ -69,6 +72,15 @@ enum Note {
     Reading {
         serial: u32,
         reading: Reading,
+    },
+    /// How many of these do you hear?
+    Seek {
+        serial: u32,
+        peers: Vec<NodeId>,
+    },
+    Sought {
+        serial: u32,
+        heard: usize,
     },
 }
 
@@ -128,6 +140,7 @@ struct Answers {
 
 pub(crate) struct Fairness {
     pub shortfall: Shortfall,
+    pub unreached: Unreached,
     pub host: Host,
     pub is_placed_late: bool,
     rng: ChaCha8Rng,
@@ -149,6 +162,7 @@ impl Fairness {
     pub fn new(context: &Context) -> Self {
         Self {
             shortfall: Shortfall::default(),
+            unreached: Unreached::default(),
             host: Host::default(),
             is_placed_late: false,
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
@@ -190,6 +204,10 @@ impl Fairness {
     /// `way` names how this node's copies travel. What members said of another way no longer counts.
     pub fn set_way(&mut self, now: Instant, way: Way) {
         self.pollster.set_way(now, way);
+    }
+
+    pub fn review_reach(&mut self, now: Instant, context: &mut Context, reach: impl Fn(NodeId) -> Reach) {
+        self.unreached.review(now, context, &mut self.rng, reach);
     }
 
     pub fn spread(&self) -> Spread {
@@ -259,11 +277,7 @@ impl Fairness {
                     arrived: arrived.wall,
                     offsets_us: publishers.iter().map(offset).collect(),
                     credit_us: estimator.one_way(from).map(|credit| credit.as_micros() as u32),
-                    cause: if lacks_post {
-                        Some(Cause::NoPost)
-                    } else {
-                        verdict(context, estimator, from).cause
-                    },
+                    cause: verdict(context, (estimator, lacks_post), from).cause,
                     has_sure_clock: clock.is_some_and(|it| it.is_sure),
                 };
                 send(context, from, &Note::Answer(answer));
@@ -283,6 +297,11 @@ impl Fairness {
                 }
             }
             Ok(Note::Reading { serial, reading }) => self.pollster.handle_reading(from, serial, reading),
+            Ok(Note::Seek { serial, peers }) if peers.len() <= PAGE => {
+                let heard = self.unreached.count_heard(context, &peers);
+                send(context, from, &Note::Sought { serial, heard });
+            }
+            Ok(Note::Sought { serial, heard }) => self.unreached.handle_answer(from, serial, heard),
             _ => {}
         }
     }

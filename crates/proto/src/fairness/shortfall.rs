@@ -1,4 +1,4 @@
-//! How many peers this node knowingly serves late, whatever the cause.
+//! How many peers this node knowingly serves late, whatever the cause, and whichever of its hosts serves them.
 //!
 //! A copy is *withheld* by the node's own hand, for a margin or for a cap. That rests on nobody's word, so a hundredth of
 //! the peers are enough. Any other peer counts if its own answers put its copy past `LATE_AFTER`, and the estimator gives
@@ -11,7 +11,10 @@ use evencast_distance::liars::liars_among;
 use evencast_distance::{Cause, Estimator, NOTICEABLE, Readiness, Verdict};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
 
+use super::unreached::Unreached;
 use crate::context::Context;
+use crate::crypto::Suite;
+use crate::post::fleet::Fleet;
 
 /// Besides those that may be lying, this share of the peers may be late. Each of them is told so.
 const FAIR_DESPITE_PERCENT: usize = 5;
@@ -23,20 +26,32 @@ const REST_FOR_EACH_PEER: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct Shortfall {
     pub withholds: bool,
-    pub is_too_wide: bool,
-    /// At the last count: whether the estimator was sure, and whether the uplink held a queue that matters.
+    /// Of the peers that this node reaches.
+    pub late: usize,
+    /// At the last count: whether the peers had been timed, and whether the uplink held a queue that matters.
     counted: Option<(bool, bool)>,
     due: Instant,
 }
 
 impl Shortfall {
     /// It has no timer, since a node has several turns a second anyway.
-    pub fn review(&mut self, now: Instant, context: &Context, estimator: &dyn Estimator) {
-        let (is_sure, peers) = (estimator.readiness() == Readiness::Fair, context.peer_count());
-        let has_queue = estimator.uplink_queue() > WITHHELD_AFTER;
-        let state = Some((is_sure, has_queue));
-        if (std::mem::replace(&mut self.counted, state) == state && now < self.due) || !is_sure {
+    pub fn review<S: Suite>(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        estimator: &dyn Estimator,
+        fleet: &Fleet<S>,
+        unreached: &Unreached,
+    ) {
+        // Until every peer has been timed, those that wait would all count.
+        let has_timed = estimator.readiness() == Readiness::Fair || fleet.serves_most;
+        let (has_queue, peers) = (estimator.uplink_queue() > WITHHELD_AFTER, context.peer_count());
+        let state = Some((has_timed, has_queue));
+        if std::mem::replace(&mut self.counted, state) == state && now < self.due {
             return;
+        }
+        if !has_timed {
+            return (self.withholds, self.late) = (false, 0);
         }
         self.due = now + SHORTEST_REST.max(REST_FOR_EACH_PEER * peers as u32);
         let serve = |&id: &NodeId| Some((id, context.most_credit(id)?, estimator.margin(id)));
@@ -44,6 +59,7 @@ impl Shortfall {
         let widest = served.iter().map(|it| it.2).max().unwrap_or_default();
         // With no queue, a margin is for a last link that nothing vouches for. Its members are as late for every sender.
         let most_held_back = if has_queue { WITHHELD_AFTER } else { LATE_AFTER };
+        let has_cause = |id| estimator.verdict(id).cause.is_some();
         let (mut withheld, mut late) = (0, 0);
         for (id, cap, margin) in served {
             let (credit, held_back) = (estimator.one_way(id).unwrap_or_default(), widest - margin);
@@ -52,27 +68,40 @@ impl Shortfall {
                 usize::from(held_back > most_held_back || past_max_delay(context, credit) > WITHHELD_AFTER);
             late += usize::from(
                 way + held_back > credit.min(cap) + LATE_AFTER
-                    && (credit > cap || estimator.verdict(id).cause.is_some()),
+                    && !unreached.has(id)
+                    && (credit > cap || has_cause(id)),
             );
         }
+        let is_late_by_post = |&&id: &&NodeId| {
+            let landing =
+                Duration::from_micros(context.peers[id.index()].post_landing_us.unwrap_or(0).into());
+            landing > LATE_AFTER && !unreached.has(id) && (fleet.has_cause(id) || has_cause(id))
+        };
+        self.late = late + context.roster.ids().iter().filter(is_late_by_post).count();
         self.withholds = withheld > peers / 100;
-        self.is_too_wide = late > liars_among(peers + 1) + peers * FAIR_DESPITE_PERCENT / 100;
     }
+}
+
+/// Whether more of `peers` are late than liars can account for.
+pub(crate) fn is_too_wide(late: usize, peers: usize) -> bool {
+    late > liars_among(peers + 1) + peers * FAIR_DESPITE_PERCENT / 100
 }
 
 fn past_max_delay(context: &Context, credit: Duration) -> Duration {
     credit.saturating_sub(context.roster.rules().max_delay)
 }
 
-/// The estimator's account of `peer`, and what the venue's rule takes from it.
-pub(crate) fn verdict(context: &Context, estimator: &dyn Estimator, peer: NodeId) -> Verdict {
+/// The estimator's account of `peer`, and what the venue's rule takes from it, or a fleet that `is_capping` it.
+pub(crate) fn verdict(
+    context: &Context,
+    (estimator, is_capping): (&dyn Estimator, bool),
+    peer: NodeId,
+) -> Verdict {
     let verdict = estimator.verdict(peer);
-    match past_max_delay(context, estimator.one_way(peer).unwrap_or_default()) > NOTICEABLE.one_way() {
-        true => Verdict {
-            cause: Some(Cause::TooFar),
-            late_because: Some(Cause::TooFar.advice().into()),
-            ..verdict
-        },
-        false => verdict,
+    let is_too_far =
+        past_max_delay(context, estimator.one_way(peer).unwrap_or_default()) > NOTICEABLE.one_way();
+    match is_capping.then_some(Cause::NoPost).or(is_too_far.then_some(Cause::TooFar)) {
+        Some(cause) => Verdict { cause: Some(cause), late_because: Some(cause.advice().into()), ..verdict },
+        None => verdict,
     }
 }

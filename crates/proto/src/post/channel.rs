@@ -76,9 +76,10 @@ impl<S: Suite, Entry: Clone + Default + PartialEq + Serialize> Channel<S, Entry>
         self.waiting.pop_front()
     }
 
-    /// Whether `datagram` was sealed for this channel. Nothing changes.
+    /// Whether `datagram` was sealed for this channel, and is no repeat. Nothing changes.
     pub fn opens(&self, envelope: Envelope, datagram: &[u8]) -> bool {
-        seal::open::<S>(&self.receive, envelope, &mut datagram.to_vec()).is_some()
+        self.windows[envelope.lane as usize - 1].is_new(envelope.counter)
+            && seal::open::<S>(&self.receive, envelope, &mut datagram.to_vec()).is_some()
     }
 
     pub fn open<'a, Sign: DeserializeOwned, Theirs: DeserializeOwned>(

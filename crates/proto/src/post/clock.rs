@@ -70,13 +70,15 @@ pub(crate) struct ClockWatch {
     stepped_ns: i64,
     held_until: Instant,
     pub error: Option<Duration>,
+    /// How often the time source has measured it.
+    pub checks: u32,
     /// How far other hosts' clocks show that this one has moved ahead.
     pub moved_us: u32,
 }
 
 impl ClockWatch {
     pub fn new(now: Now) -> Self {
-        Self { last: now, stepped_ns: 0, held_until: Instant::ZERO, error: None, moved_us: 0 }
+        Self { last: now, stepped_ns: 0, held_until: Instant::ZERO, error: None, checks: 0, moved_us: 0 }
     }
 
     /// Call it with every reading that an instant is converted by.

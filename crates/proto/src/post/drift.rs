@@ -5,6 +5,9 @@
 //!
 //! Queues that trade places between the two ways look like a move too. So a move is obeyed at once, but is taken back
 //! if it is contradicted before it has lasted.
+//!
+//! Routes that trade places look like a sudden move, and last. Only the time sources can tell the two apart, so such a jump
+//! is taken back once both have measured their clocks afresh, and still bound them by less.
 
 use std::time::Duration;
 
@@ -25,6 +28,11 @@ const LASTING_AFTER: Duration = Duration::from_secs(8);
 /// Two of a time daemon's longest polls. A clock that then stays where it has moved to has its source's word.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(2100);
 
+/// A time daemon may pass over one odd measurement, and one may have been under way.
+const CHECKS_TO_REFUTE: u32 = 3;
+/// By then its bound shows at least this part of a true move.
+const JUMP_OVER_BOUNDS: u32 = 4;
+
 /// The two delays, each by its receiver's clock less its sender's.
 #[derive(Clone, Copy)]
 pub(crate) struct Crossing {
@@ -32,6 +40,8 @@ pub(crate) struct Crossing {
     pub back_ns: i64,
     /// The sum of the two time sources' bounds.
     pub bounds: Duration,
+    /// How often each source has measured its clock.
+    pub checks: [u32; 2],
 }
 
 impl Crossing {
@@ -64,6 +74,8 @@ pub(crate) struct Drift {
     strayed_at: Instant,
     sum: Steady,
     rest: Steady,
+    /// How much of the move came in jumps, and the sources' checks when it last changed.
+    jumped: (i64, [u32; 2]),
 }
 
 impl Drift {
@@ -80,7 +92,7 @@ impl Drift {
         let by_back = base.back_ns.saturating_sub(seen.back_ns);
         let (least, most) = (by_there.min(by_back), by_there.max(by_back));
         let nearest_to = |ns: i64| ns.clamp(least.saturating_sub(NOISE_NS), most.saturating_add(NOISE_NS));
-        let moved_ns = nearest_to(self.moved_ns);
+        let (before_ns, moved_ns) = (self.moved_ns, nearest_to(self.moved_ns));
         let stays_beside = |move_ns: u64| most.abs_diff(least) <= LEAST_NS.max(move_ns / MOVE_OVER_ROUTE);
         if stays_beside(moved_ns.abs_diff(self.moved_ns)) {
             self.moved_ns = moved_ns;
@@ -102,9 +114,25 @@ impl Drift {
             && Duration::from_nanos(self.moved_ns.unsigned_abs()) <= base.bounds + seen.bounds;
         let is_new_route = self.sum.observe(now, seen.sum_ns()) >= NEW_ROUTE_AFTER
             && seen.sum_ns().abs_diff(base.sum_ns()) > LEAST_NS;
-        if self.rest.observe(now, self.moved_ns) >= FORGIVEN_AFTER || is_corrected {
+        let rested = self.rest.observe(now, self.moved_ns);
+
+        let (jumped_ns, checks) = &mut self.jumped;
+        if self.moved_ns.abs_diff(before_ns) > LEAST_NS {
+            *jumped_ns = jumped_ns.saturating_add(self.moved_ns.saturating_sub(before_ns));
+        }
+        *jumped_ns = (*jumped_ns).clamp(self.moved_ns.min(0), self.moved_ns.max(0));
+        // A host that restarts counts from zero again.
+        *checks = [0, 1].map(|it| seen.checks[it].min(if rested.is_zero() { u32::MAX } else { checks[it] }));
+        let is_refuted = (0..2).all(|it| seen.checks[it] - checks[it] >= CHECKS_TO_REFUTE)
+            && Duration::from_nanos(jumped_ns.unsigned_abs()) > base.bounds + seen.bounds * JUMP_OVER_BOUNDS;
+
+        if rested >= FORGIVEN_AFTER || is_corrected {
             (*base, self.moved_ns, self.lasting_ns, self.rest) = (seen, 0, 0, Steady(0, now));
-        } else if is_new_route {
+        } else if is_new_route || is_refuted {
+            if is_refuted {
+                self.moved_ns -= std::mem::take(jumped_ns);
+                self.lasting_ns = self.moved_ns;
+            }
             base.there_ns = seen.there_ns.saturating_sub(self.moved_ns);
             base.back_ns = seen.back_ns.saturating_add(self.moved_ns);
         }
@@ -138,6 +166,9 @@ mod tests {
         drift: Drift,
         now: Instant,
         bounds_us: u64,
+        /// Which of the two sources measure their clocks, once a second.
+        are_checking: [bool; 2],
+        checks: [u32; 2],
     }
 
     impl Pair {
@@ -146,7 +177,10 @@ mod tests {
             for tenth in 0..seconds * 10 {
                 let ((gain, there, back), jitter) = (change(tenth), tenth * 37 % 60);
                 self.now += Duration::from_millis(100);
+                self.checks =
+                    [0, 1].map(|it| self.checks[it] + u32::from(self.are_checking[it] && tenth % 10 == 9));
                 let crossing = Crossing {
+                    checks: self.checks,
                     there_ns: (30_000 + gain + there + jitter) * 1000,
                     back_ns: (50_000 - gain + back + 60 - jitter) * 1000,
                     bounds: Duration::from_micros(self.bounds_us),
@@ -215,6 +249,23 @@ mod tests {
         assert!(corrected.run(5, |_| (-7000, 0, 0)) < -6800);
         corrected.bounds_us = 200;
         assert_eq!(corrected.run(1, |_| (-7000, 0, 0)), 0);
+    }
+
+    #[test]
+    fn a_jump_is_taken_back_only_if_both_sources_have_looked_again_and_found_nothing() {
+        let moved_us = |are_checking, bounds_us| {
+            Pair { are_checking, bounds_us, ..settled(200) }.run(5, |_| (0, -20_000, 20_000))
+        };
+        assert_eq!(moved_us([true; 2], 200), 0);
+        for (are_checking, bounds_us) in [([true, false], 200), ([false, true], 200), ([true; 2], 20_200)] {
+            assert!(moved_us(are_checking, bounds_us) < -19_800);
+        }
+    }
+
+    #[test]
+    fn sources_that_smear_a_leap_second_do_not_talk_it_away() {
+        let mut pair = Pair { are_checking: [true; 2], ..settled(200) };
+        assert!(pair.run(720, |tenth| (tenth, 0, 0)).abs_diff(7200) < 200);
     }
 
     #[test]

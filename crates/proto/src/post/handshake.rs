@@ -100,6 +100,10 @@ impl Pair {
         Some((Keys::of(key, false), self.wrap(number, call, &message)))
     }
 
+    pub fn is_answer<S: Suite>(&self, number: PostNumber, call: &Call<S>, datagram: &[u8]) -> bool {
+        self.unwrap(number, &call.message, datagram).is_some()
+    }
+
     /// Takes `call` only if `datagram` answers it.
     pub fn finish<S: Suite>(
         &self,

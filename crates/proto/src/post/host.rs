@@ -122,6 +122,11 @@ impl<S: Suite> Post<S> {
         self.clock.error = error;
     }
 
+    /// How often the time source has measured the clock since this post's start.
+    pub fn set_clock_checks(&mut self, checks: u32) {
+        self.clock.checks = checks;
+    }
+
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
         let number = PostNumber::unmark(datagram);
@@ -164,7 +169,7 @@ impl<S: Suite> Post<S> {
 
     pub fn handle_timeout(&mut self, now: Now) {
         let clock = self.clock.observe(now);
-        self.services.iter_mut().for_each(|service| service.handle_timeout(now, clock));
+        self.services.iter_mut().for_each(|service| service.handle_timeout(now, clock, self.clock.checks));
     }
 
     /// Drain it after each group of inputs.

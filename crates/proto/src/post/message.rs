@@ -2,7 +2,7 @@
 
 use evencast_distance::Estimator;
 use evencast_types::{NodeId, WallTime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Fitness;
 use super::clock::{ClockState, micros};
@@ -62,6 +62,13 @@ pub(crate) struct Pulse {
     pub is_crowded: bool,
     /// A sibling's number, and how many microseconds its hail took.
     pub hailed: Option<(u8, u32)>,
+    /// How often its time source has measured its clock. A post of 0.4.0 ends its pulse before this.
+    #[serde(deserialize_with = "or_zero")]
+    pub clock_checks: u32,
+}
+
+fn or_zero<'a, D: Deserializer<'a>>(rest: D) -> Result<u32, D::Error> {
+    Ok(u32::deserialize(rest).unwrap_or(0))
 }
 
 /// What a post is to do about one peer. The default is nothing.
@@ -97,8 +104,13 @@ pub(crate) struct Leg {
 }
 
 impl Leg {
+    /// None once the answers that it rested on have stopped, since the route may then shorten unseen.
+    pub fn timed_us(estimator: &dyn Estimator, peer: NodeId) -> Option<u32> {
+        estimator.one_way(peer).filter(|_| !estimator.is_stale(peer)).map(micros)
+    }
+
     pub fn of(estimator: &dyn Estimator, peer: NodeId) -> Option<Self> {
-        let us = micros(estimator.one_way(peer)?);
+        let us = Self::timed_us(estimator, peer)?;
         Some(Self { us, is_lopsided: estimator.is_lopsided(peer), is_rough: estimator.is_rough(peer) })
     }
 }

@@ -49,7 +49,7 @@ pub const MOST_QUEUE: Duration = Duration::from_millis(1);
 const BEAT: Duration = Duration::from_millis(100);
 
 /// A post's place in its owner's fleet, below [`MOST_POSTS`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PostNumber(pub(crate) u8);
 
 impl PostNumber {

@@ -49,6 +49,11 @@ const LONGEST_MOVE: Duration = Duration::from_millis(30);
 /// Spares are dealt while relayed bursts, keys and all, take under this share of the wire, over about this long.
 const SPARES_WIRE_PERCENT: u32 = 75;
 const SPARES_BURST: Duration = Duration::from_millis(25);
+/// A borrower sends every peer the whole body. An owner borrows only while that would take under this share of its wire,
+/// over about this long, and has not taken more for the last span.
+const SEALED_WIRE_PERCENT: u32 = 30;
+const SEALED_BURST: Duration = Duration::from_millis(30);
+const SEALED_REST: Duration = Duration::from_secs(10);
 /// Up to this many datagrams a second round costs microseconds, and one loss is 1% of the audience.
 const TWICE_UP_TO: usize = 128;
 /// A sealed body's way to a far peer may be longer than a share's way to that peer's posts, and than half its round trip.
@@ -126,6 +131,11 @@ pub(crate) struct Planner {
     pub calendar: Calendar,
     bodies: Pace,
     whole: Pace,
+    sealed: Pace,
+    /// Until then its sealed bodies would not fit the wire.
+    outgrows_loans_until: Instant,
+    /// Whichever host serves them.
+    all_peers: u32,
     timed_counter: u64,
     laid_out: Instant,
     last_instant: Instant,
@@ -159,6 +169,9 @@ impl Planner {
             calendar: Calendar::default(),
             bodies: Pace::default(),
             whole: Pace::default(),
+            sealed: Pace::default(),
+            outgrows_loans_until: Instant::ZERO,
+            all_peers: 0,
             timed_counter: 0,
             laid_out: Instant::ZERO,
             last_instant: Instant::ZERO,
@@ -170,12 +183,31 @@ impl Planner {
 
     pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
         Arc::make_mut(&mut self.audience).refresh(context, estimator);
-        self.is_behind = !context.lag.is_zero();
+        (self.is_behind, self.all_peers) = (!context.lag.is_zero(), context.peer_count() as u32);
         if self.borrowing.is_some() && context.serving_posts > 0 {
             Arc::make_mut(self.whole_audience.get_or_insert_with(|| Audience::whole().into()))
                 .refresh(context, estimator);
         } else {
             self.whole_audience = None;
+        }
+    }
+
+    /// An owner whose flow is too much for a loan keeps to its own posts, which make peers late and never early. Any other
+    /// borrower has no such way, and refuses the orders that its wire cannot carry.
+    pub fn offer_loans(&mut self, now: Instant, terms: Option<Borrowing>) {
+        self.borrowing = terms.filter(|_| self.posts_lead.is_zero() || now >= self.outgrows_loans_until);
+    }
+
+    /// It is charged whichever way the batch goes, so that a busy owner never begins to borrow.
+    fn weigh_loans(&mut self, now: Instant, batch_bytes: usize) {
+        let spare_bytes = if batch_bytes > PIECE_BYTES { PIECE_BYTES } else { 0 };
+        let on_wire =
+            Duration::from_nanos(self.copy_load(batch_bytes + spare_bytes).span_ns().into()) * self.all_peers;
+        self.sealed.charge(now, on_wire * 100 / SEALED_WIRE_PERCENT);
+        self.sealed.cap(now, 2 * SEALED_BURST);
+        if !self.sealed.allows(now, SEALED_BURST) {
+            self.outgrows_loans_until = now + SEALED_REST;
+            self.offer_loans(now, self.borrowing);
         }
     }
 
@@ -273,6 +305,7 @@ impl Planner {
 
     /// Direct copies cost receivers least and show nothing early. They go unless they would crowd the wire.
     pub fn choose_route(&mut self, now: Instant, batch_bytes: usize) -> Route {
+        self.weigh_loans(now, batch_bytes);
         match self.policy {
             _ if self.borrowing.is_some() => return Route::Split,
             RoutePolicy::Direct => return Route::Direct,
@@ -488,7 +521,7 @@ impl Planner {
     fn prepare_split<S: Suite>(&mut self, batch: &Batch, borrowing: Borrowing) -> Timed {
         let lenders = borrowing.lenders;
         let (bytes, key) = (batch.bytes(), self.rng.random());
-        let shares = shamir::split(key, split::needed(lenders), lenders, &mut self.rng);
+        let shares = shamir::split(key, split::needed(lenders), split::cut_for(lenders), &mut self.rng);
         let mut shape = Shape::of(bytes.len()).expect("a batch is never empty or oversized");
         shape.total = shape.needed + 1;
         let sealed = seal_shards::<S>(bytes, shape, key);

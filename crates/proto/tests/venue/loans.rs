@@ -1,9 +1,9 @@
 //! Borrowed posts make lopsided routes fair, and no minority of their lenders can open a batch or hold it back.
 
 use evencast_distance::Readiness;
-use evencast_proto::MAX_DATAGRAM_BYTES;
 use evencast_proto::post::{FleetPlan, Lending};
 use evencast_proto::wire::{Frame, Lane, Shard, Share, Split};
+use evencast_proto::{MAX_DATAGRAM_BYTES, WireCosts};
 use evencast_types::Sequence;
 
 use crate::net::{id, member, ms};
@@ -18,8 +18,13 @@ fn lend(line: &mut Line, lender: usize, lends: bool) {
 
 /// Node 0 borrows from the five others.
 pub fn borrowing() -> Line {
-    let lenders = (1..NODES).map(|node| member(node).name).collect();
+    borrowing_from(1, |_| {})
+}
+
+fn borrowing_from(first_lender: usize, prepare: impl FnOnce(&mut Line)) -> Line {
+    let lenders = (first_lender..NODES).map(|node| member(node).name).collect();
     let mut line = Line::new(FleetPlan { lenders, ..FleetPlan::default() }, true);
+    prepare(&mut line);
     line.owners = NODES;
     (1..NODES).for_each(|lender| lend(&mut line, lender, true));
     let mut line = line.started();
@@ -56,7 +61,29 @@ fn two_shares_of_five_open_nothing_and_repair_then_brings_every_order() {
 }
 
 #[test]
-fn a_borrower_that_could_spare_no_lender_says_so_and_sends_by_itself() {
+fn it_takes_three_lenders_of_four_to_open_a_batch() {
+    let mut line = borrowing_from(2, |_| {});
+    withhold(&mut line, 1);
+    let orders = line.trade(BORROWER, ms(200));
+    assert_fair(line.spread_us(BORROWER, &orders));
+    let timed = line.soonest_read(&[1, 2, 3], &orders);
+    withhold(&mut line, 2);
+    let orders = line.trade(BORROWER, ms(200));
+    assert!(line.soonest_read(&[1, 2, 3], &orders) > timed + ms(8));
+}
+
+#[test]
+fn a_borrower_is_degraded_by_the_peers_that_its_lenders_serve_late() {
+    let line = borrowing_from(1, |line| {
+        line.last_link = ms(10);
+        line.change(|it| it.has_last_links = true);
+    });
+    assert_eq!(states(&line), [Lending::Late; 5]);
+    assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
+}
+
+#[test]
+fn a_borrower_that_could_spare_no_lender_says_so_and_sends_by_itself_only_once_it_has_too_few() {
     let mut line = borrowing();
     lend(&mut line, 5, false);
     line.trade(BORROWER, ms(3200));
@@ -66,8 +93,14 @@ fn a_borrower_that_could_spare_no_lender_says_so_and_sends_by_itself() {
     lend(&mut line, 4, false);
     line.trade(BORROWER, ms(3200));
     assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
+    assert_fair(line.try_out(BORROWER));
+
+    lend(&mut line, 3, false);
+    line.trade(BORROWER, ms(3200));
+    assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
     assert!(line.try_out(BORROWER).0 > 19_000);
 
+    lend(&mut line, 3, true);
     lend(&mut line, 4, true);
     line.trade(BORROWER, ms(2000));
     assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Fair);
@@ -255,4 +288,19 @@ fn an_owner_refuses_lenders_whose_fleets_miss_as_many_peers_as_its_own() {
     line.trade(OWNER, ms(2000));
     assert!(line.nodes[OWNER].fleet().lenders_stand_by);
     assert_eq!(line.nodes[OWNER].counters().batches_split, 0);
+}
+
+/// Whole bodies would take 9 Mbit/s.
+#[test]
+fn an_owner_whose_link_cannot_carry_whole_bodies_keeps_to_its_own_posts() {
+    let mut line = owning(&[NEAR_POST, MIDDLE_POST, FAR_POST]);
+    line.nodes[OWNER].set_costs(WireCosts { link_mbit_s: 7, ..COSTS });
+    line.posts.remove(&SPARE_POST);
+    line.run(ms(2000));
+    assert!(line.nodes[OWNER].fleet().is_borrowing);
+    line.trade(OWNER, ms(2000));
+    assert_eq!(line.nodes[OWNER].counters().orders_refused, 0);
+    assert!(!line.nodes[OWNER].fleet().is_borrowing);
+    line.run(ms(11_000));
+    assert!(line.nodes[OWNER].fleet().is_borrowing);
 }

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use evencast_distance::{Estimator, Output as Probing, Probe, ProbeId, Readiness, Verdict};
+use evencast_distance::{Cause, Estimator, Output as Probing, Probe, ProbeId, Readiness, Verdict};
 use evencast_ideal::{Habits, Observed, Tape, Venue};
 use evencast_proto::post::{Delegation, FleetPlan, Post, PostOutput, PostSetup};
+use evencast_proto::wire::Lane;
 use evencast_proto::{
     Burst, Core, MAX_DATAGRAM_BYTES, Output, Production, Record, RoutePolicy, Setup, WireCosts,
 };
@@ -37,6 +38,24 @@ fn delay(from: usize, to: usize) -> Duration {
     Duration::from_micros(300) + ms(from.abs_diff(to).into()) * if from < to { 4 } else { 6 } / 5
 }
 
+/// What may change while hosts run, and which their estimators see.
+#[derive(Default)]
+pub struct Changes {
+    /// The way from the first host to the second has this delay now.
+    pub routes: BTreeMap<(usize, usize), Duration>,
+    /// These hosts hear no answer to their probes, and keep the figures that they had at the start.
+    pub deaf: BTreeSet<usize>,
+    /// Estimators know that every last link earns no credit.
+    pub has_last_links: bool,
+    revision: u64,
+}
+
+impl Changes {
+    fn delay(&self, from: usize, to: usize) -> Duration {
+        self.routes.get(&(from, to)).copied().unwrap_or_else(|| delay(from, to))
+    }
+}
+
 /// Half of each true round trip, for the peers that it times.
 struct Halves {
     me: usize,
@@ -45,6 +64,7 @@ struct Halves {
     is_rough: bool,
     queue: Duration,
     revision: u64,
+    changes: Arc<Mutex<Changes>>,
 }
 
 impl Estimator for Halves {
@@ -60,19 +80,29 @@ impl Estimator for Halves {
     }
     fn one_way(&self, peer: NodeId) -> Option<Duration> {
         let is_timed = (self.me < NODES || self.timed.contains(&peer)) && self.hidden != Some(peer);
+        let changes = self.changes.lock().unwrap();
+        let delay = |from, to| {
+            if changes.deaf.contains(&self.me) { delay(from, to) } else { changes.delay(from, to) }
+        };
         is_timed.then(|| (delay(self.me, peer.index()) + delay(peer.index(), self.me)) / 2)
     }
     fn uplink_queue(&self) -> Duration {
         self.queue
     }
     fn revision(&self) -> u64 {
-        self.revision
+        self.revision + self.changes.lock().unwrap().revision
     }
     fn readiness(&self) -> Readiness {
         Readiness::Fair
     }
+    fn is_stale(&self, _: NodeId) -> bool {
+        self.changes.lock().unwrap().deaf.contains(&self.me)
+    }
     fn verdict(&self, _: NodeId) -> Verdict {
-        Verdict::default()
+        Verdict {
+            cause: self.changes.lock().unwrap().has_last_links.then_some(Cause::LastLink),
+            ..Verdict::default()
+        }
     }
     fn is_rough(&self, _: NodeId) -> bool {
         self.is_rough
@@ -117,6 +147,9 @@ pub struct Line {
     /// By true time, over all reads so far.
     pub soonest_after_instant_ns: i64,
     pub passes: Filter,
+    /// The owner gets two datagrams of junk in each tick, and has time to read only one datagram.
+    pub is_owner_flooded: bool,
+    changes: Arc<Mutex<Changes>>,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
     /// By when it is due, in the order of sending.
@@ -192,6 +225,8 @@ impl Line {
             probes_wait: Duration::ZERO,
             soonest_after_instant_ns: i64::MAX,
             owners: 2,
+            is_owner_flooded: false,
+            changes: Arc::default(),
             is_rough: false,
             passes: Box::new(|_, _, _| true),
             tape: Some(Tape::new(&roster, Habits::PROMPT, 0)),
@@ -242,7 +277,21 @@ impl Line {
         let hidden = self.hidden.filter(|_| me == FAR_POST).map(id);
         let is_rough = self.is_rough && me == FAR_POST;
         let queue = self.queue * u32::from(me == FAR_POST);
-        Box::new(Halves { me, timed: BTreeSet::new(), hidden, is_rough, queue, revision: 0 })
+        Box::new(Halves {
+            me,
+            timed: BTreeSet::new(),
+            hidden,
+            is_rough,
+            queue,
+            revision: 0,
+            changes: self.changes.clone(),
+        })
+    }
+
+    pub fn change(&mut self, change: impl FnOnce(&mut Changes)) {
+        let mut changes = self.changes.lock().unwrap();
+        change(&mut changes);
+        changes.revision += 1;
     }
 
     /// On an empty disk.
@@ -319,14 +368,20 @@ impl Line {
                     let extra = extra + if from == OWNER { self.slow_way_out } else { Duration::ZERO };
                     let last_links = [from, to].into_iter().filter(|host| (1..NODES).contains(host));
                     let extra = extra + self.last_link * last_links.count() as u32;
-                    self.flights.insert((at + delay(from, to) + extra, number), (true, from, to, bytes));
+                    let delay = self.changes.lock().unwrap().delay(from, to);
+                    self.flights.insert((at + delay + extra, number), (true, from, to, bytes));
                 } else if has_left && self.paused == Some(to) {
                     self.flights.insert((self.now + ms(10), number), (true, from, to, bytes));
                 } else if let Some(post) = self.posts.get_mut(&to).filter(|_| has_left) {
                     post.handle_datagram(arrived, &mut bytes);
+                } else if has_left && to == OWNER && self.is_owner_flooded {
+                    self.nodes[OWNER].queue_datagram(arrived, &bytes);
                 } else if let Some(node) = self.nodes.get_mut(to).filter(|_| has_left) {
                     node.handle_datagram(arrived, &mut bytes);
                 }
+            }
+            if self.is_owner_flooded {
+                self.flood_owner();
             }
             if self.now.as_nanos().is_multiple_of(TAPE_STEP_NS) {
                 self.turn_tape();
@@ -334,6 +389,14 @@ impl Line {
             (0..NODES).for_each(|node| self.turn_node(node));
             (NODES..PLACES_MS.len()).for_each(|post| _ = self.turn_post(post));
         }
+    }
+
+    fn flood_owner(&mut self) {
+        let (now, owner) = (self.clock(OWNER), &mut self.nodes[OWNER]);
+        // It is marked as the second post's.
+        let junk = [&[0x81, Lane::Control as u8, OWNER as u8, 0][..], &[9; 60]].concat();
+        (0..2).for_each(|_| _ = owner.queue_datagram(now, &junk));
+        owner.poll_queued().into_iter().for_each(|(arrived, mut it)| owner.handle_datagram(arrived, &mut it));
     }
 
     fn turn_tape(&mut self) {

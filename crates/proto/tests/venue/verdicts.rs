@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, FixedDelays, Output, ProbeId, Readiness, Verdict};
 use evencast_proto::Record;
-use evencast_proto::fairness::{Claim, Host};
+use evencast_proto::fairness::{Claim, Host, Reach};
 use evencast_types::{Arrival, Instant, NodeId, Roster};
 
 use crate::net::{Net, ms};
@@ -145,5 +145,30 @@ fn a_neighbour_that_is_held_back_is_told_late_and_nobody_reads_before_the_instan
         let [.., Record::Batch { batch, arrived, arrival }] = net.records(node) else { panic!("one batch") };
         let off_ns = arrived.nanos_after(batch.header().instant + ms(late_ms));
         assert!(off_ns.abs() < 150_000 && *arrival == told, "node {node}: {off_ns} ns, {arrival:?}");
+    }
+}
+
+/// What node 0 says, after `reach` has for 4 s been what each node's echoes show of each peer.
+fn claim_with(net: &mut Net, reach: impl Fn(usize, usize) -> Reach) -> Claim {
+    for _ in 0..40 {
+        let now = net.now;
+        (0..NODES).for_each(|node| net.core(node).review_reach(now, |peer| reach(node, peer.index())));
+        net.run(ms(100));
+    }
+    net.core(0).claim()
+}
+
+#[test]
+fn peers_that_run_and_are_not_reached_are_late_and_those_that_are_off_are_not() {
+    let mut net = venue(Account::default());
+    for (peers, reach, for_all, claim) in [
+        (5, Reach::Silent, false, Claim::Degraded),
+        (5, Reach::Silent, true, Claim::Fair),
+        (5, Reach::Narrow, true, Claim::Degraded),
+        (4, Reach::Silent, false, Claim::Fair),
+    ] {
+        let reach =
+            |node, peer| if (node == 0 || for_all) && peer >= NODES - peers { reach } else { Reach::Whole };
+        assert_eq!(claim_with(&mut net, reach), claim);
     }
 }

@@ -69,14 +69,18 @@ fn a_stall_of_its_own_is_no_queue() {
 
 #[test]
 fn a_publisher_whose_lenders_cannot_serve_is_degraded_by_a_pulse_before_any_order() {
-    let mut line = trusting();
-    [4, 5].into_iter().for_each(|lender| line.set_clock_error(lender, None));
-    line.run(ms(15_000));
-    assert_eq!(line.nodes[OWNER].fleet().lenders[4].state, Lending::Refuses);
-    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Fair);
-    pulse(&mut line);
-    assert!(line.nodes[OWNER].reasons().any(|reason| reason == Reason::Uplink));
-    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
+    // Three lenders leave no share to spare, and with a bad clock of its own it can use none.
+    for (own_error, reason) in [(ms(0), Reason::Lenders), (ms(101), Reason::Uplink)] {
+        let mut line = trusting();
+        line.set_clock_error(OWNER, Some(own_error));
+        [4, 5].into_iter().for_each(|lender| line.set_clock_error(lender, None));
+        line.run(ms(15_000));
+        assert_eq!(line.nodes[OWNER].fleet().lenders[4].state, Lending::Refuses);
+        assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Fair);
+        pulse(&mut line);
+        assert!(line.nodes[OWNER].reasons().any(|it| it == reason));
+        assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
+    }
 }
 
 #[test]

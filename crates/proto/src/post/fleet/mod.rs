@@ -5,6 +5,7 @@ mod detours;
 mod feeding;
 mod grants;
 mod lending;
+mod memory;
 mod outpost;
 mod review;
 mod search;
@@ -84,7 +85,7 @@ pub struct FleetPlan {
     pub fallback: Fallback,
     /// Any member may borrow these posts, and this node's own host.
     pub lends: bool,
-    /// The members among whose posts this node splits its keys. Half of them together could read early.
+    /// The members among whose posts this node splits its keys. Most of them together could read early.
     pub lenders: Vec<String>,
     /// In place of those, it takes whichever lenders the roster names.
     pub trusts_venue: bool,
@@ -288,6 +289,11 @@ impl<S: Suite> Fleet<S> {
         self.wake = self.wake.min(now + BUSY_TICK);
     }
 
+    /// Whether `datagram` proves to be from this post of the node's own. Nothing changes.
+    pub fn is_from(&self, number: PostNumber, datagram: &[u8]) -> bool {
+        self.post(number).is_some_and(|post| post.has_sent(datagram))
+    }
+
     /// From one of this node's own posts. None if it is not authentic.
     pub fn handle_datagram(
         &mut self,
@@ -318,7 +324,7 @@ impl<S: Suite> Fleet<S> {
         let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
         match post.channel.as_mut()?.open::<Pulse, Figure>(envelope, datagram)? {
             Heard::Sign(pulse) => {
-                post.handle_pulse(arrived, pulse);
+                post.handle_pulse(arrived, pulse, self.clock.checks);
                 pulse
                     .hailed
                     .into_iter()

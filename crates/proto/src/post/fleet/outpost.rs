@@ -14,11 +14,12 @@ use crate::post::channel::Channel;
 use crate::post::clock::{ClockState, MOST_CLOCK_ERROR, TIGHT_CLOCK_ERROR, micros, span_of};
 use crate::post::detour::DetourKey;
 use crate::post::drift::{Crossing, Drift};
-use crate::post::handshake::{Call, Pair};
+use crate::post::handshake::{Call, Pair, is_handshake};
 use crate::post::message::{Duty, Pulse};
 use crate::post::timings::Timings;
 use crate::post::unsealed::Unsealed;
 use crate::post::{Fitness, MOST_QUEUE, PostNumber};
+use crate::wire::Datagram;
 
 /// Three pulses in a row are not lost by chance.
 const SILENT_AFTER: Duration = Duration::from_millis(350);
@@ -234,6 +235,16 @@ impl<S: Suite> Outpost<S> {
         Some(datagram)
     }
 
+    /// Whether `datagram` is this post's, and no repeat. Nothing changes.
+    pub fn has_sent(&self, datagram: &[u8]) -> bool {
+        if is_handshake(datagram) {
+            let called = self.pair.as_ref().zip(self.call.as_ref());
+            return called.is_some_and(|(pair, call)| pair.is_answer(self.number, call, datagram));
+        }
+        let Some(Datagram::Sealed(envelope)) = Datagram::decode(datagram) else { return false };
+        self.channel.as_ref().is_some_and(|channel| channel.opens(envelope, datagram))
+    }
+
     /// Returns whether the answer opened a new channel.
     pub fn handle_answer(&mut self, now: Instant, context: &Context, datagram: &[u8]) -> bool {
         let keys = self.pair.as_ref().and_then(|pair| pair.finish(self.number, &mut self.call, datagram));
@@ -243,7 +254,7 @@ impl<S: Suite> Outpost<S> {
         true
     }
 
-    pub fn handle_pulse(&mut self, arrived: Now, pulse: Pulse) {
+    pub fn handle_pulse(&mut self, arrived: Now, pulse: Pulse, own_checks: u32) {
         if self.pulse.is_none() || arrived.mono > self.returns.heard + SILENT_AFTER {
             self.steady_at = arrived.mono + STEADY_AFTER;
             self.returns.forget();
@@ -260,7 +271,10 @@ impl<S: Suite> Outpost<S> {
         self.distance_us = Some(micros(span_of(there_ns.saturating_add(back_ns)) / 2).min(ceiling));
         if let Some((own_us, its_us)) = self.own_clock.error_us.zip(pulse.clock.error_us) {
             let bounds = Duration::from_micros(u64::from(own_us) + u64::from(its_us));
-            self.drift.observe(arrived.mono, Crossing { there_ns, back_ns, bounds });
+            self.drift.observe(
+                arrived.mono,
+                Crossing { there_ns, back_ns, bounds, checks: [own_checks, pulse.clock_checks] },
+            );
         }
     }
 

@@ -3,6 +3,9 @@
 //! The peer's echoes say at once which two posts are likeliest, and those time its anchor for good. Others try it a
 //! few at a time. Only an anchor's timing rules a post out, so one that has fallen silent, or that gets no answer,
 //! still counts as a rival. A peer can therefore gain nothing by hiding from a post, or by answering it late.
+//!
+//! Routes change, so an old figure rules nothing out for good. A post that may be nearer than the best, by the figures of
+//! the moment, keeps taking turns to time the peer again.
 
 use std::time::Duration;
 
@@ -89,6 +92,8 @@ struct Sighting {
     is_lopsided: bool,
     is_rough: bool,
     tries: u8,
+    /// How near the post may have been before the owner's start. It counts while the post is silent, and has no figure.
+    recalled_us: Option<u32>,
 }
 
 impl Sighting {
@@ -105,6 +110,9 @@ pub(super) struct Search {
     sightings: Vec<Sighting>,
     /// Each with the time at which it gives way to another.
     scouts: SmallVec<[(PostNumber, Instant); SCOUTS]>,
+    /// A post that is timing the peer again, in a scout's place, and since when.
+    recheck: Option<(PostNumber, Instant)>,
+    last_rechecked: Option<PostNumber>,
     nearest: Nearest,
     /// Even the posts that cannot be nearest time this peer, so that the next posts can be planned.
     pub is_bellwether: bool,
@@ -146,11 +154,31 @@ impl Search {
     }
 
     pub fn set_figure(&mut self, post: PostNumber, figure: Figure) {
+        // A figure that is held low would make the server a stand-in at each recheck, so it counts only if it is plainly news.
+        let is_news = |leg: &Leg| !leg.is_rough || Some(leg.us.saturating_mul(2)) < self.last_us(post);
+        let leg = figure.leg.filter(|leg| is_news(leg) || self.recheck.is_none_or(|it| it.0 != post));
         let sighting = self.sighting_mut(post);
-        (sighting.is_current, sighting.echo_us) = (figure.leg.is_some(), figure.echo_us);
-        if let Some(Leg { us, is_lopsided, is_rough }) = figure.leg {
+        (sighting.is_current, sighting.echo_us) = (leg.is_some(), figure.echo_us);
+        if let Some(Leg { us, is_lopsided, is_rough }) = leg {
             *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, ..*sighting };
         }
+    }
+
+    pub fn recall(&mut self, post: PostNumber, us: u32) {
+        self.sighting_mut(post).recalled_us = Some(us);
+    }
+
+    /// How near each of `posts` is, or may be.
+    pub fn nearness_us(
+        &self,
+        posts: &[Prospect],
+        geometry: &Geometry,
+        own_us: Option<u32>,
+    ) -> impl Iterator<Item = u32> {
+        let bearings = self.bearings(|_, _| true);
+        posts.iter().map(move |post| {
+            self.last_us(post.number).unwrap_or_else(|| self.guess_us(post, geometry, own_us, &bearings))
+        })
     }
 
     pub fn is_timed_by(&self, post: PostNumber) -> bool {
@@ -182,19 +210,19 @@ impl Search {
 
     /// The peer's anchor has changed, so what is only remembered may be of another place.
     pub fn begin_again(&mut self) {
-        self.sightings
-            .iter_mut()
-            .filter(|it| !it.is_current)
-            .for_each(|it| *it = Sighting { echo_us: it.echo_us, ..Sighting::default() });
+        self.sightings.iter_mut().filter(|it| !it.is_current).for_each(|it| {
+            *it = Sighting { echo_us: it.echo_us, recalled_us: it.recalled_us, ..Sighting::default() }
+        });
     }
 
     pub fn stop(&mut self) {
         self.scouts.clear();
+        self.recheck = None;
         self.nearest.clear();
     }
 
     pub fn timers(&self) -> impl Iterator<Item = PostNumber> {
-        self.nearest.iter().copied().chain(self.scouts.iter().map(|(post, _)| *post))
+        self.nearest.iter().copied().chain(self.scouts.iter().chain(&self.recheck).map(|(post, _)| *post))
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -210,14 +238,14 @@ impl Search {
         let sighting = self.sighting(post.number);
         sighting.last_us.is_none()
             && sighting.tries < 2
-            && guess_us(post, geometry, own_us, &self.bearings()) < served_us
+            && self.guess_us(post, geometry, own_us, &self.bearings(|_, _| true)) < served_us
     }
 
-    /// The nearest posts that have timed the peer, each with its figure.
-    fn bearings(&self) -> SmallVec<[(u32, PostNumber); 64]> {
+    /// The nearest posts that have timed the peer, each with its figure, of those that `count`.
+    fn bearings(&self, counts: impl Fn(PostNumber, Sighting) -> bool) -> SmallVec<[(u32, PostNumber); 64]> {
         let seen =
             self.sightings.iter().zip(0..).filter_map(|(it, number)| Some((it.last_us?, PostNumber(number))));
-        let mut bearings: SmallVec<_> = seen.collect();
+        let mut bearings: SmallVec<_> = seen.filter(|&(_, post)| counts(post, self.sighting(post))).collect();
         bearings.sort_unstable();
         bearings.truncate(BEARINGS);
         bearings
@@ -240,10 +268,10 @@ impl Search {
         let ready = ranked.clone().filter(|&post| self.figure_us(post).is_some()).take(NEAREST).collect();
         self.nearest = ranked.take(NEAREST).collect();
 
-        let bearings = self.bearings();
+        let bearings = self.bearings(|_, _| true);
         let unseen = posts.iter().filter(|post| self.sighting(post.number).last_us.is_none());
         let guesses: SmallVec<[_; 64]> =
-            unseen.map(|post| (guess_us(post, geometry, own_us, &bearings), post)).collect();
+            unseen.map(|post| (self.guess_us(post, geometry, own_us, &bearings), post)).collect();
         // With nothing else to go by, as for a peer behind a queue, the post that it answers soonest tries first.
         let soonest_us = || self.sighting(*self.closest(posts).first()?).echo_us;
         let [first_us, best_us] = [self.nearest.first(), self.nearest.last()].map(|post| {
@@ -263,6 +291,8 @@ impl Search {
         let worth_trying = idle.filter(|it| (is_at_leisure && self.is_bellwether) || is_likely(it));
         let worth_trying: SmallVec<[_; 64]> = worth_trying.map(|(us, post)| (*us, post.number)).collect();
         self.is_at_leisure = is_at_leisure;
+        self.scouts.retain(|(post, until)| terms.now < *until && worth_trying.iter().any(|it| it.1 == *post));
+        self.recheck(terms, (own_us, first_us), !worth_trying.is_empty());
         self.send_scouts(terms, worth_trying.iter().copied());
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
@@ -275,15 +305,45 @@ impl Search {
         }
     }
 
+    /// Gives the next turn to a post whose old figure the others' no longer bear out. Such turns alternate with those of
+    /// any scouts that wait.
+    fn recheck(&mut self, terms: &Terms<'_>, (own_us, first_us): (Option<u32>, u32), do_scouts_wait: bool) {
+        if let Some((post, since)) = self.recheck {
+            let turns = if self.is_timed_by(post) { 1 } else { EAGER_TRIES };
+            if terms.now < since + terms.patience * turns.into() && !self.nearest.contains(&post) {
+                return;
+            }
+            self.recheck = None;
+            if do_scouts_wait {
+                return;
+            }
+        }
+        let to_beat_us = first_us.min(own_us.unwrap_or(u32::MAX)).saturating_sub(METRO_US);
+        if to_beat_us == 0 || !self.is_at_leisure || self.scouts.len() >= timers(terms.is_searching) - NEAREST
+        {
+            return;
+        }
+        let may_be_nearer = |post: &&Prospect| {
+            let others = || self.bearings(|other, it| it.is_current && other != post.number);
+            post.is_linked
+                && !self.nearest.contains(&post.number)
+                && self.last_us(post.number).is_some()
+                && self.guess_us(post, terms.geometry, own_us, &others()) < to_beat_us
+        };
+        let rivals = terms.posts.iter().filter(may_be_nearer).map(|post| post.number);
+        if let Some(next) = rivals.min_by_key(|&post| (Some(post) <= self.last_rechecked, post)) {
+            (self.recheck, self.last_rechecked) = (Some((next, terms.now)), Some(next));
+        }
+    }
+
     /// `candidates` come with their guesses.
     fn send_scouts(
         &mut self,
         terms: &Terms<'_>,
         candidates: impl Iterator<Item = (u32, PostNumber)> + Clone,
     ) {
-        let (&Terms { now, patience, .. }, scouts) = (terms, timers(terms.is_searching) - NEAREST);
-        self.scouts
-            .retain(|(post, until)| now < *until && candidates.clone().any(|(_, other)| other == *post));
+        let &Terms { now, patience, .. } = terms;
+        let scouts = timers(terms.is_searching) - NEAREST - usize::from(self.recheck.is_some());
         self.scouts.truncate(scouts);
         while self.scouts.len() < scouts {
             let idle =
@@ -298,19 +358,21 @@ impl Search {
             self.scouts.push((next, until));
         }
     }
-}
 
-/// How near a post that has not timed the peer may be. Its triangles with the hosts that have give twice
-/// this, but routes do not always obey them.
-fn guess_us(
-    post: &Prospect,
-    geometry: &Geometry,
-    own_us: Option<u32>,
-    bearings: &[(u32, PostNumber)],
-) -> u32 {
-    let by_posts = bearings
-        .iter()
-        .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
-    by_posts.chain(post.distance_us.zip(own_us).map(|(us, own_us)| us.abs_diff(own_us))).max().unwrap_or(0)
-        / 2
+    /// How near a post that has not timed the peer may be. Its triangles with the hosts that have give twice
+    /// this, but routes do not always obey them.
+    fn guess_us(
+        &self,
+        post: &Prospect,
+        geometry: &Geometry,
+        own_us: Option<u32>,
+        bearings: &[(u32, PostNumber)],
+    ) -> u32 {
+        let by_posts = bearings
+            .iter()
+            .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
+        let by_owner = post.distance_us.zip(own_us).map(|(us, own_us)| us.abs_diff(own_us));
+        let recalled_us = self.sighting(post.number).recalled_us.filter(|_| !post.is_linked);
+        recalled_us.unwrap_or(0).max(by_posts.chain(by_owner).max().unwrap_or(0) / 2)
+    }
 }

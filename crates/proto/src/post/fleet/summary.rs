@@ -70,6 +70,15 @@ impl<S: Suite> Fleet<S> {
         matches!(lateness, Some(Lateness::Far | Lateness::Fault | Lateness::Lopsided | Lateness::Unlisted))
     }
 
+    /// Whether the fleet itself bears out that `peer` is late: by what it credits, or by the echoes that its post hears,
+    /// which no busy node delays.
+    pub fn has_cause(&self, peer: NodeId) -> bool {
+        self.wards.get(peer.index()).is_some_and(|ward| {
+            ward.placing.lateness.is_some()
+                || ward.placing.server.and_then(|post| ward.search.echo_us(post)).is_some()
+        })
+    }
+
     /// The post that serves `peer`, and what it credits.
     pub fn server(&self, peer: NodeId) -> Option<(&str, Duration)> {
         let placing = self.wards.get(peer.index())?.placing;

@@ -314,7 +314,7 @@ impl<S: Suite> Service<S> {
             .min(self.estimator.poll_timeout().unwrap_or(Instant::NEVER))
     }
 
-    pub fn handle_timeout(&mut self, now: Now, clock: ClockState) {
+    pub fn handle_timeout(&mut self, now: Now, clock: ClockState, clock_checks: u32) {
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
         }
@@ -329,12 +329,12 @@ impl<S: Suite> Service<S> {
                 self.close_channel(now.mono);
             }
             self.pulse_at = if self.channel.is_some() { now.mono + BEAT } else { Instant::NEVER };
-            self.pulse(now, clock.seen_ahead(self.ahead_us));
+            self.pulse(now, clock.seen_ahead(self.ahead_us), clock_checks);
             self.knock(now.mono);
         }
     }
 
-    fn pulse(&mut self, now: Now, clock: ClockState) {
+    fn pulse(&mut self, now: Now, clock: ClockState, clock_checks: u32) {
         let (queue_us, is_late) = (micros(self.queue()), self.is_late(now.mono));
         let Some((number, channel)) = &mut self.channel else { return };
         // A post that hears no beats gets no batches either, and must not seem to be well.
@@ -357,6 +357,7 @@ impl<S: Suite> Service<S> {
             neighbour: self.neighbour,
             is_late,
             is_crowded: self.desk.is_crowded(now.mono),
+            clock_checks,
         });
         self.tell_news(now.mono);
         self.channel.iter_mut().for_each(|(_, channel)| channel.flush(now.mono));

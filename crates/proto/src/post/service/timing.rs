@@ -75,7 +75,7 @@ impl<S: Suite> Service<S> {
     /// The leg to `peer`, if it has moved or its turn has come.
     fn news_of(&self, peer: NodeId) -> Option<Option<Leg>> {
         let held_us = self.told_leg(peer).map(|told| told.us);
-        let has_moved = match (held_us, self.estimator.one_way(peer).map(micros)) {
+        let has_moved = match (held_us, Leg::timed_us(self.estimator.as_ref(), peer)) {
             (Some(held_us), Some(us)) => held_us.abs_diff(us) >= FIGURE_STEP_US,
             (held_us, us) => held_us != us,
         };

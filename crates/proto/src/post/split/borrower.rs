@@ -18,7 +18,7 @@ use super::soundings::Soundings;
 use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::clock::{micros, span_of};
+use crate::post::clock::{ClockWatch, micros, span_of};
 use crate::post::drift::own_gain_ns;
 use crate::post::feed::{self, Feeding};
 use crate::post::{FleetPlan, LenderStatus, Lending};
@@ -57,7 +57,7 @@ pub(crate) struct Borrower<S: Suite> {
     most: Duration,
     /// How far this node's clock has moved ahead of most lenders'.
     pub ahead_us: u32,
-    /// Most lenders lend in full, so that most peers can open a batch on time.
+    /// Most lenders lend in full, and one could be spared, so that most peers can open a batch on time.
     pub is_served: bool,
     /// Most of those that have answered lend only their own hosts.
     pub lacks_posts: bool,
@@ -204,14 +204,14 @@ impl<S: Suite> Borrower<S> {
     pub fn handle_lent(
         &mut self,
         arrived: Now,
-        own_clock_us: Option<u32>,
+        own_clock: &ClockWatch,
         from: NodeId,
         loan: Loan,
         posts: &[PostAddress],
     ) {
         let is_asked = |lender: &&mut Lender<S>| lender.id == Some(from) && lender.unanswered > 0;
         let Some(lender) = self.lenders.iter_mut().find(is_asked) else { return };
-        lender.handle_lent((self.asked, arrived), own_clock_us, loan, posts);
+        lender.handle_lent((self.asked, arrived), own_clock, loan, posts);
         self.hail_at = arrived.mono;
         if self.lenders.iter().all(|it| !(1..=MOST_UNANSWERED).contains(&it.unanswered)) {
             self.ask_at = self.asked.mono + ASK_EVERY[1];
@@ -262,20 +262,26 @@ impl<S: Suite> Borrower<S> {
                 lender.state(self.most, self.swing, self.audit.withholds(place)) == Lending::Lends,
             );
         }
-        self.is_served = whole >= needed(self.lenders.len());
+        let usable = self.lenders.iter().filter(|it| it.needs(self.most, self.swing).is_some()).count();
+        self.is_served = whole >= needed(self.lenders.len()) && usable > needed(self.lenders.len());
         let count = |has_posts| self.lenders.iter().filter(|it| it.has_posts() == Some(has_posts)).count();
         self.lacks_posts = count(false) > count(true);
         let answering = self.lenders.iter().filter(|lender| lender.loan().is_some());
         self.ahead_us = micros(span_of(own_gain_ns(answering.map(|lender| lender.drift.moved_ns()))));
     }
 
-    /// What the lenders need, but for the slowest, so that no one lender can delay every order. None while no lender
-    /// could be spared.
+    /// What the lenders need, but for the slowest, so that no one lender can delay every order. With none to spare, a lost
+    /// share makes a peer late. That is still better than halved round trips, which one lender could otherwise bring about by
+    /// ceasing to lend. None if too few shares would be sent.
     pub fn lead(&self) -> Option<Duration> {
         let mut needs: SmallVec<[_; MOST_LENDERS]> =
             self.lenders.iter().filter_map(|lender| lender.needs(self.most, self.swing)).collect();
         needs.sort_unstable();
-        (needs.len() > needed(self.lenders.len())).then(|| needs[needs.len() - 2])
+        match needs.len().checked_sub(needed(self.lenders.len()))? {
+            0 if (0..self.lenders.len()).any(|place| self.audit.withholds(place)) => None,
+            0 => needs.last().copied(),
+            _ => Some(needs[needs.len() - 2]),
+        }
     }
 
     /// How many peers the lenders' fleets would miss, though one of the best withheld its shares.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 use smallvec::SmallVec;
 
-use super::{MOST_LENDERS, needed, print, shamir};
+use super::{MOST_LENDERS, needed_of, print, shamir};
 use crate::stream::assembly::BODY_LIFE;
 use crate::stream::shelf::Shelf;
 use crate::wire::{BodyKey, Shard, Share, Split};
@@ -54,7 +54,7 @@ impl Gathering {
         }
         let new = || SplitKey {
             split,
-            needed: needed(prints.len()),
+            needed: needed_of(prints.len()),
             shares: SmallVec::new(),
             places: 0,
             came_at: now,

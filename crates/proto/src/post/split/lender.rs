@@ -8,7 +8,7 @@ use evencast_types::{Instant, NodeId, Now, WallTime};
 use super::LoanKey;
 use super::soundings::Quickest;
 use crate::crypto::Suite;
-use crate::post::clock::micros;
+use crate::post::clock::{ClockWatch, micros};
 use crate::post::drift::{Crossing, Drift};
 use crate::post::{LenderStatus, Lending, MOST_POSTS, PostNumber, siblings};
 use crate::wire::{Loan, PostAddress};
@@ -99,15 +99,17 @@ impl<S: Suite> Lender<S> {
     pub fn handle_lent(
         &mut self,
         (asked, arrived): (Now, Now),
-        own_clock_us: Option<u32>,
+        own_clock: &ClockWatch,
         loan: Loan,
         posts: &[PostAddress],
     ) {
         let (now, there) = (arrived.mono, WallTime::from_nanos(loan.asked_ns));
         self.there_ns = there.nanos_after(asked.wall);
-        if let Some(own_us) = own_clock_us {
+        if let Some(own_us) = own_clock.state().error_us {
             let (there_ns, back_ns) = (self.there_ns, arrived.wall.nanos_after(there));
-            self.drift.observe(now, Crossing { there_ns, back_ns, bounds: bounds(own_us, &loan) });
+            // Only a move against most lenders is obeyed, and that would be of this node's own clock.
+            let checks = [own_clock.checks; 2];
+            self.drift.observe(now, Crossing { there_ns, back_ns, bounds: bounds(own_us, &loan), checks });
         }
         let has_moved = self.hailed_ns.abs_diff(self.drift.moved_ns()) > REHAIL_NS;
         if has_moved {

@@ -2,7 +2,7 @@
 //!
 //! The `borrower` sends every peer the sealed body at once, and each lender's hosts one share of its key. Each
 //! host's `desk` holds all borrowers' shares until their tick, and sends them together. A peer can `gather`
-//! the key from the shares of half the lenders, so no minority of them reads early, or holds anyone back.
+//! the key from the shares of most lenders, so no minority of them reads early, or holds anyone back.
 
 mod audit;
 pub(crate) mod borrower;
@@ -27,9 +27,20 @@ pub(crate) const TICK: Duration = Duration::from_millis(3);
 /// A borrower's shares are sure of their place at a crowded desk if they come this many ticks apart.
 pub(crate) const SURE_TICKS: u32 = 3;
 
-/// How many shares give the key. Of 2f + 2 lenders, f traitors open nothing and still leave a share to spare.
+/// How many lenders' shares give the key: over half of them, or eight of the sixteen that are the most.
 pub fn needed(lenders: usize) -> usize {
-    lenders.div_ceil(2).max(2)
+    needed_of(cut_for(lenders))
+}
+
+/// How many shares a key is cut into. Half of an odd number is a majority, so with an even number of lenders one more
+/// share is cut, which nobody gets.
+pub(crate) fn cut_for(lenders: usize) -> usize {
+    (lenders | 1).min(MOST_LENDERS)
+}
+
+/// A receiver goes by the number of prints in the body.
+fn needed_of(shares: usize) -> usize {
+    shares.div_ceil(2).max(2)
 }
 
 /// What a body calls a share, so that a false one is simply never used.

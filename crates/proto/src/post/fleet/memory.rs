@@ -1,0 +1,55 @@
+//! What an owner keeps of its fleet across a restart: how near each post was to each peer.
+//!
+//! A post that is down at a start cannot say where it is. It would count as the nearest host of every peer, and so make
+//! every other host a stand-in.
+
+use std::net::SocketAddrV4;
+
+use evencast_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::Fleet;
+use crate::context::Context;
+use crate::crypto::Suite;
+
+/// Hosts are named by their addresses, so nothing is recalled of one that has moved.
+#[derive(Serialize, Deserialize)]
+struct Memory {
+    posts: Vec<SocketAddrV4>,
+    /// With the microseconds from each of those posts.
+    peers: Vec<(NodeId, SocketAddrV4, Vec<u32>)>,
+}
+
+impl<S: Suite> Fleet<S> {
+    /// None without posts.
+    pub fn save(&self, context: &Context) -> Option<Vec<u8>> {
+        let prospects: Vec<_> = self.posts.iter().map(|post| post.prospect(self.is_dense)).collect();
+        let peer = |&id: &NodeId| {
+            let ward = self.wards.get(id.index())?;
+            let nearness = ward.search.nearness_us(&prospects, &self.geometry, ward.bearing_us());
+            // A post that has yet to join makes no host a stand-in.
+            let counted =
+                nearness.zip(&self.posts).map(|(us, post)| if post.is_joining { u32::MAX } else { us });
+            Some((id, context.roster.member(id)?.address, counted.collect()))
+        };
+        self.has_posts().then(|| {
+            let posts = self.posts.iter().map(|post| post.delegation.address).collect();
+            let peers = context.roster.ids().iter().filter_map(peer).collect();
+            postcard::to_stdvec(&Memory { posts, peers }).expect("plain data")
+        })
+    }
+
+    /// Call it once the plan is set.
+    pub fn recall(&mut self, context: &Context, saved: &[u8]) {
+        let Ok(Memory { posts, peers }) = postcard::from_bytes(saved) else { return };
+        let number = |address| Some(self.posts.iter().find(|it| it.delegation.address == address)?.number);
+        let numbers: Vec<_> = posts.into_iter().map(number).collect();
+        for (id, address, nearness) in peers {
+            let is_same = context.roster.member(id).is_some_and(|it| it.address == address);
+            let Some(ward) = self.wards.get_mut(id.index()).filter(|_| is_same) else { continue };
+            for (post, us) in numbers.iter().zip(nearness).filter_map(|(&post, us)| Some((post?, us))) {
+                ward.search.recall(post, us);
+            }
+        }
+    }
+}

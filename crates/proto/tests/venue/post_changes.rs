@@ -1,0 +1,97 @@
+//! What an owner knows of its posts' legs neither outlives its evidence nor is lost with a restart.
+
+use evencast_distance::Cause;
+use evencast_proto::fairness::{Claim, Reason};
+use evencast_proto::post::Fitness;
+
+use crate::net::{id, ms};
+use crate::posts::{BOTH, FAIR_US, assert_fair, fleet};
+use crate::posts_net::*;
+
+#[test]
+fn an_owner_that_is_seconds_behind_a_flood_in_its_posts_name_still_hears_its_posts() {
+    let mut line = fleet(&BOTH);
+    let are_fit =
+        |line: &Line| line.nodes[OWNER].fleet().posts.iter().all(|post| post.standing == Fitness::Fit);
+    line.is_owner_flooded = true;
+    for _ in 0..80 {
+        line.run(ms(100));
+        assert!(are_fit(&line));
+    }
+    line.start_post(FAR_POST);
+    line.run(ms(3000));
+    assert!(are_fit(&line));
+}
+
+#[test]
+fn a_post_that_hears_no_answers_gives_up_its_credits_until_it_does() {
+    let mut line = fleet(&[MIDDLE_POST]);
+    line.change(|it| _ = it.deaf.insert(MIDDLE_POST));
+    line.run(ms(500));
+    let legs = FAR_PEERS.into_iter().flat_map(|peer| [(MIDDLE_POST, peer), (peer, MIDDLE_POST)]);
+    line.change(|it| it.routes.extend(legs.map(|leg| (leg, ms(30)))));
+    let (early_us, _) = line.try_out(OWNER);
+    assert!(early_us <= FAIR_US, "{early_us} us early");
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Degraded);
+
+    line.change(|it| it.deaf.clear());
+    line.run(ms(2000));
+    assert_fair(line.try_out(OWNER));
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+}
+
+#[test]
+fn a_post_takes_its_neighbour_back_after_a_detour() {
+    let (mut line, peer) = (fleet(&[NEAR_POST, MIDDLE_POST, FAR_POST]), FAR_PEERS[0]);
+    let server = |line: &Line| line.nodes[OWNER].post_for(id(peer)).unwrap().0.parse::<usize>().unwrap();
+    line.change(|it| it.routes.extend([((FAR_POST, peer), ms(120)), ((peer, FAR_POST), ms(120))]));
+    line.run(ms(12_000));
+    assert_eq!(server(&line), MIDDLE_POST);
+    line.change(|it| it.routes.clear());
+    line.run(ms(2000));
+    assert_eq!(server(&line), FAR_POST);
+    assert_fair(line.try_out(OWNER));
+}
+
+#[test]
+fn an_owner_that_restarts_while_a_post_is_down_makes_only_that_posts_peers_late() {
+    let mut line = fleet(&[FAR_POST]);
+    line.posts.remove(&FAR_POST);
+    for _ in 0..2 {
+        let saved = line.nodes[OWNER].save_fleet().unwrap();
+        line.start_node(OWNER);
+        line.set_fleet(OWNER, plan(&[FAR_POST]));
+        line.nodes[OWNER].recall_fleet(&saved);
+        line.run(ms(8000));
+        let orders = line.trade(OWNER, ms(20));
+        let [beside, middle, far] = [1, 2, FAR_PEERS[0]].map(|peer| line.soonest_read(&[peer], &orders));
+        assert!(middle <= beside && far > beside + ms(10), "{beside:?} {middle:?} {far:?}");
+        let causes = [2, FAR_PEERS[0]].map(|peer| line.nodes[OWNER].verdict(id(peer)).cause);
+        assert_eq!(causes, [None, Some(Cause::NoPost)]);
+    }
+}
+
+#[test]
+fn routes_that_trade_places_pass_for_a_clock_only_until_both_sources_have_looked_again() {
+    let mut line = fleet(&BOTH);
+    // They were 80 ms there and 120 back.
+    line.change(|it| it.routes.extend([((OWNER, FAR_POST), ms(60)), ((FAR_POST, OWNER), ms(140))]));
+    line.change(|it| it.routes.extend([((OWNER, MIDDLE_POST), ms(12)), ((MIDDLE_POST, OWNER), ms(68))]));
+    for checks in 1..=6 {
+        line.run(ms(1000));
+        line.nodes[OWNER].set_clock_checks(checks);
+        line.posts.values_mut().for_each(|post| post.set_clock_checks(checks));
+    }
+    assert_fair(line.try_out(OWNER));
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+}
+
+#[test]
+fn peers_that_are_late_count_though_posts_serve_them() {
+    for (last_link, reason) in [(ms(2), None), (ms(20), Some(Reason::ManyLate))] {
+        let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true);
+        line.last_link = last_link;
+        line.change(|it| it.has_last_links = true);
+        assert_eq!(line.started().nodes[OWNER].reasons().next(), reason);
+    }
+}

@@ -1,0 +1,23 @@
+# Posts under load
+
+## The problem
+The [run at full size](signed-legs.md#at-full-size) had a head start of 556 ms, and refused 2,743 orders. [An owner that was behind disowned its posts](bugs/78.1-an-owner-that-is-behind-disowns-its-posts.md), and [a busy one borrowed more than its link could carry](bugs/78.2-a-busy-owner-borrows-more-than-its-link-carries.md).
+
+## Hearing the posts
+| Option | Verdict |
+|---|---|
+| Read whatever is marked as a post's at once | A simulated trial gave 158 ms. Anyone can forge the mark |
+| Check the seal, and let pulses pass as rations do | Members' shards and rations share that queue, and they were the flood |
+| Judge silence by what has been read | A dead post would be noticed as late as the colluders liked |
+| **Check the seal, and give posts their own queue** | Chosen. Each post has room for 32 datagrams, and the queue gets every other read, so a stolen post cannot starve the members |
+
+## Borrowing
+| Option | Verdict |
+|---|---|
+| Owners never borrow | With the first trial, it gave 31 ms and no refusal. A quiet owner would lose its cover for a dead post |
+| Borrow only for the ailing post's peers | It is the better end, but a batch would travel by two routes with one instant. Not built |
+| **Borrow only while whole bodies fit** | Chosen. The limit is 30% of the wire, since a trial that used 56% on average already refused orders |
+
+A borrower with no posts still refuses what its link cannot carry. Its only other way is to halve round trips, which lets peers read early.
+
+Each lender still gets eight soundings a second from every borrower.
