@@ -30,6 +30,6 @@ The node also waits for the panels of members inside its own /24, if over 5% of 
 A far member that joins a running venue is late until its panel has spoken, as [any joiner](5.5-false-fair.md) is. Its subscribers are told `late`, and in a venue of up to 256 its answer to a ping counts against `fair`.
 One that ignores pings, inside the node's own /24, passes for a neighbour until then.
 
-`a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken` is expected to fail, and shows such a joiner that ignores pings.
+`a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken` showed a false `fair` over a joiner outside that /24 which ignores pings. The guess held up only the start. Members that only the netmask speaks for now count among those yet to be timed, at any time, and the test passes. On a small, wide LAN a joiner can so make the others `unknown` until its panel has had its time.
 
 The tests are `a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time` and `a_members_own_block_is_not_believed_at_once_if_it_answers_from_afar`.

@@ -205,12 +205,12 @@ impl Panels {
         }
     }
 
-    /// Only the netmask says that some member of another block is on this host's link, and its panel may yet say otherwise.
+    /// How many members of other blocks only the netmask puts on this host's link, while their panels may yet say otherwise.
     /// A router may answer ARP for the far parts of a wide subnet. If members `answer_from_afar`, this host's own block counts too.
-    pub fn doubt_own_link(&self, answer_from_afar: bool) -> bool {
-        let Some((subnet, me)) = self.own_subnet.zip(self.roster.member(self.me)) else { return false };
+    pub fn count_guessed_on_link(&self, answer_from_afar: bool) -> usize {
+        let Some((subnet, me)) = self.own_subnet.zip(self.roster.member(self.me)) else { return 0 };
         if subnet.prefix_len() >= 24 && !answer_from_afar {
-            return false;
+            return 0;
         }
         let is_guessed = |id| {
             self.finding(id).is_some_and(|(held, status)| {
@@ -219,7 +219,8 @@ impl Panels {
         };
         let open = self.open.iter().filter(|it| subnet.contains(&it.0.first()) || answer_from_afar);
         open.filter(|it| *it.0 != Block::of(*me.address.ip()) || answer_from_afar)
-            .any(|(&block, _)| self.members_of(block).iter().any(|it| is_guessed(it.1)))
+            .map(|(&block, _)| self.members_of(block).iter().filter(|it| is_guessed(it.1)).count())
+            .sum()
     }
 
     fn members_in(&self, first: Ipv4Addr, last: Ipv4Addr) -> std::ops::Range<usize> {

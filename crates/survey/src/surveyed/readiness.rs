@@ -52,8 +52,8 @@ impl Surveyed {
             age < STRAGGLERS[1].0 && self.panels.as_ref().is_some_and(Panels::await_own_surveys);
         let last_call = self.started + LAST_CALLS[usize::from(!is_tiny)];
         let is_overdue = now >= last_call;
-        let is_guessing = !self.budget.fair
-            && self.panels.as_ref().is_some_and(|it| it.doubt_own_link(tunnelled > FAIR_DESPITE));
+        let guessed = self.panels.as_ref().map_or(0, |it| it.count_guessed_on_link(tunnelled > FAIR_DESPITE));
+        let (is_guessing, guessed) = (!self.budget.fair && guessed > 0, guessed as f64 / peers.max(1) as f64);
         let has_surveyed = !is_guessing && (!is_surveying || unproven <= stragglers);
         let may_start = unproven < BLIND_SHARE && (has_surveyed || is_overdue);
         // A large venue takes many slow sweeps to learn its branches. Until then they only make peers late.
@@ -82,7 +82,7 @@ impl Surveyed {
             (tunnelled > FAIR_DESPITE, "tunnels hide the routers on the way to its peers"),
             (unproven + beyond_reach > FAIR_DESPITE, "the distances of too many peers cannot be proven"),
             (
-                unproven + beyond_reach + newcomers + unsounded > FAIR_DESPITE,
+                unproven + beyond_reach + newcomers + unsounded + guessed > FAIR_DESPITE,
                 "too many of its peers have yet to be timed",
             ),
             (

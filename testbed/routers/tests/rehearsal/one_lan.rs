@@ -101,7 +101,6 @@ fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 15.9")]
 fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken() {
     let mut now = Instant::from_nanos(1 << 40);
     let mut node = Distances::new(NodeId(0), roster(&sites(&[2]), Mode::Open), [0; 32], None, now);
@@ -120,7 +119,9 @@ fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken(
     // The joiner is 10 ms away, and ignores pings.
     let readiness = readiness_after_10_s(&mut node, &sites(&[2, 1]));
     let credit = node.one_way(NodeId(2)).unwrap_or_default();
-    assert!(readiness != Readiness::Fair || !credit.is_zero(), "open bug 15.9: fair, with no credit");
+    assert!(readiness != Readiness::Fair || !credit.is_zero(), "fair, with no credit");
+    // No panel ever speaks here, and then the guess stands.
+    assert!((0..6).any(|_| readiness_after_10_s(&mut node, &sites(&[2, 1])) == Readiness::Fair));
 }
 
 /// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.
