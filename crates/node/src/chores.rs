@@ -130,7 +130,9 @@ impl Chores {
             let cause = "a member offers signed rosters, and the venue file names no signers; take a newer file from \
                          `evencast venue export` at a member whom you trust";
             // A post only asks.
-            if notes.iter().any(|(_, note)| *note != has_rosters_question()) && self.shared.roster_error.load().is_none() {
+            if notes.iter().any(|(_, note)| *note != has_rosters_question())
+                && self.shared.roster_error.load().is_none()
+            {
                 tracing::error!("{cause}");
                 self.shared.roster_error.store(Some(Arc::new(cause.into())));
             }
