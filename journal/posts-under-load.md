@@ -21,3 +21,15 @@ The [run at full size](signed-legs.md#at-full-size) had a head start of 556 ms, 
 A borrower with no posts still refuses what its link cannot carry. Its only other way is to halve round trips, which lets peers read early.
 
 Each lender still gets eight soundings a second from every borrower.
+
+## What it gave
+These figures are simulated, at p99, from one run each of seed 5201. That is the seed that showed the faults, and no new one was tried. The builds also had other fixes, so the two were not measured apart.
+
+| Nodes | | Refused | Head start | Without the peers behind a queue | Added delay |
+|---|---|---|---|---|---|
+| 1,500 | Before | 456 | 55 ms | | 39 ms |
+| 1,500 | After | 0 | 55 ms | 26 ms | Below zero |
+| 4,000 | Before | 2,743 | 556 ms | 556 ms | 295 ms |
+| 4,000 | After | 0 | 31 ms | 6.9 ms | Below zero |
+
+At 4,000 every order was timely, the early side was 0.85 ms, and one router got 972 probes a second. Some nodes were still not ready after 125 s. **The 6.9 ms misses the target of 2.5, and was not traced.** Nor was an early side of 24 ms, at p99.9 there and at p99 in the smaller run, which had a warm-up of only 60 s.

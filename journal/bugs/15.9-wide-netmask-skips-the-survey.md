@@ -1,4 +1,4 @@
-# 15.9: A node with a wide netmask takes orders before it knows its distances (open)
+# 15.9: A node with a wide netmask takes orders before it knows its distances
 
 The tester of senders and posts, a model, found it. Its grade is Promise. The likely origin is the fix of [5.6](5.6-one-lan.md).
 
