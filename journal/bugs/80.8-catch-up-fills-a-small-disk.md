@@ -1,4 +1,4 @@
-# 80.8: A node that keeps less history than its peers fills its disk as it catches up
+# 80.8: A node that keeps less history than its peers fills its disk as it catches up (open, no test in CI)
 
 A tester of the core, a model, found it. It is fixed.
 

@@ -46,6 +46,20 @@ fn sixty_posts_take_one_file_and_one_roster_and_the_file_can_grow() {
 }
 
 #[test]
+fn a_revoked_post_stays_out_when_the_file_has_grown() {
+    let venue = Venue::new(&["a"]);
+    let (old, new) = (entry(&venue, 0), entry(&venue, 1));
+    fs::write(venue.path("fleet.toml"), &old).unwrap();
+    venue.ok("posts import fleet.toml --config a.toml");
+    let posts = || read_posts(&venue.path("posts.toml")).unwrap().posts;
+    let revoked = posts().remove(0);
+    venue.ok(&format!("posts revoke {} --config a.toml", revoked.name));
+    fs::write(venue.path("fleet.toml"), old + &new).unwrap();
+    let said = venue.ok("posts import fleet.toml --config a.toml");
+    assert!(posts().len() == 1 && posts()[0].key != revoked.key && said.contains("1 revoked post"), "{said}");
+}
+
+#[test]
 fn a_mistake_in_a_fleet_file_is_named_by_its_line_and_adds_nothing() {
     let venue = Venue::new(&["a"]);
     let [first, second] = [0, 1].map(|post| entry(&venue, post));

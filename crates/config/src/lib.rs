@@ -36,7 +36,8 @@ pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
 pub use node::{LogConfig, NodeConfig, SendPath, SenderConfig};
 pub use post::PostConfig;
 pub use posts::{
-    add_posts, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders, trust_venue_lenders,
+    add_posts, day_of, lend_posts, read_posts, renew_posts, revoke_post, revoked_posts, set_lenders,
+    trust_venue_lenders,
 };
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};

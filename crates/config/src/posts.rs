@@ -30,6 +30,9 @@ struct Written {
     lend: bool,
     lenders: Option<Spanned<Vec<String>>>,
     trust_venue_lenders: Option<Spanned<bool>>,
+    /// The keys of posts that have been revoked.
+    #[serde(default)]
+    revoked: Vec<String>,
     #[serde(default)]
     post: Vec<Spanned<WrittenPost>>,
 }
@@ -168,7 +171,23 @@ pub fn renew_posts(path: &Path, name: Option<&str>, expires: WallTime) -> Result
 }
 
 pub fn revoke_post(path: &Path, name: &str) -> Result<(), FileError> {
-    edit(path, |posts| place_of(posts, name).map(|place| _ = posts.remove(place)))
+    edit_document(path, |document| {
+        let key = with_posts(document, |posts| {
+            let place = place_of(posts, name)?;
+            let key = posts.get(place).and_then(|it| it["key"].as_str()).map(str::to_owned);
+            posts.remove(place);
+            Ok(key)
+        })?;
+        let revoked = document["revoked"].or_insert(value(Array::new()));
+        revoked.as_array_mut().expect("the file has been checked").extend(key);
+        Ok(())
+    })
+}
+
+pub fn revoked_posts(path: &Path) -> Result<Vec<PublicKey>, FileError> {
+    let written: Written = Source { path, text: &text_of(path)? }.parse()?;
+    let fault = |key| FileError::new(path, format!("revoked has {key:?}, which is no post's key"));
+    written.revoked.iter().map(|key| key.parse().map_err(|_| fault(key))).collect()
 }
 
 fn place_of(posts: &ArrayOfTables, name: &str) -> Result<usize, String> {
@@ -203,12 +222,17 @@ pub fn trust_venue_lenders(path: &Path) -> Result<(), FileError> {
 }
 
 fn edit(path: &Path, change: impl FnOnce(&mut ArrayOfTables) -> Result<(), String>) -> Result<(), FileError> {
-    edit_document(path, |document| {
-        let mut posts = std::mem::take(&mut document["post"]).into_array_of_tables().unwrap_or_default();
-        change(&mut posts)?;
-        document["post"] = posts.into();
-        Ok(())
-    })
+    edit_document(path, |document| with_posts(document, change))
+}
+
+fn with_posts<T>(
+    document: &mut DocumentMut,
+    change: impl FnOnce(&mut ArrayOfTables) -> Result<T, String>,
+) -> Result<T, String> {
+    let mut posts = std::mem::take(&mut document["post"]).into_array_of_tables().unwrap_or_default();
+    let outcome = change(&mut posts);
+    document["post"] = posts.into();
+    outcome
 }
 
 /// Keeps the file's comments, and writes nothing that a node would refuse.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_config::{
     NodeConfig, add_posts, checked_name, day_of, lend_posts, read_fleet, read_key, read_posts, renew_posts,
-    revoke_post, set_lenders, trust_venue_lenders,
+    revoke_post, revoked_posts, set_lenders, trust_venue_lenders,
 };
 use evencast_proto::post::{
     CHOSEN_LENDERS, Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
@@ -169,12 +169,17 @@ impl Args {
 fn import(fleet: &Path, posts_file: &Path, expires: WallTime) -> anyhow::Result<String> {
     let (old, mut new) = (read_posts(posts_file)?.posts, read_fleet(fleet)?.posts);
     new.retain(|new| !old.iter().any(|old| (old.key, old.address) == (new.key, new.address)));
+    let revoked = revoked_posts(posts_file)?;
+    let left_out = match new.extract_if(.., |it| revoked.contains(&it.key)).count() {
+        0 => String::new(),
+        count => format!("; left out {}, which `posts add` would take back", counted(count, "revoked post")),
+    };
     if new.is_empty() {
-        return Ok("this node has all those posts already".into());
+        return Ok(format!("this node has all those posts already{left_out}"));
     }
     new.iter_mut().for_each(|post| post.expires = expires);
     add_posts(posts_file, &new)?;
-    Ok(format!("added {}, until {}", counted(new.len(), "post"), day_of(expires)))
+    Ok(format!("added {}, until {}{left_out}", counted(new.len(), "post"), day_of(expires)))
 }
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
