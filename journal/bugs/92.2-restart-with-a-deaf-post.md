@@ -1,0 +1,14 @@
+# 92.2: a restart with one deaf post drops every credit (open, no test in CI)
+
+**Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
+
+**The promise.** docs/posts.md says that a post whose probes get no answer makes its own peers late, and that all distant peers are late only if the owner starts on a new disk.
+
+**How it shows.** A post's firewall begins to drop ICMP, and its owner restarts with its disk. A member that is 60 ms the other way, and that the post never served, then reads 59 ms after the owner's neighbour. That lasted for the 28 s until the post heard again. The owner says `degraded`. If the post is dead instead, that member is on time.
+
+**Cause, by reading.** This is a way round the fix of [78.3](78.3-restart-with-a-dead-post.md). `Search::guess_us` uses `recalled_us` only while the post is not linked. A deaf post is linked and gives no figure, so it may be the nearest host of every peer.
+
+**Script.** tests/open_bugs/fairness_finds/restart-with-a-deaf-post.py.
+
+## State
+It is open, and no fix has been tried.
