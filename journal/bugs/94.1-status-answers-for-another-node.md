@@ -9,4 +9,4 @@ A tester, a model, found this on real daemons and commands.
 
 ## State
 
-It is open, and no fix has been tried.
+It is open, and no fix has been tried. The script and its control each held in 20 runs of 20, but CI has no nginx.

@@ -1,12 +1,14 @@
-# 94.2: Full disks delete the same final blocks at every node (open, no test in CI)
+# 94.2: Nearly full disks delete the same final blocks at every node (open)
 
-A tester, a model, found this on real daemons and commands.
+A tester, a model, found this on real daemons.
 
 - **Promise.** A node with a full disk "refuses orders until there is room, and then goes on". Its tape takes a quarter of `retention_mib`, and a confirmed order is on the tape.
-- **How it shows.** Three nodes confirm 301 orders, which take under a third of each tape's limit. Another file fills each disk for 15 s, as one file would if the nodes shared a disk. Afterwards the venue trades again, but the first 18 blocks are on no tape. Every node says that they are "past its retention", though they are 20 s old. So no engine or archive that was behind can ever read them.
-- **Cause.** `Replica::fail` in crates/replica/src/replica.rs calls `make_room` once the disk has been full for 10 s. That deletes the tape's oldest file, however young it is, and whether or not any peer will keep it. The fixes of [55.5](55.5-a-moment-of-a-full-disk-retires-blocks.md) and [80.1](80.1-moment-of-a-full-disk-retires-blocks.md) only put that off, and [an earlier tester](80-leads.md) saw it once.
-- **Script.** tests/open_bugs/operator_finds/full-disks-delete-final-blocks.py shows it. Its control frees the disks after 3 s.
+- **How it shows.** Three nodes confirm about 660 orders, which take two thirds of each tape's limit. Meanwhile another file leaves only 1 MiB free on each disk for 17 s, as one file would if the nodes shared a disk. Afterwards the first order's block is on no tape. Every node says that it is "past its retention", though it is about 20 s old. So no engine or archive that was behind can read it.
+- **Cause.** `allowed_bytes` in crates/replica/src/archive/retention.rs allows half of the tape's size plus the free room, once that has lasted for 10 s. The next segment then retires the oldest files, however young they are, and whether or not any peer keeps them. The fix of [80.1](80.1-moment-of-a-full-disk-retires-blocks.md) only put that off, and [an earlier tester](80-leads.md) saw such a loss once.
+- **Script.** tests/open_bugs/operator_finds/full-disks-delete-final-blocks.py shows it. Its control leaves 16 MiB free.
+
+We first blamed `make_room`, which runs after a failed write. But disks that were kept wholly full for 15 s lost nothing in 20 runs. Disks that were filled once lost blocks in 17 of 20. In two runs that we watched, the first file went within 11 s, and the tape never reported a failed write.
 
 ## State
 
-It is open, and no fix has been tried.
+It is open, and no fix has been tried. The script and its control each held in 20 runs of 20.

@@ -2,7 +2,6 @@
 """Bug 94.3: a node that has a token does not start from the backup that the manual lists.
 
 With CONTROL=1, the backup also holds the credential.
-Not in CI: it has not had its 20 runs.
 """
 
 import sys

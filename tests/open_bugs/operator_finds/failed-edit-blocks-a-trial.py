@@ -2,7 +2,6 @@
 """Bug 94.4: after a full disk has failed one edit, a trial refuses every other.
 
 With CONTROL=1, the disk has room for the first edit.
-Not in CI: it has not had its 20 runs.
 """
 
 import subprocess

@@ -2,7 +2,6 @@
 """Bug 94.5: the packaged Prometheus config cannot scrape a node that has the manual's certificate.
 
 With CONTROL=1, the certificate also names 127.0.0.1. It needs prometheus and openssl.
-Not in CI: it has not had its 20 runs.
 """
 
 import json
