@@ -4,7 +4,7 @@
 
 **The promise.** A node says `fair` only while it has no reason to doubt that its copies land together (docs/running-a-node.md).
 
-**How it shows.** The borrower's routes to the eastern posts of two of its four lenders are cut. Its three eastern peers, of seven, read by repair and 180 ms late for nearly half a minute. In the first run, it said `fair` throughout 144 such orders. An owner whose post is cut off from its peers said `degraded` after four.
+**How it shows.** The borrower's routes to the eastern posts of two of its four lenders are cut. Its three eastern peers, of seven, read by repair and 180 ms late for nearly half a minute. In the first run, it said `fair` throughout 144 such orders. An owner whose post is cut off from its peers said `degraded` after four. Release 971e8a31 needed only two shares, and this cut left its peers within 3 ms.
 
 **Cause, by reading.** The posts no longer answer the borrower's hails, but `Lender::handle_lent` believes an old answer for `NEED_LIFE`, which is 35 s. The audit needs half of the peers to miss a share. The peers' requests for repair do not count.
 

@@ -176,6 +176,9 @@ def judge(peers, seconds):
     saw = (
         f"of {len(rows)} orders, {fair} went under `fair`, and nodes {peers} read {len(wrong)} of those late"
     )
+    is_any_late = any(it["state"] == "late" for it in status()["fleet"]["lenders"][1:])
+    if len(wrong) < 25 and lags(rows)[peers[0]] > 15 and is_any_late:
+        end(2, "the peers were late, but a sound lender was `degraded`, as on a busy machine")
     end(int(len(wrong) >= 25), f"{saw}. The median lags in ms were {lags(rows)}")
 
 

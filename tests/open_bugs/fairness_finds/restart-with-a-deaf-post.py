@@ -4,7 +4,7 @@
 The post serves only node 4, in the east. Node 3 is 60 ms to the west, and the owner serves it itself.
 The owner keeps its disk. CONTROL=1 kills the post instead, and node 3 then stays on time.
 
-Not in CI: it has yet to hold in 20 runs.
+Not in CI: it and its control each held in 20 runs, but each takes nearly a minute on a busy machine.
 """
 
 import time
