@@ -1,4 +1,4 @@
-# 93.1: A change of key keeps a returning clerk from a stopped tape (open, no test in CI)
+# 93.1: A change of key keeps a returning clerk from a stopped tape (open)
 
 A tester of the tape, a model, found it on real daemons. Release 0.4.0 has it too.
 

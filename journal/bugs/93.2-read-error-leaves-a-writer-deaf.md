@@ -1,4 +1,4 @@
-# 93.2: After one read error at its node, a writer gets no outcome again (open, no test in CI)
+# 93.2: After one read error at its node, a writer gets no outcome again (open)
 
 A tester of the clients, a model, found it on real daemons. Release 0.4.0 has it too.
 

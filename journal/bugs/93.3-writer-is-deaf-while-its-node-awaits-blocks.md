@@ -1,4 +1,4 @@
-# 93.3: A writer hears nothing while its node awaits old blocks (open, no test in CI)
+# 93.3: A writer hears nothing while its node awaits old blocks (open)
 
 A tester of the clients, a model, found it on real daemons. In one run with release 0.4.0, the writer was told of its lapse.
 

@@ -4,7 +4,7 @@
 Node 4 is cut off just after the clerks have had its quote, and their small tapes wrap. Clerk 3 stops, and
 node 4 returns and trades. The quote's publisher must too. CONTROL=1 gives the quote no expiry.
 
-Not in CI: it has not had its 20 runs.
+Not in CI: the bug showed in 19 runs of 20, but in the other node 4 did not trade in time after its return.
 """
 
 import time

@@ -3,8 +3,6 @@
 
 Clerk 4 of four is down while the tapes wrap. Clerk 3 dies and is removed, and clerk 2 changes its key.
 Clerk 4 then returns, so every clerk runs. CONTROL=1 leaves the old key in the roster.
-
-Not in CI: it has not had its 20 runs.
 """
 
 import time

@@ -3,8 +3,6 @@
 
 Node 4's disk fails its reads for a second. The writer's later orders must be confirmed, or it must end.
 CONTROL=1 leaves the disk sound. It needs cc.
-
-Not in CI: it has not had its 20 runs.
 """
 
 import contextlib

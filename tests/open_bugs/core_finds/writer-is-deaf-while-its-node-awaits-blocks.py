@@ -3,8 +3,6 @@
 
 Node 4 is down while the others' small tapes wrap, so its writer's lease lapses. Clerk 3 stops, and node 4
 returns and trades. The writer must get an order confirmed, or end. CONTROL=1 leaves clerk 3 running.
-
-Not in CI: it has not had its 20 runs.
 """
 
 import contextlib
