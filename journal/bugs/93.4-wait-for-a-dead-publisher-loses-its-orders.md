@@ -1,4 +1,4 @@
-# 93.4: The wait for a dead publisher costs a subscriber orders that peers held (open, no test in CI)
+# 93.4: The wait for a dead publisher costs a subscriber orders that peers held
 
 A tester of the tape, a model, found it on real daemons. The fix of [80.7](80.7-gap-while-the-publisher-restarts.md) caused it. Its entry foresaw this cost, but did not measure it.
 
@@ -16,10 +16,11 @@ Node 4's subscriber reached the newest of them 90 s later. In four runs it had m
 
 `Search::awaits_publisher` in crates/proto/src/repair/search.rs waits 90 s for a silent publisher before it gives up the start of a hole. By reading, the node does not fetch the rest of the hole meanwhile, so the peers retire up to 90 s more of it. For the smallest logs, that is all that they hold.
 
-## The test
+## The fix
 
-`tests/open_bugs/core_finds/wait-for-a-dead-publisher-loses-its-orders.py` shows it.
+While it waits for the publisher, the node fetches the chain's later holes, one drawn at random in each round, and keeps those batches in memory.
+`the_wait_for_a_dead_publisher_costs_none_of_the_orders_that_peers_retire_meanwhile` in `crates/proto/tests/venue/gaps.rs` got 131 of 1,800 orders without that. In one run of the tester's script with the fix, the subscriber missed 30 of 562, which that script allows.
 
 ## State
 
-It is open, and no fix has been tried.
+It is fixed. A node holds up to 72 MiB of one chain in this way, the oldest first, since peers retire those first.

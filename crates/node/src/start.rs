@@ -2,14 +2,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use evencast_api::TapeView;
 use evencast_config::NodeConfig;
 use evencast_proto::{Core, Setup};
 use evencast_roster::Letters;
-use evencast_store::Log;
-use evencast_sys::host::{Signals, clock};
+use evencast_store::{Log, OpenError};
+use evencast_sys::host::{Request, Signals, clock};
 use evencast_types::NodeId;
 
 use crate::checkers::Checkers;
@@ -31,8 +32,7 @@ use crate::venue_watch::VenueWatch;
 
 /// The tape keeps one byte for this many of the log's retention.
 const TAPE_SHARE: u64 = 4;
-/// A running node outlasts a disk that fails for a moment, and so does one that is starting.
-const DISK_TRIES: u32 = 10;
+const OPEN_AGAIN: Duration = Duration::from_secs(1);
 const EIO: i32 = 5;
 
 pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
@@ -59,7 +59,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let shared = Arc::new(Shared::new(wire)?);
     let dispatch =
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
-    let log = open_log(config, roster.name(), me, &dispatch)?;
+    let log = open_log(config, roster.name(), me, &dispatch, &signals)?;
     venue.remember();
     venue.update_own_entry(&member);
     let clocks = Clocks::new(parts.wall_step_ns);
@@ -148,7 +148,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     Ok((Driver::new(pieces), chores))
 }
 
-fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch) -> anyhow::Result<Log> {
+fn open_log(
+    config: &NodeConfig,
+    venue: &str,
+    node: NodeId,
+    dispatch: &Dispatch,
+    signals: &Signals,
+) -> anyhow::Result<Log> {
     let dir = config.log_dir();
     let options = evencast_store::Options {
         dir,
@@ -156,14 +162,50 @@ fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch)
         node,
         retention_bytes: config.log.retention_bytes(),
     };
-    for _ in 0..DISK_TRIES {
-        match Log::open(options.clone(), dispatch.on_durable()) {
-            Err(evencast_store::OpenError::Io { cause, .. }) if cause.raw_os_error() == Some(EIO) => {
-                tracing::warn!("the log cannot be opened yet: {cause}");
-                std::thread::sleep(std::time::Duration::from_secs(1));
+    let pause = || {
+        std::thread::sleep(OPEN_AGAIN);
+        !matches!(signals.take(), Some(Request::Stop))
+    };
+    Ok(outlast_the_disk(|| Log::open(options.clone(), dispatch.on_durable()), pause)?)
+}
+
+/// A running node waits for a failing disk for as long as that takes, and so does one that is starting. `pause` returns
+/// false once the node is told to stop.
+fn outlast_the_disk<T>(
+    mut open: impl FnMut() -> Result<T, OpenError>,
+    mut pause: impl FnMut() -> bool,
+) -> Result<T, OpenError> {
+    let mut failures = 0u64;
+    loop {
+        let opened = open();
+        match &opened {
+            Err(OpenError::Io { cause, .. }) if cause.raw_os_error() == Some(EIO) => {
+                failures += 1;
+                if failures.is_power_of_two() {
+                    tracing::warn!(failures, "the log cannot be opened yet: {cause}");
+                }
             }
-            opened => return Ok(opened?),
+            _ => return opened,
+        }
+        if !pause() {
+            return opened;
         }
     }
-    Ok(Log::open(options, dispatch.on_durable())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_waits_for_a_failing_disk_until_it_is_told_to_stop() {
+        let opens = |code, stop_after| {
+            let (mut failures, mut pauses) = (0..3600, 0..stop_after);
+            let error =
+                |_| Err(OpenError::Io { dir: "log".into(), cause: std::io::Error::from_raw_os_error(code) });
+            outlast_the_disk(|| failures.next().map_or(Ok(()), error), || pauses.next().is_some()).is_ok()
+        };
+        const EACCES: i32 = 13;
+        assert_eq!([opens(EIO, 3600), opens(EIO, 100), opens(EACCES, 3600)], [true, false, false]);
+    }
 }

@@ -16,6 +16,7 @@ const SAMPLES: u32 = 160;
 const FILE_BYTES: usize = 4096;
 
 /// The records before `position` were on disk, and `age` old, at `taken`.
+#[derive(Clone)]
 struct Sample {
     position: u64,
     age: Duration,
@@ -39,6 +40,7 @@ pub struct Progress {
     pub own_from: u64,
 }
 
+#[derive(Clone)]
 pub struct Ages {
     /// The greatest age that matters.
     span: Duration,

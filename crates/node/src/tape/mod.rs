@@ -3,6 +3,7 @@
 mod canvass;
 mod clerking;
 mod conveyor;
+mod gleaning;
 mod herald;
 mod keeper;
 mod lateness;
@@ -124,6 +125,7 @@ pub struct Tape {
     reader: Reader,
     finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
+    _gleaner: Box<dyn Send>,
     told_at: Instant,
     /// How many sessions had been made then, whether the stream had met its peers, and the roster's number.
     told: (u64, bool, u32),
@@ -149,6 +151,7 @@ impl Tape {
         });
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
+        let gleaner = gleaning::start(reader.clone(), setup.log.clone(), setup.clocks.clone())?;
         let (to_core, finals) = mpsc::sync_channel(MOST_FINALS);
         let keep = move || keeper::run(setup, for_thread, &inbox, to_core);
         let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
@@ -157,6 +160,7 @@ impl Tape {
             reader,
             finals,
             thread,
+            _gleaner: Box::new(gleaner),
             told_at: Instant::ZERO,
             told: Default::default(),
             bytes_received: 0,

@@ -189,7 +189,10 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.publisher.throttle.handle_ration(now, (from, seats), ration, sizes);
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
-            Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
+            Frame::Aged { end } => {
+                self.publisher.aged_at_peers.handle_answer(from, end);
+                self.streams.store.note_aged_at_peers(self.publisher.aged_at_peers.end());
+            }
             Frame::Echo { echo } => self.handle_echo(now, from, echo),
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,

@@ -58,9 +58,9 @@ struct Round {
     polled: Vec<NodeId>,
     /// Those that may. The next to be asked is last.
     holders: Vec<NodeId>,
-    /// How many have answered without the batch. Of those, some say that it is past their retention, and some that
+    /// Those that have answered without the batch. Some say that it is past their retention, and some that
     /// their chain ends before it or has a gap there.
-    empty: usize,
+    empty: Vec<NodeId>,
     trimmed: usize,
     behind: usize,
     /// The latest batch in the hole that each of them gave instead.
@@ -124,14 +124,14 @@ impl Backfill {
         let is_trimmed = fetched.floor >= last.end;
         if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
             round.holders.splice(..0, (!is_trimmed).then_some(from));
-            round.empty += usize::from(is_trimmed);
+            round.empty.extend(is_trimmed.then_some(from));
             round.trimmed += usize::from(is_trimmed);
         } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
             // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
             if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.header.end()) {
                 let offer = fetch.offer.filter(|offer| offer.header.end() < last.end);
                 round.offers.extend(offer);
-                round.empty += 1;
+                round.empty.push(from);
                 round.trimmed += usize::from(is_trimmed);
                 round.behind += usize::from(!is_trimmed && (offer.is_some() || fetched.head < last.end));
             }
@@ -206,9 +206,13 @@ impl Filling {
     fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
         let (Round { size, empty, trimmed, behind, .. }, waited) = (&self.round, now - self.progress_at);
         let do_all_lack = trimmed + behind == *size;
+        let do_most_clerks_lack = || {
+            let (clerks, needed) = context.most_clerks();
+            !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
+        };
         let is_given_up = match self.hole.is_damage {
             true if do_all_lack => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
-            true => waited >= ID_MEMORY && *empty >= quorum(*size),
+            true => waited >= ID_MEMORY && (empty.len() >= quorum(*size) || do_most_clerks_lack()),
             false => do_all_lack || waited >= BRIEF_WAIT,
         };
         (*size > 0 || context.peer_count() == 0) && is_given_up
@@ -226,11 +230,12 @@ impl Filling {
 
     fn poll(&mut self, now: Instant, context: &mut Context) {
         let (publisher, mut polled) = (self.hole.publisher, context.sample(ROUND_PEERS));
-        if publisher != context.me
-            && context.roster.member(publisher).is_some()
-            && !polled.contains(&publisher)
-        {
-            polled.push(publisher);
+        // Those that are drawn may not be running, and need not be.
+        let clerks = if now - self.progress_at >= SPREAD_TIME { context.most_clerks().0 } else { Vec::new() };
+        for peer in [publisher].into_iter().chain(clerks) {
+            if peer != context.me && context.roster.member(peer).is_some() && !polled.contains(&peer) {
+                polled.push(peer);
+            }
         }
         self.due = polled.iter().map(|&peer| self.ask(now, context, peer, 0)).fold(now, Instant::max);
         self.round = Round { size: polled.len(), polled, ..Round::default() };

@@ -103,6 +103,10 @@ impl<L: Store> Streams<L> {
             self.drain::<S>(now, context, publisher);
         }
         if self.head(publisher).end < place.end {
+            // Otherwise the log would keep all the history that it fetches of its own chain, as if no peer had it.
+            if publisher == context.me {
+                self.store.confirm(place.end);
+            }
             self.changes.push(Change::Behind { publisher });
         }
     }
@@ -131,7 +135,12 @@ impl<L: Store> Streams<L> {
         let last = self.final_head(header.publisher);
         let spans_last = header.previous.end <= last.end && last.end <= place.end;
         spans_last && place != last && (header.previous != last || self.closure(header.publisher).is_some())
-            || self.seams(header.publisher).any(|it| it.jump().strands(place.end))
+            || self.is_stranded(header)
+    }
+
+    /// Whether a final opening jumps over the batch.
+    pub(super) fn is_stranded(&self, header: &Header) -> bool {
+        self.seams(header.publisher).any(|it| it.jump().strands(header.end()))
     }
 
     pub fn close(&mut self, publisher: NodeId, closure: Closure) {

@@ -92,8 +92,7 @@ fn damage_is_fetched_again_and_the_node_is_unwell_until_then() {
     );
 }
 
-#[test]
-fn damage_is_given_up_only_when_no_peer_retains_it() {
+fn damage_what_only_a_silent_peer_has() -> Net {
     let mut net = Net::new(4, 4).started();
     let orders = net.publish(0, 10, 0, ms(100));
     net.run(ms(500));
@@ -101,6 +100,12 @@ fn damage_is_given_up_only_when_no_peer_retains_it() {
     net.passes = Box::new(|from, _| from != 3);
     damage(&mut net, 1, &orders[3..5]);
     net.run(ms(10_000));
+    net
+}
+
+#[test]
+fn damage_is_given_up_only_when_no_peer_retains_it() {
+    let mut net = damage_what_only_a_silent_peer_has();
     assert!(!net.core(1).store().is_whole());
     net.core(3).store_mut().retain_last(2);
     net.passes = Box::new(|_, _| true);
@@ -215,7 +220,7 @@ fn a_new_disk_is_not_caught_up_while_its_fetches_stall() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 32.1")]
+#[should_panic(expected = "open bug 1.4")]
 fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     let mut net = Net::new(4, 13).started();
     net.publish(0, 1, 10, ms(1000));
@@ -223,7 +228,7 @@ fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     let orders = net.publish(0, 4, 10, ms(100));
     net.run(ms(500));
     net.kill(0);
-    // Its two copies lie side by side, so one sector can take both.
+    // It is damaged both in its segment and in the mirror.
     net.nodes[0].disk.retain(|record| match record {
         Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().first != orders[1].0,
         _ => true,
@@ -232,5 +237,29 @@ fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     net.start(0);
     net.run(ms(60_000));
     assert_eq!(net.core(0).health().refusal, None);
-    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 32.1");
+    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 1.4");
+}
+
+#[test]
+fn a_new_disk_learns_before_it_has_caught_up_which_of_its_orders_it_need_not_keep() {
+    let mut net = Net::new(4, 6).started();
+    let orders = net.publish(0, 100, 10, ms(10));
+    net.run(ms(1000));
+    net.tape().retire_all();
+    for node in 1..4 {
+        net.core(node).store_mut().aged = orders[10 * node].0;
+        net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));
+    }
+    replace_disk(&mut net, 0);
+    net.run(ms(5000));
+    assert!(net.handed_over(0, 0).is_empty());
+    assert_eq!(net.core(0).store().aged_at_peers, orders[20].0);
+    assert!(net.core(0).store().confirmed > orders[99].0);
+}
+
+#[test]
+#[should_panic(expected = "open bug 32.2")]
+fn damage_is_given_up_soon_though_one_peer_is_down() {
+    let mut net = damage_what_only_a_silent_peer_has();
+    assert!(net.core(1).store().is_whole(), "open bug 32.2");
 }

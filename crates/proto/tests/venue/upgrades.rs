@@ -14,7 +14,7 @@ use crate::strays::confirm_past_a_stray;
 type Orders = Vec<(Sequence, u128)>;
 
 /// Stops the venue, and leaves it its logs and a roster with no history.
-fn stop_and_forget_the_tape(net: &mut Net, roster: Arc<Roster>) {
+pub fn stop_and_forget_the_tape(net: &mut Net, roster: Arc<Roster>) {
     net.run(ms(600));
     (0..net.nodes.len()).for_each(|node| net.kill(node));
     (net.tape, net.newest_roster, net.roster) = (None, None, roster);

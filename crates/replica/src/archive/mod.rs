@@ -6,6 +6,7 @@
 
 mod contents;
 mod file;
+mod gleaner;
 mod holes;
 mod open;
 mod patch;
@@ -26,6 +27,7 @@ use crate::ranges::Ranges;
 use contents::{Kept, Last};
 pub use file::Found;
 use file::{Index, Kind, MAGIC, Name, Place};
+pub use gleaner::{Gleaner, Lacking, Needy};
 use holes::Holes;
 pub use open::Resumed;
 pub(crate) use patch::Patch;

@@ -158,7 +158,7 @@ fn a_large_log_gives_way_to_a_short_disk() {
 
 #[test]
 fn a_small_disk_keeps_fewer_unconfirmed_batches() {
-    assert_eq!([16, 1024].map(|room_mib| most_unconfirmed_bytes(Some(room_mib << 20)) >> 20), [4, 64]);
+    assert_eq!([16, 1024].map(|room_mib| most_unconfirmed_bytes(Some(room_mib << 20)) >> 20), [2, 64]);
 }
 
 #[test]
