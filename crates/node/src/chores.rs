@@ -11,10 +11,10 @@ use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_re
 use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
-use crate::estimates::EstimatesFile;
 use crate::horizon::Horizon;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
+use crate::saved::SavedFile;
 use crate::shared::Shared;
 use crate::uplinks::UplinkWatch;
 use crate::venue_watch::VenueWatch;
@@ -37,8 +37,8 @@ pub struct Chores {
 }
 
 pub struct NodeChores {
-    pub estimates: EstimatesFile,
-    pub post_estimates: EstimatesFile,
+    pub estimates: SavedFile,
+    pub post_estimates: SavedFile,
     /// This node's entry in the roster with which it started.
     pub member: Member,
     pub horizon: Horizon,

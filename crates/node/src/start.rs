@@ -19,12 +19,12 @@ use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces};
-use crate::estimates::EstimatesFile;
 use crate::horizon::Horizon;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
 use crate::post::time_source::TimeSource;
+use crate::saved::SavedFile;
 use crate::shared::Shared;
 use crate::tape::{self, Tape};
 use crate::tuning;
@@ -84,7 +84,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
 
     let Parts { estimator, route, .. } = parts;
-    let estimates = EstimatesFile::in_dir(&config.data_dir);
+    let estimates = SavedFile::estimates(&config.data_dir);
     let (saved, now) = (estimates.load(), clocks.read());
     let estimator = estimator(EstimatorSetup {
         me,
@@ -101,6 +101,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         roster: Arc::clone(&roster),
         dir: tape_dir,
         clerk_dir: config.data_dir.join("clerk"),
+        clock_file: SavedFile::clock(&config.data_dir),
         retention_bytes: config.log.retention_bytes() / TAPE_SHARE,
         reader: tape_reader,
         log: log_reader,
@@ -111,7 +112,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let mut core = Core::new(setup, now);
     core.set_fleet(now, fleet.plan().clone());
-    let post_estimates = EstimatesFile::of_posts(&config.data_dir);
+    let post_estimates = SavedFile::post_estimates(&config.data_dir);
     post_estimates.load().into_iter().for_each(|saved| core.recall_fleet(&saved));
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;

@@ -16,8 +16,9 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 use super::clerking::Clerking;
 use super::herald::Herald;
 use super::lateness::Lateness;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice};
+use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
 use crate::clocks::Clocks;
+use crate::saved::SavedFile;
 
 const TURN: Duration = Duration::from_millis(20);
 /// While the replica waits for the stream, or for its peers' first answers.
@@ -43,6 +44,7 @@ pub struct Setup {
     pub roster: Arc<Roster>,
     pub dir: PathBuf,
     pub clerk_dir: PathBuf,
+    pub clock_file: SavedFile,
     pub retention_bytes: u64,
     pub reader: Reader,
     pub log: evencast_store::Reader,
@@ -87,9 +89,10 @@ pub(super) fn run(
         let replica =
             Replica::open(clock::mono(), setup.me, reader, setup.retention_bytes, roster, rand::random())?;
         let scrubber = Scrubber::new(setup.reader.clone()).spawn()?;
-        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?, scrubber))
+        let saver = clock_file::keep(setup.clock_file.clone(), setup.clocks.clone())?;
+        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?, (scrubber, saver)))
     };
-    let (replica, sync, _scrubber) = loop {
+    let (replica, sync, _threads) = loop {
         let why = match open() {
             Ok(opened) => break opened,
             Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
@@ -123,10 +126,10 @@ pub(super) fn run(
         lateness: Lateness::default(),
         clerking: Clerking::new(replica.ledger()),
         time_awaited_since: (replica.ledger().blocks() == 0).then(clock::mono),
+        time: clock_file::recall(&setup.clock_file, &setup.clocks),
         setup,
         desk,
         replica,
-        time: VenueTime::default(),
         claims: Claims::default(),
         claimed: Default::default(),
         unsynced: VecDeque::new(),
@@ -367,6 +370,7 @@ impl Keeper {
             bench,
             reach: self.replica.reach().unwrap_or_default(),
             notice_delay,
+            notice_delays: self.time.notice_delays(now),
             is_placed_late: self.lateness.is_too_high(now),
         };
         let (claimed, claimed_at, peers_then) = self.claimed;

@@ -2,6 +2,7 @@
 
 mod canvass;
 mod clerking;
+mod clock_file;
 mod conveyor;
 mod gleaning;
 mod herald;
@@ -81,6 +82,7 @@ struct Terms {
     bench: Vec<NodeId>,
     reach: Duration,
     notice_delay: Duration,
+    notice_delays: Vec<(NodeId, Duration)>,
     is_placed_late: bool,
 }
 
@@ -182,7 +184,7 @@ impl Tape {
         if let Some(terms) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
             core.set_tape_terms(terms.clerks, terms.reach);
             core.set_bench(terms.bench);
-            core.set_notice_delay(terms.notice_delay);
+            core.set_notice_delay(terms.notice_delay, &terms.notice_delays);
             core.set_placed_late(terms.is_placed_late);
         }
         while let Some((arrived, news)) = core.poll_tape() {

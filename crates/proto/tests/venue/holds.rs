@@ -125,11 +125,33 @@ fn a_notice_is_in_time_though_the_way_out_is_longer_than_its_credit() {
     let mut net = holding();
     [0, 1, 4].into_iter().for_each(|clerk| net.lopsided_us[clerk] = 8_000);
     let way_out = net.delay(3, 0) + ms(8);
-    net.core(3).set_notice_delay(way_out);
+    net.core(3).set_notice_delay(way_out, &[]);
     net.submit(3, 1, b"buy").unwrap();
     net.run(ms(400));
     let (arrived, notice) = notices(&mut net, 0)[0];
     assert!(notice.instant - arrived.wall >= ms(10));
+}
+
+/// Node 3's hold, in ms, if clerks 0, 1 and 4 say that its notices take so many ms more than their credits.
+fn hold_ms(excess_ms: [Option<u64>; 3]) -> u128 {
+    let mut net = holding();
+    net.publish(3, 1, 1, ms(400));
+    let delay = |(clerk, excess_ms): (_, Option<_>)| Some((id(clerk), net.delay(3, clerk) + ms(excess_ms?)));
+    let delays = Vec::from_iter([0, 1, 4].into_iter().zip(excess_ms).filter_map(delay));
+    net.core(3).set_notice_delay(Duration::ZERO, &delays);
+    let submitted = net.clock(3).wall;
+    net.submit(3, 77, b"buy").unwrap();
+    net.run(ms(600));
+    (notices(&mut net, 3).last().unwrap().1.instant - submitted).as_millis()
+}
+
+/// 77.8. Clerk 0 is the farthest.
+#[test]
+fn the_hold_covers_the_slowest_clerk_only_if_another_cannot_vouch_and_only_up_to_the_grace() {
+    let usual = hold_ms([Some(0); 3]);
+    let added = |slowest, other| hold_ms([Some(slowest), Some(0), other]) - usual;
+    assert_eq!([added(8, Some(30)), added(8, None)], [8, 8]);
+    assert_eq!([added(8, Some(0)), added(90, None)], [0, 0]);
 }
 
 #[test]

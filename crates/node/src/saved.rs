@@ -1,4 +1,4 @@
-//! The estimator's state on disk, so that a restart need not survey again.
+//! What a node has learnt and saves for its next start, but can start without.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -7,19 +7,26 @@ use std::path::{Path, PathBuf};
 /// The last byte is the format's version. A hash of the state follows, then the state.
 const MAGIC: &[u8] = b"evencast estimates\x01";
 
-pub struct EstimatesFile(PathBuf);
+#[derive(Clone)]
+pub struct SavedFile(PathBuf);
 
-impl EstimatesFile {
-    pub fn in_dir(data_dir: &Path) -> Self {
+impl SavedFile {
+    /// The estimator's state, so that a restart need not survey again.
+    pub fn estimates(data_dir: &Path) -> Self {
         Self(data_dir.join("estimates"))
     }
 
     /// How near each of this node's posts was to each peer.
-    pub fn of_posts(data_dir: &Path) -> Self {
+    pub fn post_estimates(data_dir: &Path) -> Self {
         Self(data_dir.join("post-estimates"))
     }
 
-    /// A file that cannot be used costs only a fresh survey, so it does not stop the node.
+    /// The venue's time against the host's clocks.
+    pub fn clock(data_dir: &Path) -> Self {
+        Self(data_dir.join("clock"))
+    }
+
+    /// A file that cannot be used does not stop the node.
     pub fn load(&self) -> Option<Vec<u8>> {
         let cause = match std::fs::read(&self.0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
@@ -29,7 +36,7 @@ impl EstimatesFile {
                 _ => "it is damaged, or from another version".to_owned(),
             },
         };
-        tracing::warn!("surveying afresh, because {} cannot be used: {cause}", self.0.display());
+        tracing::warn!("starting without {}, which cannot be used: {cause}", self.0.display());
         None
     }
 
@@ -56,7 +63,7 @@ mod tests {
     #[test]
     fn only_an_intact_file_is_loaded() {
         let dir = tempfile::tempdir().unwrap();
-        let file = EstimatesFile::in_dir(dir.path());
+        let file = SavedFile::estimates(dir.path());
         assert_eq!(file.load(), None);
         file.save(b"anchors");
         assert_eq!(file.load().unwrap(), b"anchors");
