@@ -1,4 +1,4 @@
-//! Clerks that were away saw nothing, and make a quorum before the reports of those that stayed have come.
+//! The clerks that did not have an order on time can make a quorum before the reports of the others have come.
 
 use super::*;
 
@@ -29,11 +29,19 @@ fn orders_that_two_clerks_of_four_had_on_time_keep_their_instants_when_the_rest_
 
 #[test]
 fn so_do_those_that_four_of_ten_had() {
-    assert_eq!(std::array::from_fn(|seed| late_after_an_outage(seed as u64, 10)[0]), [0; 12]);
+    assert_eq!(std::array::from_fn(|seed| late_after_an_outage(seed as u64, 10)), [[0, 0]; 12]);
 }
 
+/// 77.8. The other publishers' orders in the same slots are on time at every clerk.
 #[test]
-#[should_panic(expected = "open bug 77.5")]
-fn so_do_those_of_the_slot_in_which_the_rest_return() {
-    (0..12).rev().for_each(|seed| assert_eq!(late_after_an_outage(seed, 10)[1], 0, "open bug 77.5"));
+fn so_do_those_that_only_a_third_had_on_time_of_whom_one_is_far() {
+    let delay_ms = Box::new(|a: NodeId, b: NodeId| match (a.0.min(b.0), a.0.max(b.0)) {
+        (0..4, 10) => 110.0,
+        (0..6, 6) => 90.0,
+        _ => 2.0,
+    });
+    let mut venue = warm(Venue::new(Plan { loss: 0.0, delay_ms, ..plan(1, 7, 7) }));
+    venue.run(30_000);
+    assert_live(&mut venue, 1000);
+    assert_eq!(late(&venue), 0);
 }
