@@ -274,6 +274,22 @@ fn edits_made_at_once_all_count() {
 }
 
 #[test]
+fn a_key_that_ends_before_the_founding_is_noted_so_that_no_roster_brings_it_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("venue.toml");
+    fs::write(&path, venue()).unwrap();
+    let (edit, read) = (|| VenueEdit::open(&path).unwrap(), || read_venue(&path).unwrap());
+    let ended = [2, 1].map(|id| (NodeId(id), Some(read().member(NodeId(id)).unwrap().keys[0])));
+    edit().remove(NodeId(2)).unwrap();
+    // That writes the list in TOML's other form.
+    evencast_config::write_venue(&path, &read()).unwrap();
+    (0..2).for_each(|_| edit().set_key(NodeId(1), key(4)).unwrap());
+    let noted = Vec::from_iter(read().departures().iter().map(|it| (it.id, it.key)));
+    assert!(ended.iter().all(|it| noted.contains(it)), "{noted:?}");
+    assert!(noted.iter().all(|it| it.1 != Some(key(4))));
+}
+
+#[test]
 fn edits_keep_comments_and_never_use_an_id_again() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("venue.toml");
