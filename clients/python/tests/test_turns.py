@@ -7,6 +7,7 @@ import pytest
 from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
 from evencast._blocks import Part, Taping
 from evencast._turns import Turns
+from evencast._understudy import _renew
 
 
 class Desk:
@@ -92,3 +93,22 @@ def test_a_backlog_gets_through_to_a_far_node(desk):
             if flying[0] + 100 >= tick + 30:
                 return
     pytest.fail("each try began with an order that came too late")
+
+
+def test_an_understudys_renewals_take_no_orders_turn(desk):
+    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
+
+    def renewed(sent):
+        desk.turns.note_awake()
+        desk.sent = []
+        _renew(link, desk.turns.understudy._board, "m", sent)
+        return desk.sent
+
+    first, [its_copy] = desk.add(), desk.sent_after(0)
+    renewals = renewed(0) + renewed(2)
+    assert [it.writer.turn for it in (its_copy, *renewals)] == [1, 2, 3]
+    desk.tape([its_copy, renewals[0]])
+    second, sent = desk.add(), desk.sent_after(0)
+    assert [(it.writer.turn, it.data) for it in sent] == [(3, b""), (4, b"buy")]
+    desk.tape([renewals[1], sent[1]])
+    assert first.done() and second.done() and first.confirmed() == second.confirmed() == 0
