@@ -1,4 +1,4 @@
-# 93.2: After one read error at its node, a writer gets no outcome again (open)
+# 93.2: After one read error at its node, a writer gets no outcome again
 
 A tester of the clients, a model, found it on real daemons. Release 0.4.0 has it too.
 
@@ -16,10 +16,12 @@ A writer has one endpoint, and that node's disk fails its reads for a second. Th
 
 By reading, a damaged block that no peer has does the same, and such a writer never hears that it has been fenced.
 
-## The test
+## The fix
 
-`tests/open_bugs/core_finds/read-error-leaves-a-writer-deaf.py` shows it.
+The node no longer ends a writer's reading at a failed read. It tries that block again at each tick, which mends the libraries of 0.4.0 too. If the block stays unreadable for 5 s, the writer ends, as in [93.3](93.3-writer-is-deaf-while-its-node-awaits-blocks.md).
+
+`a_writer_reads_on_after_a_short_failure_of_the_disk_and_ends_in_a_long_one` in `crates/api/src/tape.rs` shows it.
 
 ## State
 
-It is open, and no fix has been tried.
+It is fixed.

@@ -1,4 +1,4 @@
-# 93.3: A writer hears nothing while its node awaits old blocks (open)
+# 93.3: A writer hears nothing while its node awaits old blocks
 
 A tester of the clients, a model, found it on real daemons. In one run with release 0.4.0, the writer was told of its lapse.
 
@@ -14,10 +14,14 @@ Node 4 of four is down while the others' small tapes wrap, so its writer's lease
 
 The writer asks for the block after its last, which the node has leapt over. `Repairs` awaits such blocks for 90 s while any clerk is silent, and readers are told nothing meanwhile. The writer reads no later block, and no lease is as long as that wait. [93.5](93.5-awaited-block-holds-up-later-confirmations.md) comes from the same wait.
 
-## The test
+## The fix
 
-`tests/open_bugs/core_finds/writer-is-deaf-while-its-node-awaits-blocks.py` shows it.
+A writer that can learn no outcome is of no use. If the tape has passed its next block, and the awaited blocks have not changed for 5 s, the node tells it `too_old`. It then ends as lapsed, and stops renewing, which makes that true. The orders that it had sent end as unknown, and its program can open the name again.
+
+Skipping to the later blocks was rejected, since the writer would miss its lapse and the outcomes of its turns. The cost is that a writer with a long lease ends, though the blocks might have come within it.
+
+`a_writer_ends_if_its_next_block_is_awaited_and_none_comes` in `crates/api/src/stall.rs` shows it.
 
 ## State
 
-It is open, and no fix has been tried.
+It is fixed.

@@ -1,4 +1,4 @@
-# 93.5: One awaited block holds up all of a client's later confirmations (open, no test in CI)
+# 93.5: One awaited block holds up all of a client's later confirmations
 
 A tester of the clients, a model, found it on real daemons. One run with release 0.4.0 did not show it.
 
@@ -14,10 +14,12 @@ Node 4 of four is cut off just after the clerks have had an order with an expiry
 
 Only its block says whether the first order expired. The node has leapt over that block, and awaits it for 90 s while a clerk is silent. `Outcomes::of` so returns `Wait::Block`, and `Finals::tell` in crates/api/src/acks.rs tells a connection's new orders strictly in turn. It waits even after the first order's timeout.
 
-## The test
+## The fix
 
-`tests/open_bugs/core_finds/awaited-block-holds-up-later-confirmations.py` shows it.
+`Outcomes::of` now says whether an order's block is yet to come, or lies in a hole before a later order's. An order in a hole is set aside, and is told its outcome when the block comes.
+
+`an_order_whose_block_is_awaited_holds_up_no_later_one` in `crates/api/src/outcomes.rs` shows it.
 
 ## State
 
-It is open, and no fix has been tried.
+It is fixed.
