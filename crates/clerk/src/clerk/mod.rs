@@ -145,6 +145,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             rng,
         };
         clerk.reseat();
+        clerk.note_new_epoch();
         clerk
     }
 
@@ -250,6 +251,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.recall.keep_end(&self.on_disk);
             }
             self.shelf.stored(self.stored, now);
+            self.note_new_epoch();
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
         }
     }
@@ -330,7 +332,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     fn report(&mut self, now: Now) {
         let Some(bench) = &self.bench else { return };
         while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
-            let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
+            // A roster gets into a block only on the word of a clerk that keeps its seat under it.
+            let roster = match self.roster.member(self.me).is_some_and(|it| it.keys.contains(&self.public)) {
+                true => RosterMark { number: self.roster.number(), digest: self.roster.digest() },
+                false => self.ledger.tip().roster,
+            };
             let chains =
                 Stance::on_chains(&self.roster, &self.desk.inheritance, &self.accused, self.ledger.cut());
             let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), ..chains };

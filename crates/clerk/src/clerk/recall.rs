@@ -101,6 +101,15 @@ impl Recall {
         self.change(Own { stored: self.own.stored.max((tip.committee, tip.blocks)), ..self.own });
     }
 
+    /// The number of a roster under which this epoch or an earlier one began.
+    pub fn epochs_roster(&self) -> u32 {
+        self.store.get(FOLDER, b"roster").and_then(|it| decode(&it)).unwrap_or(0)
+    }
+
+    pub fn set_epochs_roster(&self, number: u32) {
+        self.store.put(FOLDER, b"roster", &encode(&number));
+    }
+
     /// For a clerk whose node may be the only one to have the tape.
     pub fn keep_end(&self, ledger: &Ledger) {
         self.store.put(FOLDER, b"end", &ledger.encode());

@@ -15,11 +15,11 @@ const SAVE_EVERY: Duration = Duration::from_secs(10);
 /// An offset that has moved further is saved at once.
 const LEAST_MOVE_NS: u64 = 20_000_000;
 
-pub fn recall(file: &SavedFile, clocks: &Clocks) -> VenueTime {
+pub fn recall(file: &SavedFile, now: Now) -> VenueTime {
     let Some((saved, boot)) = file.load().and_then(|bytes| decode(&bytes)) else {
         return VenueTime::default();
     };
-    VenueTime::resume(clocks.of_host(clock::now()), saved, !boot.is_empty() && boot == clock::boot_id())
+    VenueTime::resume(now, saved, !boot.is_empty() && boot == clock::boot_id())
 }
 
 /// The thread ends when what this returns is dropped.

@@ -260,3 +260,26 @@ fn every_node_ends_with_every_block_whatever_befalls_the_other_disks() {
         }
     }
 }
+
+#[test]
+fn disks_that_are_all_full_cost_no_block_even_across_a_start() {
+    let mut venue = Venue::new(2, 1);
+    for node in 0..2 {
+        venue.nodes[node].retention_bytes = 8 << 20;
+        venue.start(node);
+    }
+    while files(&venue.path(1)).len() < 2 {
+        venue.run(SECOND);
+    }
+    for (seconds, free) in [(3, 0), (15, 0), (15, 1000)] {
+        venue.nodes.iter().for_each(|it| it.disk.set_free(free));
+        venue.run(seconds * SECOND);
+        venue.start(1);
+        venue.run(seconds * SECOND);
+        assert!(venue.nodes.iter().all(|it| it.reader.entry(0).is_ok()));
+        assert_eq!(venue.behind(1) > 20, free == 0);
+        venue.nodes.iter().for_each(|it| it.disk.set_free(u64::MAX));
+        venue.run(5 * SECOND);
+    }
+    venue.assert_all_whole();
+}

@@ -213,3 +213,18 @@ fn any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats() {
         }
     }
 }
+
+#[test]
+fn two_clerks_of_four_go_on_from_a_block_of_theirs_that_names_the_others_removal() {
+    let tape = Tape::new(4);
+    let mut spans = tape.roster.all_key_spans().to_vec();
+    spans[2..].iter_mut().for_each(|it| it.end = Some(KeyEnd { roster: 1, cause: Ending::Removed }));
+    let now = tape.roster.clone().with_history(1, spans).with_digests(vec![tape.roster.digest(); 2]);
+    let goes_on = [0, 1].map(|number| {
+        let mut proposal = one_block(&tape);
+        proposal.ballot.tip.roster.number = number;
+        let ledger = after_blocks(&tape, &tape.certify(&proposal, 0..2));
+        (ledger.is_conclusive(&now), !ledger.bench(&now).unwrap().is_stranded())
+    });
+    assert_eq!(goes_on, [(false, false), (true, true)]);
+}

@@ -260,3 +260,44 @@ fn a_restart_frees_a_clerk_that_waits_for_the_batch_of_a_block_that_is_given_up(
     venue.run(4000);
     assert!(venue.hosts[0].ledger.blocks() > end.next + 10);
 }
+
+/// Four clerks keep the tape for successors of whom one never runs, and the key of clerk 1 has been replaced.
+fn awaiting_successors(hosts_told: &[usize]) -> Venue {
+    let mut venue = running(43, 4, 4);
+    venue.signers.set_clerks([0, 9]);
+    venue.sign_roster();
+    venue.signers.replace_key(1);
+    venue.sign_roster_for(hosts_told.iter().copied());
+    venue.run(4000);
+    venue
+}
+
+#[test]
+fn clerks_that_await_their_successors_bear_one_revocation_after_another() {
+    let mut venue = awaiting_successors(&[0, 1, 2, 3]);
+    venue.signers.replace_key(2);
+    venue.sign_roster();
+    (1..3).for_each(|at| venue.start(at));
+    venue.run(1000);
+    assert_live(&mut venue, 4000);
+    venue.start_all();
+    assert_live(&mut venue, 6000);
+    assert!(venue.hosts.iter().all(|it| it.ledger.is_conclusive(venue.roster())));
+}
+
+#[test]
+fn one_false_clerk_makes_no_second_tape_with_two_that_never_hear_of_their_revocations() {
+    let mut venue = awaiting_successors(&[0, 2, 3]);
+    // Clerk 3 goes on with 1 and 2, and with 0, which alone hears of the second roster.
+    let twin = venue.add_twin(3);
+    (venue.hosts[3].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
+    (venue.hosts[twin].tape, venue.hosts[twin].side, venue.hosts[0].side) =
+        (venue.hosts[3].tape.clone(), 1, 1);
+    venue.hosts[twin].cut_tape(usize::MAX);
+    venue.swap_disk(twin, venue.hosts[3].disk.copy());
+    venue.signers.replace_key(2);
+    venue.sign_roster_for([0]);
+    venue.start(twin);
+    venue.run(15_000);
+    assert!(venue.hosts[0].ledger.blocks() > venue.hosts[2].ledger.blocks() + 10);
+}
