@@ -14,7 +14,7 @@ Each was run once, unless it says otherwise.
 - In a listed venue, a node with a /8 had at most one order read over 20 ms apart in each of four starts. A fifth, at a load of over 100, had 19, and 14 of them under `fair`.
 
 ## Leads
-- **15.9 is not wholly fixed.** In an open venue of four, a node with a /8 took orders after about 40 s while it still credited a member 40 ms away nothing, in four runs of four. That member read 11 or 40 ms late, for about 35 s in the two runs that were followed closely. In one of those, the member ignored pings, `peers` called it on time, and the node said `fair` for 488 of 591 orders. Two controls with a /24 passed. That network had three routers at each site, numbered outside the /8, and its routers had no default route. The network of tests/open_bugs/fairness_finds/fleets.py did not show it in seven runs, so there is no script. `count_guessed_on_link` counts a guess only while its panel is open.
+- **15.9 is not wholly fixed.** In an open venue of four, a node with a /8 took orders after about 40 s while it still credited a member 40 ms away nothing, in four runs of four. That member read 11 or 40 ms late, for about 35 s in the two runs that were followed closely. In one of those, the member ignored pings, `peers` called it on time, and the node said `fair` for 488 of 591 orders. Two controls with a /24 passed. That network had three routers at each site, numbered outside the /8, and its routers had no default route. The network of tests/open_bugs/fairness_finds/fleets.py, in commit b8a038d4, did not show it in seven runs, so there is no script. `count_guessed_on_link` counts a guess only while its panel is open.
 - An owner whose only post is revoked and replaced in one step halves its round trips while the new post joins. The far members read 45 orders up to 15 ms early, 41 of them under `fair`, as in 5.13.
 - When an owner's clock steps back by 30 ms, its post's peers read that much early for about a second. `ClockWatch` sees the step at once, but acts only on steps ahead.
 - By the code, `Borrower::missed` needs all of four lenders, so an owner whose post dies no longer borrows while one lender is down.

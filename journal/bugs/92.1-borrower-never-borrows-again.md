@@ -1,4 +1,4 @@
-# 92.1: a short cut ends the borrowing of a node with no spare lender (open, no test in CI)
+# 92.1: a short cut ends the borrowing of a node with no spare lender
 
 **Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
 
@@ -8,7 +8,11 @@
 
 **Cause, by reading.** `Borrower::lead` gives none if no share is spare and the audit finds a lender withholding. Only `Borrower::load` asks the audit's questions, and only a borrowed batch is loaded. So the finding stands until the absent lender returns, or the accused one stops lending for a moment. By the code, two lenders of three and three of five are in the same position.
 
-**Script.** tests/open_bugs/fairness_finds/borrower-never-borrows-again.py.
+**Script.** Commit b8a038d4 has it, as tests/open_bugs/fairness_finds/borrower-never-borrows-again.py.
+
+**Fix.** While a finding keeps a node from borrowing, it sends its lenders [trial shares](../asking-the-readers.md) that open nothing, and audits those. So the finding ends with the fault, and no order is risked on it.
+
+**Test.** `a_borrower_with_no_spare_lender_borrows_again_once_the_lost_shares_come_and_no_sooner`.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed. Peers that still run 0.4.0 do not answer for a trial, so some must have upgraded.

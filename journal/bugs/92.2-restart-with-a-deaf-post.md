@@ -1,4 +1,4 @@
-# 92.2: a restart with one deaf post drops every credit (open, no test in CI)
+# 92.2: a restart with one deaf post drops every credit
 
 **Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
 
@@ -8,7 +8,11 @@
 
 **Cause, by reading.** This is a way round the fix of [78.3](78.3-restart-with-a-dead-post.md). `Search::guess_us` uses `recalled_us` only while the post is not linked. A deaf post is linked and gives no figure, so it may be the nearest host of every peer.
 
-**Script.** tests/open_bugs/fairness_finds/restart-with-a-deaf-post.py.
+**Script.** Commit b8a038d4 has it, as tests/open_bugs/fairness_finds/restart-with-a-deaf-post.py.
+
+**Fix.** What the owner has saved of a post now counts until that post has timed the peer, whether or not it is heard. It decides only whether the post is a rival. It never keeps the post from trying the peer, or a figure that had gone stale would stand for good.
+
+**Test.** `so_does_one_that_restarts_while_a_post_hears_no_answers`.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed.

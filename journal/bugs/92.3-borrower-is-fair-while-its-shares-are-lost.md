@@ -1,4 +1,4 @@
-# 92.3: a borrower says `fair` while its shares do not reach the posts (open, no test in CI)
+# 92.3: a borrower says `fair` while its shares do not reach the posts
 
 **Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
 
@@ -10,7 +10,11 @@
 
 When those two routes only grew by 50 ms, the same peers were 42 ms late for about 11 s, as posts are hailed every 9 s. The busy machine had the borrower `degraded` in that run, but by the code nothing would have told it.
 
-**Script.** tests/open_bugs/fairness_finds/borrower-is-fair-while-its-shares-are-lost.py.
+**Script.** Commit b8a038d4 has it, as tests/open_bugs/fairness_finds/borrower-is-fair-while-its-shares-are-lost.py.
+
+**Fix.** The audit now [counts the peers that could not open a batch on time](../asking-the-readers.md), whatever the cause. While orders flow, a borrower also hails every post each second. A lender with a post that has left three hails unanswered no longer counts as lending in full, and a longer route is followed after two.
+
+**Tests.** `a_borrower_is_degraded_within_seconds_of_losing_its_way_to_the_posts_of_a_town`, and the two after it in crates/proto/tests/venue/audits.rs.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed. In the tests the borrower is `degraded` within 2 s.

@@ -1,4 +1,4 @@
-# 92.4: a lender that the borrower does not wait for counts towards `fair` (open, no test in CI)
+# 92.4: a lender that the borrower does not wait for counts towards `fair`
 
 **Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
 
@@ -8,7 +8,11 @@
 
 **Cause, by reading.** `Borrower::lead` leaves out the slowest lender, so its shares come late. `take_stock` still counts it as lending in full. Only two shares are then on time, and since [78.8](78.8-two-lenders-of-four-open-a-batch.md) a peer needs three. The borrower knows both facts.
 
-**Script.** tests/open_bugs/fairness_finds/slowest-lender-counts-as-on-time.py.
+**Script.** Commit b8a038d4 has it, as tests/open_bugs/fairness_finds/slowest-lender-counts-as-on-time.py.
+
+**Fix.** The verdict and the lead now rest on the same lenders. A borrower waits for as many of those that lend in full as open a batch, and so for the slowest if it cannot do without it. One lender alone still cannot delay the orders.
+
+**Test.** `a_borrower_waits_for_its_slowest_lender_only_when_the_others_are_too_few`.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed.

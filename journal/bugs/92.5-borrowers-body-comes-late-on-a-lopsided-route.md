@@ -1,4 +1,4 @@
-# 92.5: on a lopsided route a borrower's body comes after its key (open, no test in CI)
+# 92.5: on a lopsided route a borrower's body comes after its key
 
 **Found by** a tester, a model, on real daemons and Linux routers at b88321ad.
 
@@ -8,7 +8,11 @@
 
 **Cause, by reading.** The sealed body goes straight from the borrower to each peer. `Planner::lead` allows it half of the round trip and `BODY_DETOUR`, which is 8 ms, and the hold adds little more. A peer is so late by nearly half the difference between the two ways, unless a clerk or the posts are as slow to reach. The audit asks only whose shares came.
 
-**Script.** tests/open_bugs/fairness_finds/borrowers-body-comes-late-on-a-lopsided-route.py.
+**Script.** Commit b8a038d4 has it, as tests/open_bugs/fairness_finds/borrowers-body-comes-late-on-a-lopsided-route.py.
+
+**Fix.** Peers now [tell the borrower how long after the shares its body came](../asking-the-readers.md), and it leaves early enough for the slowest that cannot all be liars. It is `degraded` until they read on time.
+
+**Test.** `a_borrowers_bodies_come_in_time_on_routes_that_are_far_slower_outward`.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed. Peers that are so few that all could be lying stay late, which is [5.5](5.5-false-fair.md).

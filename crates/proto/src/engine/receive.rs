@@ -111,7 +111,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Roster { note } => self.handle_roster_note(from, note),
             Frame::Fairness { note } => {
                 let served = (&*self.estimator, self.fleet.is_capped(from));
-                self.fairness.handle_note(arrived, &mut self.context, served, from, note)
+                if let Some(note) = self.fairness.handle_note(arrived, &mut self.context, served, from, note)
+                {
+                    self.handle_audit_note(now, from, note);
+                }
             }
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
             Frame::Insure {} => self.publisher.planner.handle_insure(now, from),
@@ -128,7 +131,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Sound { volley } => self.answer_sounding(arrived, from, volley),
             Frame::Sounded { volley, came_ns } => self.handle_sounded(arrived, from, volley, came_ns),
             Frame::Audit { print } => self.answer_audit(from, print),
-            Frame::Audited { print, places } => self.borrower.handle_audited(from, print, places),
+            Frame::Audited { print, places } => self.borrower.handle_audited(now, from, print, places),
             Frame::Hold { tick, share } if self.lends() => self.handle_hold(arrived, from, tick, share),
             Frame::Sealed { split, prints, shard }
                 if shard.publisher == from && self.allows(now, from, Account::Timed) =>

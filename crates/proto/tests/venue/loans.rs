@@ -10,9 +10,9 @@ use crate::net::{id, member, ms};
 use crate::posts::assert_fair;
 use crate::posts_net::*;
 
-const BORROWER: usize = OWNER;
+pub const BORROWER: usize = OWNER;
 
-fn lend(line: &mut Line, lender: usize, lends: bool) {
+pub fn lend(line: &mut Line, lender: usize, lends: bool) {
     line.set_fleet(lender, FleetPlan { lends, ..plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]) });
 }
 
@@ -21,7 +21,7 @@ pub fn borrowing() -> Line {
     borrowing_from(1, |_| {})
 }
 
-fn borrowing_from(first_lender: usize, prepare: impl FnOnce(&mut Line)) -> Line {
+pub fn borrowing_from(first_lender: usize, prepare: impl FnOnce(&mut Line)) -> Line {
     let lenders = (first_lender..NODES).map(|node| member(node).name).collect();
     let mut line = Line::new(FleetPlan { lenders, ..FleetPlan::default() }, true);
     prepare(&mut line);
@@ -129,7 +129,7 @@ fn a_borrower_whose_ways_out_lengthen_is_fair_again_within_seconds() {
     assert!(before > 0 && behind(&line) == before);
 }
 
-fn states(line: &Line) -> Vec<Lending> {
+pub fn states(line: &Line) -> Vec<Lending> {
     line.nodes[BORROWER].fleet().lenders.iter().map(|lender| lender.state).collect()
 }
 

@@ -37,6 +37,8 @@ const CLOSE_ECHO_US: u32 = 5000;
 const MOST_PATIENCE: u8 = 8;
 /// A post keeps its place until another is nearer by this much.
 const LOYALTY_US: u32 = 300;
+/// What is saved of a post that has yet to join, which makes no host a stand-in.
+pub(super) const UNJOINED_US: u32 = u32::MAX;
 
 /// So many posts share the budget at a peer's anchor.
 pub(super) fn timers(is_searching: bool) -> usize {
@@ -92,7 +94,7 @@ struct Sighting {
     is_lopsided: bool,
     is_rough: bool,
     tries: u8,
-    /// How near the post may have been before the owner's start. It counts while the post is silent, and has no figure.
+    /// How near the post may have been before the owner's start. It counts until the post has timed the peer.
     recalled_us: Option<u32>,
 }
 
@@ -160,7 +162,7 @@ impl Search {
         let sighting = self.sighting_mut(post);
         (sighting.is_current, sighting.echo_us) = (leg.is_some(), figure.echo_us);
         if let Some(Leg { us, is_lopsided, is_rough }) = leg {
-            *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, ..*sighting };
+            *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, recalled_us: None, ..*sighting };
         }
     }
 
@@ -177,8 +179,15 @@ impl Search {
     ) -> impl Iterator<Item = u32> {
         let bearings = self.bearings(|_, _| true);
         posts.iter().map(move |post| {
-            self.last_us(post.number).unwrap_or_else(|| self.guess_us(post, geometry, own_us, &bearings))
+            let untimed = || self.untimed_us(post, self.guess_us(post, geometry, own_us, &bearings));
+            self.last_us(post.number).unwrap_or_else(untimed)
         })
+    }
+
+    /// How near a rival with no figure may be. What is recalled never keeps a post from trying the peer.
+    fn untimed_us(&self, post: &Prospect, guess_us: u32) -> u32 {
+        let recalled_us = self.sighting(post.number).recalled_us;
+        recalled_us.filter(|&us| us != UNJOINED_US || !post.is_linked).unwrap_or(0).max(guess_us)
     }
 
     pub fn is_timed_by(&self, post: PostNumber) -> bool {
@@ -296,7 +305,8 @@ impl Search {
         self.send_scouts(terms, worth_trying.iter().copied());
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
-        let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| post.counts);
+        let untimed = guesses.iter().map(|&(us, post)| (self.untimed_us(post, us), post));
+        let counted = seen.chain(untimed).filter(|(_, post)| post.counts);
         let by_echo = |(us, post): (u32, &Prospect)| us.max(self.sighting(post.number).echo_us.unwrap_or(0));
         Found {
             ready,
@@ -372,7 +382,6 @@ impl Search {
             .iter()
             .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
         let by_owner = post.distance_us.zip(own_us).map(|(us, own_us)| us.abs_diff(own_us));
-        let recalled_us = self.sighting(post.number).recalled_us.filter(|_| !post.is_linked);
-        recalled_us.unwrap_or(0).max(by_posts.chain(by_owner).max().unwrap_or(0) / 2)
+        by_posts.chain(by_owner).max().unwrap_or(0) / 2
     }
 }
