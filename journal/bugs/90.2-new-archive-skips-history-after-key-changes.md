@@ -1,6 +1,6 @@
 # 90.2: A new archive left out every block from before its clerks changed their keys
 
-A tester of the operator's tools, a model, found it in release 0.4.0. Its grade is Loss.
+A tester of the operator's tools, a model, found it in release 0.4.0. Its grade is Loss, and it was fixed together with [73.15](73.15-two-new-archives-wait-for-each-other.md).
 
 **How it showed.** Three of four clerks changed their keys, and the nodes no longer had block 0. A new archive then left out about 1,700 confirmed orders that all four sources served, and listed nothing as missing. It did so in three runs of three.
 

@@ -1,6 +1,6 @@
 # 90.3: An archive never fetched a hole whose first block no source had
 
-A tester of the operator's tools, a model, found it in release 0.4.0. Its grade is Loss.
+A tester of the operator's tools, a model, found it in release 0.4.0. Its grade is Loss, and it was fixed together with [73.15](73.15-two-new-archives-wait-for-each-other.md).
 
 **How it showed.** Two archives named each other as sources. One lacked blocks 12 to 68, and the other 12 to 20. The first never fetched blocks 21 to 68, which held about 2,000 orders. That happened in three runs of three.
 

@@ -237,7 +237,7 @@ impl Repair {
                 }
             }
         }
-        self.backfill.handle_timeout::<S, L>(now.mono, context, &mut streams.store);
+        self.backfill.handle_timeout::<S, L>(now.mono, context, streams);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
             self.lag.handle_timeout(now.mono, context, streams, wanted);

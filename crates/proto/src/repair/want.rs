@@ -197,8 +197,8 @@ impl Want {
         publisher: NodeId,
     ) -> bool {
         let head = streams.head(publisher).end;
-        let is_firm = head < streams.final_head(publisher).end || self.is_firm(context, head);
-        let is_stuck = self.catch_up.is_stuck() && !self.catch_up.has_hope(now, is_firm);
+        let (is_final, is_firm) = (head < streams.final_head(publisher).end, self.is_firm(context, head));
+        let is_stuck = self.catch_up.is_stuck() && !self.catch_up.has_hope(now, is_final, is_firm);
         streams.present_since.is_some() && (is_stuck || self.awaits_publisher)
     }
 

@@ -57,6 +57,14 @@ impl<L: Store> Streams<L> {
         self.final_heads.get(publisher.index()).copied().unwrap_or_default()
     }
 
+    /// Whether this node has the batch with this end in a tail on which the tape has yet to decide.
+    pub fn is_undecided(&self, publisher: NodeId, end: Sequence) -> bool {
+        let stream = self.streams.get(publisher.index());
+        self.closure(publisher).is_none()
+            && self.final_head(publisher).end < end
+            && stream.is_some_and(|it| end <= it.head.end)
+    }
+
     pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
         self.settled.get(&publisher)?.closure
     }

@@ -10,6 +10,7 @@ use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, ms};
 use crate::strays::Losing;
+use crate::upgrades::without_node_0;
 
 fn damage(net: &mut Net, node: usize, orders: &[(Sequence, u128)]) {
     net.core(node).store_mut().damaged.extend(orders.iter().map(|&(sequence, _)| (id(0), sequence + 1)));
@@ -262,4 +263,40 @@ fn a_new_disk_learns_before_it_has_caught_up_which_of_its_orders_it_need_not_kee
 fn damage_is_given_up_soon_though_one_peer_is_down() {
     let mut net = damage_what_only_a_silent_peer_has();
     assert!(net.core(1).store().is_whole(), "open bug 32.2");
+}
+
+/// Only node 1 gets node 0's last two orders. Its disk damages the first of those, and two confirmed ones.
+fn damage_across_the_final_head() -> (Net, Vec<(Sequence, u128)>) {
+    let mut net = Net::new(7, 8).started();
+    let mut orders = net.publish(0, 5, 0, ms(300));
+    net.run(ms(1000));
+    split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
+    orders.extend(net.publish(0, 2, 0, ms(300)));
+    damage(&mut net, 1, &orders[3..6]);
+    net.kill(0);
+    heal(&mut net);
+    (net, orders)
+}
+
+#[test]
+fn damage_that_the_tape_has_yet_to_decide_is_not_given_up_because_all_peers_are_behind() {
+    let (mut net, orders) = damage_across_the_final_head();
+    // The publisher has them only as signed, and cannot send them yet.
+    net.nodes[0].disk.retain(|it| !matches!(it, Record::Batch { batch, .. } if batch.header().publisher == id(0) && batch.header().first >= orders[5].0));
+    net.start(0);
+    net.core(0).store_mut().full = true;
+    net.run(ms(15_000));
+    net.core(0).store_mut().full = false;
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(2, 0), orders);
+    assert!(net.core(1).store().is_whole() && net.core(1).store().given_up.is_empty());
+}
+
+#[test]
+fn a_damaged_stray_of_a_leaver_takes_no_confirmed_order_with_it() {
+    let (mut net, orders) = damage_across_the_final_head();
+    net.set_roster(without_node_0(7));
+    net.run(ms(15_000));
+    assert!(net.core(1).store().is_whole());
+    assert_eq!(net.core(1).store().last(id(0)).map(|it| it.header().first), Some(orders[4].0));
 }

@@ -140,6 +140,8 @@ fn one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_oth
         net.wrap_logs(holders..AWAY, 0);
         if !is_taken {
             revoke(&mut net);
+            // The tape names the chain's last batch, so peers offer the one before it.
+            (1..AWAY).for_each(|node| net.core(node).store_mut().lose(id(0), orders[4].0));
         }
         // No peer has a batch of this hash.
         let last = Place { end: orders[4].0 + 1000, hash: [7; 32] };

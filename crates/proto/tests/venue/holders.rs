@@ -609,3 +609,18 @@ fn a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to() {
     assert!(net.handed_over(KEEPER, 0).starts_with(&piece) && net.core(LATE).health().caught_up);
     assert!(net.handed_over(LATE, 0).starts_with(&piece), "open bug 28.8");
 }
+
+#[test]
+fn a_new_disk_does_not_wait_long_for_unconfirmed_orders_whose_start_has_been_retired() {
+    let mut net = Net::new(6, 2).with_clerks([4, 5]).started();
+    net.publish(0, 1, 10, ms(1000));
+    split(&mut net, &[&[0, 1, 2, 3], &[4, 5]]);
+    net.publish(0, 20, 10, ms(100));
+    net.run(ms(1000));
+    net.kill(0);
+    (1..4).for_each(|node| net.core(node).store_mut().retain_last(1));
+    heal(&mut net);
+    replace_disk(&mut net, 0);
+    net.run(ms(15_000));
+    assert_eq!(net.core(0).health().refusal, None);
+}

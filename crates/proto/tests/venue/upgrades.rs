@@ -21,7 +21,7 @@ pub fn stop_and_forget_the_tape(net: &mut Net, roster: Arc<Roster>) {
     heal(net);
 }
 
-fn without_node_0(members: usize) -> Arc<Roster> {
+pub fn without_node_0(members: usize) -> Arc<Roster> {
     Roster::clone(&roster((1..members).map(member).collect(), Rules::default()))
         .with_retired_ids(vec![id(0)])
         .into()
