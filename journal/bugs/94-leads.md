@@ -34,3 +34,9 @@ None of these has a script.
 - `evencast publish` at an HTTP proxy says that "a frame of 1347703880 bytes is over the limit", and not that it needs a TCP proxy.
 - An archive stayed healthy while it followed the tape with a disk that failed every read, and so did a node. We watched for only 6 s.
 - WebSockets through a proxy, quotas and forms of an editable export were not tested.
+
+## What became of the leads
+
+- The two forms of `data_dir` are [97.3](97.3-data-dir-with-a-tilde.md), and the HTTP proxy is [97.5](97.5-http-proxy-is-called-a-huge-frame.md).
+- `listen = []` stays valid. It says what it does, and a node that is only a clerk needs no clients.
+- A node still runs a roster that it cannot save, and raises `roster_alarm`. Otherwise a full disk would keep a revoked key valid there. The roster is never lost, since `submit` has synced it to a venue file.

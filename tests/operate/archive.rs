@@ -27,8 +27,12 @@ impl Venue {
     }
 
     fn health(&self, name: &str) -> String {
+        self.page(name, "/health")
+    }
+
+    fn page(&self, name: &str, path: &str) -> String {
         let mut stream = UnixStream::connect(self.path(format!("{name}.sock"))).unwrap();
-        stream.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
         std::io::read_to_string(stream).unwrap()
     }
 
@@ -177,4 +181,17 @@ fn a_running_archive_takes_up_a_venue_file_that_names_signers() {
     wait_until(|| {
         venue.status("kept")["roster_number"] == 1 && venue.status("kept")["config_error"].is_null()
     });
+}
+
+#[test]
+fn an_archive_says_that_its_disk_is_full_until_it_has_room() {
+    let mut venue = Venue::started(&["a"]);
+    venue.shell("mkdir kept && mount -t tmpfs -o size=64k none kept");
+    venue.start_archive("kept", &["a"]);
+    venue.publish_large("a", 30);
+    wait_until(|| venue.status("kept")["behind_because"].as_str().is_some_and(|it| it.contains("No space")));
+    wait_until(|| venue.health("kept").contains(r#""disk_ok":false"#));
+    assert!(venue.page("kept", "/metrics").contains("evencast_disk_ok 0"));
+    venue.shell("mount -o remount,size=64m none kept");
+    wait_until(|| venue.health("kept").contains(r#""disk_ok":true"#));
 }

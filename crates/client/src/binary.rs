@@ -88,9 +88,16 @@ const CLOSE_REASONS: [CloseReason; 8] = [
     CloseReason::TapeOnly,
 ];
 
+fn explain_length(length: usize) -> String {
+    if length == u32::from_le_bytes(*b"HTTP") as usize {
+        return "an HTTP server answered; a proxy before a node must pass TCP on as it is".into();
+    }
+    format!("a frame of {length} bytes is over the limit of {MAX_FRAME_BYTES}")
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    #[error("{}", explain_length(*.0))]
     Oversized(usize),
     /// A client skips such a frame, so that a later node can say more.
     #[error("no frame has the type {0:#04x}")]

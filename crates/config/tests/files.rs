@@ -388,3 +388,15 @@ fn no_first_part_of_a_venue_file_passes_for_the_whole() {
     let resaved = format!("\u{feff}{}", whole.replace('\n', "\r\n"));
     assert!(parse_venue(&path, &resaved).unwrap() == read_venue(&path).unwrap());
 }
+
+#[test]
+fn a_data_dir_that_is_empty_or_needs_a_shell_is_refused_unless_a_node_has_run_there() {
+    for typed in ["", "~/data", "~ams/data"] {
+        let dir = tempfile::tempdir().unwrap();
+        let text = format!("version = 1\nkey_file = 'k'\nvenue_file = 'v'\ndata_dir = '{typed}'\n");
+        let parse = || NodeConfig::parse(&dir.path().join("node.toml"), &text);
+        assert_eq!(parse().unwrap_err().line, Some(4));
+        fs::create_dir_all(dir.path().join(typed).join("log")).unwrap();
+        assert_eq!(parse().unwrap().data_dir, dir.path().join(typed));
+    }
+}

@@ -92,6 +92,7 @@ impl Chores {
                 next_round = clock::mono() + ROUND;
             }
         }
+        self.follow_chain();
         Ok(())
     }
 
@@ -139,14 +140,12 @@ impl Chores {
             return;
         };
         match &self.node {
-            Some(NodeChores { fleet, .. }) => {
+            Some(NodeChores { fleet, member, .. }) => {
+                succession.set_member(member.id);
                 let posts = fleet.plan().posts.iter().map(|it| Contact { key: it.key, address: it.address });
                 self.letters.posts = posts.collect();
             }
             None => succession.trust_peers(),
-        }
-        if let Some(&(age, roster)) = self.shared.last_block.load().as_deref() {
-            succession.handle_block(age, roster);
         }
         succession.read_letters(now, &mut self.letters, &letters);
         self.shared.signed_roster.store(self.letters.signed(), Ordering::Relaxed);
@@ -170,13 +169,17 @@ impl Chores {
             }
             return;
         };
-        let unkept = succession.keep().err().map(|error| format!("{error:#}"));
+        let committee = self.shared.tape_committee.load(Ordering::Relaxed);
+        let unkept = succession.keep(committee).err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));
         self.shared.roster_number.store(Some(Arc::new(succession.number())));
         self.shared.roster_passed_on.store(Some(Arc::new(succession.passed_on())));
         if has_news {
             self.adopt_roster();
+        }
+        if self.node.is_some() {
+            self.venue.update_file();
         }
     }
 

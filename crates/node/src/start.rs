@@ -41,7 +41,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let config = &NodeConfig::read(config_file)?;
     let secret = config.secret()?;
     let config_watch = ConfigWatch::open(config_file, Reading::of_node)?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
+    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
@@ -61,10 +61,10 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
     let log = open_log(config, roster.name(), me, &dispatch, &signals)?;
     venue.remember();
-    venue.update_own_entry(&member);
+    venue.update_file();
     let clocks = Clocks::new(parts.wall_step_ns);
     let (for_clients, for_deadlines) = (clocks.clone(), clocks.clone());
-    let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
+    let (tape_dir, log_reader) = (config.tape_dir(), log.reader());
     let (tape_reader, log_ends) =
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
     let horizon = Horizon::new(Some(log.reader()), tape_reader.clone());

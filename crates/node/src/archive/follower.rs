@@ -10,7 +10,7 @@ use anyhow::Context;
 use arc_swap::ArcSwap;
 use evencast_client::{Endpoint, Wanted};
 use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
-use evencast_replica::{Mender, Vault};
+use evencast_replica::{Mender, Vault, VaultError};
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
 use tokio::sync::Notify;
@@ -35,6 +35,9 @@ pub struct Progress {
     pub roster_number: u32,
     /// Why the venue file, as it is now, is not in use.
     pub venue_error: Option<String>,
+    /// The disk has failed the last write of a block or a roster.
+    pub fails_writes: bool,
+    pub fails_syncs: bool,
 }
 
 /// Its tasks share one thread, and none holds a cell while it waits.
@@ -107,6 +110,7 @@ impl Follower {
                 ask_at = clock::mono() + ASK_FOR_ROSTERS_EVERY;
             }
             let appended = self.vault.borrow_mut().append(entry, &self.venue.borrow().roster);
+            self.note_write(matches!(appended, Err(VaultError::Disk(_))));
             if let Err(error) = appended {
                 // The clerks may already sign by a roster that no block has named yet.
                 self.fetch_rosters(source).await.with_context(|| error.to_string())?;
@@ -131,7 +135,7 @@ impl Follower {
     fn take_up(&self, venue: Venue) -> anyhow::Result<()> {
         let rank = |it: &Venue| it.chain.as_ref().map(|chain| chain.number());
         if let Some(chain) = venue.chain.as_ref().filter(|_| rank(&venue) > rank(&self.venue.borrow())) {
-            keep_chain(&self.config.data_dir, chain)?;
+            keep_chain(&self.config.data_dir, chain).inspect_err(|_| self.note_write(true))?;
             tracing::info!("took up roster {}", chain.number());
             self.venue.replace(venue);
         }
@@ -162,6 +166,7 @@ impl Follower {
         let Some(checkpoint) = checkpoints.into_iter().min_by_key(Ledger::blocks) else { return false };
         let wanted = self.next();
         let leapt = self.vault.borrow_mut().leap(checkpoint);
+        self.note_write(matches!(leapt, Err(VaultError::Disk(_))));
         match &leapt {
             Ok(()) => {
                 tracing::warn!("no source has block {wanted}, so it goes on from block {}", self.next())
@@ -232,12 +237,12 @@ impl Follower {
         loop {
             sleep(SYNC_EVERY).await;
             let reader = self.vault.borrow().reader().clone();
-            if let Ok(Err(error)) = spawn_blocking(move || reader.sync()).await {
-                tracing::error!("the disk does not sync its blocks: {error}");
-            }
-            if let Err(why) = self.vault.borrow_mut().tend(&self.venue.borrow().roster) {
-                tracing::error!("{why}");
-            }
+            let unsynced = spawn_blocking(move || reader.sync()).await.ok().and_then(Result::err);
+            let untended = self.vault.borrow_mut().tend(&self.venue.borrow().roster).err();
+            unsynced.iter().for_each(|error| tracing::error!("the disk does not sync its blocks: {error}"));
+            untended.iter().for_each(|why| tracing::error!("{why}"));
+            let has_failed = unsynced.is_some() || matches!(untended, Some(VaultError::Disk(_)));
+            self.report(|progress| progress.fails_syncs = has_failed);
         }
     }
 
@@ -257,6 +262,12 @@ impl Follower {
             vault.reader().set_lag(now.mono, now.wall - vault.ledger().tip().end);
         }
         (self.wake_readers)();
+    }
+
+    fn note_write(&self, has_failed: bool) {
+        if self.progress.load().fails_writes != has_failed {
+            self.report(|progress| progress.fails_writes = has_failed);
+        }
     }
 
     fn report(&self, change: impl FnOnce(&mut Progress)) {

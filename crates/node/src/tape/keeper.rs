@@ -375,9 +375,9 @@ impl Keeper {
     }
 
     fn publish_status(&mut self, now: Instant) {
-        let tip = Some(self.replica.ledger().tip()).filter(|it| it.blocks > 0);
-        let last_block = tip.map(|it| Arc::new((self.now().wall - it.end, it.roster.number)));
-        self.machine.note_last_block(last_block);
+        if self.replica.trouble().is_none() {
+            self.machine.note_committee(self.replica.ledger().tip().committee);
+        }
         let bench = self.replica.ledger().bench(&self.outlook.roster);
         // With no bench, a restart has named a block that no peer has.
         let has_roster = self.outlook.roster.number() >= self.replica.ledger().tip().term().1;

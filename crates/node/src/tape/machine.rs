@@ -33,8 +33,8 @@ pub(super) trait Machine {
     /// The clerk gives its outputs to [`Desk::carry`]. Attempts to start it have been `failing_for` so long.
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>>;
 
-    /// Its age, and the number of the roster that it names.
-    fn note_last_block(&self, _: Option<Arc<(Duration, u32)>>) {}
+    /// The roster that named the clerks of the last block.
+    fn note_committee(&self, _: u32) {}
 }
 
 /// Dropping it stops the clerk.
@@ -85,8 +85,8 @@ impl Machine for Threads {
         Ok(Box::new(Running::start(setup, FileDisk::open(&self.clerk_dir, failing_for)?, hooks)?))
     }
 
-    fn note_last_block(&self, last_block: Option<Arc<(Duration, u32)>>) {
-        self.shared.last_block.store(last_block);
+    fn note_committee(&self, committee: u32) {
+        self.shared.tape_committee.store(committee, Ordering::Relaxed);
     }
 }
 

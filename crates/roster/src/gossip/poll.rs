@@ -2,8 +2,8 @@
 //! that a node with an old chain believes, and can sign another history for it. So before a node takes rosters from
 //! a peer, it asks members whether they hold a different one.
 //!
-//! No member need be running for that. Most of the clerks can answer in their place, and a node whose tape shows that its
-//! signers were the venue's lately goes by those who answer at all.
+//! No ordinary member need be running for that, since the clerks can answer in their place. But those who agree must
+//! always be more than may collude: a node that is cut off cannot tell whether the signers have just been replaced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -109,9 +109,12 @@ impl Poll {
         agreeing > objecting
     }
 
-    /// Half of the clerks include an honest one. A quorum has so many even without this node.
-    pub fn has_clerks(&self) -> bool {
-        2 * self.tally(&self.clerks).0 >= self.clerks.len().max(1) && self.do_most_answers_agree()
+    /// Whether as many clerks agree as could take the tape over from the rest. This node, `me`, never answers.
+    pub fn has_clerks(&self, me: Option<NodeId>) -> bool {
+        let agreeing =
+            self.tally(&self.clerks).0 + usize::from(me.is_some_and(|it| self.clerks.contains(&it)));
+        let third = self.clerks.len().div_ceil(3);
+        self.tally(&self.clerks).0 > 0 && agreeing + 1 >= 2 * third && self.do_most_answers_agree()
     }
 
     /// Half of the sample settles it at once.
@@ -119,13 +122,14 @@ impl Poll {
         self.has_half(0) || now >= self.began + LONGEST || 2 * self.tally(&self.sample).1 >= self.sample.len()
     }
 
-    /// Where every member is asked, luck plays no part, so a third will do. The sample may hold this node, which never
-    /// answers.
-    pub fn is_won(&self, is_chain_recent: bool) -> bool {
-        let has_third =
-            self.sample.len() < SAMPLE && 3 * (self.tally(&self.sample).0 + 1) >= self.sample.len();
-        self.has_half(0)
-            || self.has_clerks()
-            || (has_third || is_chain_recent) && self.do_most_answers_agree()
+    /// Where every member is asked, luck plays no part, so a third will do. That counts this node, which never answers.
+    /// But one member of four may collude.
+    fn has_third(&self) -> bool {
+        let (agreeing, third) = (self.tally(&self.sample).0, self.sample.len().div_ceil(3));
+        self.sample.len() < SAMPLE && agreeing + 1 >= third && agreeing >= third.min(2)
+    }
+
+    pub fn is_won(&self, me: Option<NodeId>) -> bool {
+        self.has_half(0) || self.has_clerks(me) || self.has_third() && self.do_most_answers_agree()
     }
 }
