@@ -16,6 +16,8 @@ A node cannot have both. Take four clerks, of which B hears only A. Either C and
 
 With 4, 7 or 31 clerks, such a group shares an honest clerk with any quorum that has gone on without it. Half of a sample of the members still does too. So does a third of a venue of under 32, but no longer if that is one other member of four or more.
 
+The clerks in office count as well as those that the roster names. I first left them out, and `nodes_pass_rosters_on_walk_the_chain_and_never_go_back` failed on real daemons. There three founders admit a fourth that never starts, and two of them must still be able to remove it.
+
 A start is not affected, since it waits for the tape and not for this poll.
 
 ## The cost

@@ -6,7 +6,7 @@ The author of [75.4](75.4-removal-of-dead-members-never-spreads.md), a model, na
 
 **Cause.** There were two. A node whose last block was under a day old went by most of those who answered, however few. And a third of the members were enough, counting the node itself, so in a venue of four to six one other member was.
 
-**Fix.** The age of the tape no longer counts, and one member is never enough among four or more unless the venue has at most three clerks and it is one. See [who vouches for a roster](../vouching-for-a-roster.md), which has the cost.
+**Fix.** The age of the tape no longer counts, and one member is never enough among four or more unless it is one of at most three clerks, of whom none may collude. See [who vouches for a roster](../vouching-for-a-roster.md), which has the cost.
 
 **Tests.** `replaced_signers_and_one_colluder_cannot_capture_a_node_that_hears_nobody_else` and `a_removal_spreads_among_the_fewest_clerks_that_can_take_over`, in crates/roster/tests/rosters/spread.rs. Both failed before the fix.
 

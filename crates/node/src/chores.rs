@@ -160,7 +160,7 @@ impl Chores {
 
     /// Once a round, however many changes members make.
     fn follow_chain(&mut self) {
-        let has_news = self.venue.follow_chain();
+        let (has_news, roster) = (self.venue.follow_chain(), Arc::clone(self.venue.roster()));
         let Some(succession) = &mut self.venue.succession else {
             // Members offer rosters to each other, but a post must ask. An id that is no owner's reaches them all.
             let mut question = self.node.is_none().then(|| (NodeId(u16::MAX), has_rosters_question()));
@@ -169,8 +169,10 @@ impl Chores {
             }
             return;
         };
-        let committee = self.shared.tape_committee.load(Ordering::Relaxed);
-        let unkept = succession.keep(committee).err().map(|error| format!("{error:#}"));
+        let committee = self.shared.tape_committee.load().as_deref().copied();
+        let in_office = roster.committees().iter().filter(|it| Some(it.from) == committee);
+        succession.set_clerks_in_office(in_office.flat_map(|it| &it.clerks).map(|it| it.id).collect());
+        let unkept = succession.keep(committee.unwrap_or(0)).err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));
         self.shared.roster_number.store(Some(Arc::new(succession.number())));

@@ -34,7 +34,7 @@ pub struct Shared {
     /// See [`evencast_roster::Letters::signed`].
     pub signed_roster: AtomicU32,
     /// The roster that named the clerks of the tape's last block.
-    pub tape_committee: AtomicU32,
+    pub tape_committee: ArcSwapOption<u32>,
     /// Where the roster lists this node, if it was started elsewhere.
     pub moved_to: ArcSwapOption<SocketAddrV4>,
     /// Proof of a fork among signed rosters, or why they cannot be kept.

@@ -51,6 +51,11 @@ impl Succession {
         self.gossip.set_member(me);
     }
 
+    /// See [`Gossip::set_clerks_in_office`].
+    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
+        self.gossip.set_clerks_in_office(clerks);
+    }
+
     pub fn chain(&self) -> &Chain {
         self.gossip.chain()
     }

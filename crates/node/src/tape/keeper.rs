@@ -375,7 +375,7 @@ impl Keeper {
     }
 
     fn publish_status(&mut self, now: Instant) {
-        if self.replica.trouble().is_none() {
+        if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
             self.machine.note_committee(self.replica.ledger().tip().committee);
         }
         let bench = self.replica.ledger().bench(&self.outlook.roster);

@@ -86,7 +86,7 @@ impl Machine for Threads {
     }
 
     fn note_committee(&self, committee: u32) {
-        self.shared.tape_committee.store(committee, Ordering::Relaxed);
+        self.shared.tape_committee.store(Some(Arc::new(committee)));
     }
 }
 

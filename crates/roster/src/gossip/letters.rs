@@ -288,7 +288,10 @@ impl Recall {
         let asked = Vec::from_iter(gossip.chain.terms().clerk_ids().chain(sample.iter().copied()));
         let voters = voters(&gossip.chain, &offered, &asked);
         let news = offered.amendments()[gossip.chain.number() as usize..].to_vec();
-        Ok(Some(Self { step: Step::Polling(Poll::new(now, news, sample, &gossip.chain), voters), ..self }))
+        Ok(Some(Self {
+            step: Step::Polling(Poll::new(now, news, sample, &gossip.chain, &[]), voters),
+            ..self
+        }))
     }
 }
 

@@ -6,7 +6,7 @@ mod letters;
 mod poll;
 mod transfer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
@@ -84,6 +84,7 @@ pub struct Gossip {
     drawn: Option<NodeId>,
     trusts_peers: bool,
     me: Option<NodeId>,
+    in_office: Vec<NodeId>,
     passed_on: u32,
     next_round: Instant,
     told_news: Option<Instant>,
@@ -106,6 +107,7 @@ impl Gossip {
             drawn: None,
             trusts_peers: false,
             me: None,
+            in_office: Vec::new(),
             passed_on: 0,
             next_round: now,
             told_news: None,
@@ -122,6 +124,11 @@ impl Gossip {
     /// For a node. If it is a clerk, it counts as one in its own polls.
     pub fn set_member(&mut self, me: NodeId) {
         self.me = Some(me);
+    }
+
+    /// Those who have made the last block of this node's tape.
+    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
+        self.in_office = clerks;
     }
 
     pub fn chain(&self) -> &Chain {
@@ -199,7 +206,9 @@ impl Gossip {
                 false => (1, 0),
             };
             let mut drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, members).copied().collect();
-            let others = self.chain.terms().clerk_ids().filter(|it| !drawn.contains(it));
+            let all =
+                BTreeSet::from_iter(self.chain.terms().clerk_ids().chain(self.in_office.iter().copied()));
+            let others = all.into_iter().filter(|it| !drawn.contains(it));
             drawn.extend(others.choose_multiple(&mut self.rng, clerks));
             self.drawn = drawn.first().copied();
             drawn.into_iter().for_each(|peer| self.tell(peer, false));
@@ -308,7 +317,7 @@ impl Gossip {
             return self.adopt_from(from, &amendments);
         }
         let sample = self.sample.members(now, &self.chain, &mut self.rng);
-        let mut poll = Poll::new(now, amendments, sample, &self.chain);
+        let mut poll = Poll::new(now, amendments, sample, &self.chain, &self.in_office);
         if self.polls.values().all(|other| other.tip() != poll.tip()) {
             self.notes.extend(poll.ask(now));
             self.polls.insert(from, poll);
