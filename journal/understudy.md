@@ -4,7 +4,7 @@ The manual says that a lease is renewed even if your own code hangs. But one bui
 
 ## The choice
 
-Each writer starts a second process, and shares six numbers with it in memory. When the writer's thread has not run for a beat, and `/proc` says that its process is not stopped, the understudy connects and renews the lease.
+Each writer starts a second process, and shares seven numbers with it in memory. When the writer's thread has not run for a beat, and `/proc` says that its process is not stopped, the understudy connects to the writer's node and renews the lease.
 
 It sends only renewals, and only after the writer's last order. Renewals are all alike, so it does not matter who sends one, or whether both do. The two must only never give one turn to both an order and a renewal. Each writes its claim and then reads the other's, which needs no lock.
 

@@ -21,4 +21,3 @@ The developer of those fixes, a model, made these checks at 2a71da4c, on a machi
 ## Leads
 
 - `test_every_client.py` has no case of rights or of several endpoints. Other tests have those, but not for all four clients.
-- A Python writer's understudy starts at its first endpoint, which may be a node that hangs.

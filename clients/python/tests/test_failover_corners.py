@@ -10,6 +10,7 @@ from contextlib import suppress
 import pytest
 from secure import wait_until
 from venue import PATIENCE_S, Venue, spare_address
+from ways import Mute
 
 from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
@@ -111,8 +112,15 @@ def test_a_reader_leaves_a_node_that_was_cut_off_before_it_came():
                 require(time.monotonic() < deadline, "it waits at the node that is cut off")
 
 
-def test_a_lease_outlasts_one_long_call():
-    with Venue(1) as venue, Writer("maker", venue.unix(0), lease_s=2, silence_limit_s=PATIENCE_S) as writer:
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_lease_outlasts_one_long_call(nodes):
+    with (
+        Venue(1) as venue,
+        Mute() as hung,
+        Writer(
+            "maker", [hung.address, venue.unix(0)][-nodes:], lease_s=2, silence_limit_s=PATIENCE_S
+        ) as writer,
+    ):
         # It keeps the interpreter's lock until the tape has gone on for longer than the lease.
         script = f"sleep 4; {venue.binary} publish tick --timeout 60 --api {venue.unix(0)}"
         require(ctypes.PyDLL(None).system(script.encode()) == 0, "the tape has stopped")

@@ -21,8 +21,8 @@ from ._errors import Rejected
 from ._pending import RENEWAL
 
 # The places of the numbers that the two share. Only the understudy writes the last.
-_AWAKE_NS, _NUMBER, _SETTLED, _LAST_TURN, _LAST_ORDER, _RENEWED = range(6)
-_BOARD_BYTES = 48
+_AWAKE_NS, _ENDPOINT, _NUMBER, _SETTLED, _LAST_TURN, _LAST_ORDER, _RENEWED = range(7)
+_BOARD_BYTES = 56
 _START = "import sys; sys.path.append(sys.argv[1]); from evencast._understudy import main; main()"
 
 
@@ -63,6 +63,9 @@ class Understudy:
         board[_AWAKE_NS], board[_SETTLED], board[_LAST_TURN] = time.monotonic_ns(), settled, last_turn
         board[_NUMBER] = number or 0
 
+    def note_endpoint(self, place: int) -> None:
+        self._board[_ENDPOINT] = place
+
     def has_renewed(self, turn: int) -> bool:
         return turn <= self._board[_RENEWED]
 
@@ -93,14 +96,16 @@ def main() -> None:
             return False
         return Path(f"/proc/{parent}/stat").read_bytes().rpartition(b")")[2].split()[0] not in b"Tt"
 
+    nodes = Target(*terms).each()
     while True:
-        for node in Target(*terms).each():
-            while not is_needed_after(beat_s / 4):
-                pass
+        failures = 0
+        while is_needed_after(beat_s / 4):
+            node, failures = nodes[(board[_ENDPOINT] + failures) % len(nodes)], failures + 1
             with suppress(OSError, Rejected), closing(Connection(node)) as link:
                 sent = _renew(link, board, name, 0)
                 while is_needed_after(beat_s):
                     sent = _renew(link, board, name, sent)
+                break
 
 
 def _renew(link: Connection, board: memoryview, name: str, sent: int) -> int:

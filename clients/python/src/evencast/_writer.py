@@ -80,6 +80,7 @@ class Writer(Publisher):
 
     def _take_turn(self) -> None:
         super()._take_turn()
+        self._turns.understudy.note_endpoint(self._nodes.place())
         self._turns.note_awake()
         if self._turns.ended:
             self._turns.understudy.close()
