@@ -4,7 +4,7 @@ The developer of those fixes, a model, made these checks at 2a71da4c, on a machi
 
 ## What held
 
-- Five records of clients under faults had writers, retries after 85 to 200 s, and logs of 4 MiB. They had 51,456 orders confirmed at the first attempt, and broke no promise. Three had gaps. The other two confirmed too little for a log to wrap.
+- Seven records of clients under faults had writers, retries after 85 to 200 s, and logs of 2 or 4 MiB. They had 77,349 orders confirmed at the first attempt. Five had gaps, and two confirmed too little for a log to wrap. Six broke no promise, and one had [a single `gap` that was too young](91.2-new-disk-gives-a-gap-over-recent-orders.md).
 - The 27 scripts of the clients' bugs passed, and so did their controls. Those of 85.1, 85.3 and 85.4 run the Rust library through the command.
 - With the fixes taken out, 19 Rust tests failed. So did the Python tests of the same rules, and the tests of 79.6 and 85.2.
 
@@ -20,4 +20,5 @@ The developer of those fixes, a model, made these checks at 2a71da4c, on a machi
 
 ## Leads
 
+- None of the seven records had a `superseded` event. An earlier one with the same fixes of cursors had 39.
 - `test_every_client.py` has no case of rights or of several endpoints. Other tests have those, but not for all four clients.
