@@ -283,3 +283,24 @@ fn disks_that_are_all_full_cost_no_block_even_across_a_start() {
     }
     venue.assert_all_whole();
 }
+
+#[test]
+#[should_panic(expected = "open bug 90.6")]
+fn one_bad_bit_in_a_long_record_costs_one_block() {
+    let mut venue = Venue::new(1, 1);
+    venue.nodes[0].stretch = 20;
+    venue.run(4 * SECOND);
+    let end = venue.nodes[0].replica.as_ref().unwrap().ledger().clone();
+    let batch = venue.nodes[0].reader.entry(30).unwrap().as_final().links[0].batch.clone().unwrap();
+    edit(&files(&venue.path(0))[0], |bytes| {
+        let at = bytes.windows(batch.bytes().len()).position(|it| it == batch.bytes()).unwrap();
+        bytes[at + batch.bytes().len() - 1] ^= 1;
+    });
+    venue.start(0);
+    let now = venue.now();
+    venue.nodes[0].replica.as_mut().unwrap().skip_to(now, end);
+    venue.run(2 * SECOND);
+    let lost = venue.nodes[0].reader.missing().into_iter().flatten().count();
+    assert!((1..=20).contains(&lost), "{lost}");
+    assert_eq!(lost, 1, "open bug 90.6");
+}
