@@ -294,6 +294,7 @@ impl Listed {
             && !place.finding.has_faults()
             && !place.finding.is_pending()
             && evidence.is_some_and(is_gross);
+        let credit = |evidence| (credit(evidence) - self.unsounded_width(place)).max(Micros::ZERO);
         let new = match evidence {
             _ if old.is_beside => Some(self.uplink.access()),
             Some(evidence) if self.awaits_an_anchor(place) => old.credit.min(Some(credit(evidence))),
@@ -499,7 +500,7 @@ impl Listed {
     /// How much a quicker ECMP branch that has not been met may have taken from the place's credit.
     pub(super) fn doubt(&self, place: &Place) -> Micros {
         let gauge = place.station.and_then(|station| self.stations[&station].gauge);
-        gauge.map_or(Micros::ZERO, |gauge| gauge.doubt(&self.census))
+        gauge.map_or(Micros::ZERO, |gauge| gauge.doubt(&self.census)) + self.unsounded_width(place)
     }
 
     fn cause(&self, place: &Place) -> Option<Cause> {
