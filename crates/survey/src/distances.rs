@@ -254,6 +254,10 @@ impl Estimator for Distances {
         self.listed.uplink_swing()
     }
 
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.listed.uplink_overflows(now) || self.surveyed.as_ref().is_some_and(|it| it.uplink_overflows(now))
+    }
+
     fn revision(&self) -> u64 {
         self.revision + self.listed.revision() + self.surveyed.as_ref().map_or(0, |it| it.revision())
     }

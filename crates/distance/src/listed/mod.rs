@@ -11,6 +11,7 @@ mod fall;
 mod hearing;
 mod locate;
 pub mod note;
+mod onsets;
 mod pace;
 mod places;
 mod ports;
@@ -550,8 +551,11 @@ impl Estimator for Listed {
         }
     }
 
-    fn handle_demand(&mut self, _now: Instant) {
+    fn handle_demand(&mut self, now: Instant) {
         self.pace.budget.count_own_order();
+        if self.has_taken_orders && self.tally.has_listed_neighbours() {
+            self.uplink.expose(now);
+        }
     }
 
     fn handle_timeout(&mut self, now: Instant) {
@@ -622,6 +626,10 @@ impl Estimator for Listed {
 
     fn uplink_swing(&self) -> Duration {
         self.uplink.swing(self.now).min(self.published.0).whole()
+    }
+
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.published.0 > Micros::NOISE && self.uplink.overflows(now)
     }
 
     fn revision(&self) -> u64 {

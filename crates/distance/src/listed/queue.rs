@@ -9,6 +9,7 @@ use std::time::Duration;
 use evencast_types::Instant;
 use smallvec::SmallVec;
 
+use super::onsets::Onsets;
 use crate::Micros;
 use crate::level::{self, KEPT};
 
@@ -26,6 +27,13 @@ const CHECKS_KEPT: usize = 64;
 /// twenty times as long as it has stood since the last. So a stall is soon forgotten, and a pulse is not.
 const EACH_SIGHT: (Duration, u32) = (Duration::from_secs(1), 20);
 pub const QUEUE_LASTS: Duration = Duration::from_secs(60);
+/// After an onset that no witness has refuted, more are looked for during this long.
+const ALERT: Duration = Duration::from_secs(20);
+/// Longer than any round trip.
+const OVERDUE: Duration = Duration::from_millis(350);
+/// A queue overflows if so many checks of this long a time are lost in it.
+const TO_OVERFLOW: usize = 3;
+const OVERFLOW_LASTS: Duration = Duration::from_millis(1500);
 /// A queue that counts for less than this is new.
 const YOUNG: Duration = Duration::from_secs(8);
 
@@ -46,8 +54,20 @@ struct Check {
     sent: Instant,
     own: Excess,
     witness: Excess,
+    has_witness: bool,
     /// What the two make together.
     reading: Excess,
+}
+
+impl Check {
+    fn is_heard(&self) -> bool {
+        self.own.flatten().or(self.witness.flatten()).is_some()
+    }
+
+    /// Any one router may just have stopped answering.
+    fn is_missing(&self, now: Instant) -> bool {
+        self.has_witness && !self.is_heard() && now >= self.sent + OVERDUE
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +80,12 @@ pub struct Queue {
     shortest: (Micros, Instant),
     /// When a depth last recurred.
     recurred_at: Option<Instant>,
+    /// This host has neighbours, and orders that they could read early. Only then are onsets counted.
+    pub is_exposed: bool,
+    delays: Onsets<Micros>,
+    losses: Onsets<()>,
+    drops_until: Instant,
+    alert_until: Instant,
 }
 
 /// What a check has shown.
@@ -81,7 +107,13 @@ impl Queue {
         if self.checks.len() == CHECKS_KEPT {
             self.checks.pop_front();
         }
-        self.checks.push_back(Check { sent, own: None, witness: Some(None), reading: None });
+        self.checks.push_back(Check {
+            sent,
+            own: None,
+            witness: Some(None),
+            has_witness: false,
+            reading: None,
+        });
     }
 
     /// False if it has been written off, or has ended.
@@ -98,31 +130,103 @@ impl Queue {
         self.checks.iter().rev().filter_map(|check| part(check).flatten()).take(count).collect()
     }
 
-    /// Whether the latest checks differ, so that the next needs a witness.
+    /// Whether the latest checks differ, so that the one that has just begun needs a witness.
     pub fn needs_witness(&self) -> bool {
-        let own = self.latest_of(|check| check.own, KEPT);
-        own.iter().max().zip(own.iter().min()).is_some_and(|(&most, &least)| most > least + Micros::NOISE)
+        let (own, now) = (self.latest_of(|check| check.own, KEPT), self.last_sent().unwrap_or_default());
+        let follows_silence =
+            self.checks.iter().nth_back(1).is_some_and(|check| check.own.flatten().is_none());
+        let is_suspect = follows_silence || self.delays.has_any(now) || self.losses.has_any(now);
+        (self.is_exposed && is_suspect)
+            || own
+                .iter()
+                .max()
+                .zip(own.iter().min())
+                .is_some_and(|(&most, &least)| most > least + Micros::NOISE)
     }
 
     /// One has left with the last check.
     pub fn await_witness(&mut self) {
-        self.checks.back_mut().into_iter().for_each(|check| check.witness = None);
+        self.checks
+            .back_mut()
+            .into_iter()
+            .for_each(|check| (check.witness, check.has_witness) = (None, true));
     }
 
     pub fn handle_check(&mut self, now: Instant, sent: Instant, excess: Option<Micros>) -> Option<Sight> {
         let nth = self.checks.iter().rposition(|check| check.sent == sent)?;
         self.checks[nth].own = Some(excess);
+        self.count_onset(now, nth);
         self.read(now, nth)
     }
 
     pub fn handle_witness(&mut self, now: Instant, sent: Instant, excess: Option<Micros>) -> Option<Sight> {
         let nth = self.checks.iter().rposition(|check| check.sent == sent)?;
         self.checks[nth].witness = Some(excess);
+        self.count_onset(now, nth);
         self.read(now, nth)
     }
 
+    /// Holds a check against the one before it, once it and its witness have both ended.
+    fn count_onset(&mut self, now: Instant, nth: usize) {
+        let Check { own: Some(own), witness: Some(witness), has_witness, .. } = self.checks[nth] else {
+            return;
+        };
+        let before =
+            nth.checked_sub(1).and_then(|before| self.checks[before].own?).filter(|_| self.is_exposed);
+        match (before, own) {
+            (Some(_), None) => {
+                self.losses.add(now, (has_witness && witness.is_none()).then_some(()));
+                if has_witness && witness.is_none() && self.losses.proven(now).is_some() {
+                    self.drops_until = now + QUEUE_LASTS;
+                }
+            }
+            (Some(before), Some(own)) if own > before + SLIGHT => {
+                let seconded = is_seconded(own, witness).then_some(own);
+                self.delays.add(now, seconded);
+                if seconded.is_some() || witness.is_none() {
+                    self.alert_until = now + ALERT;
+                }
+                seconded
+                    .and(self.delays.proven(now))
+                    .into_iter()
+                    .for_each(|depth| self.expect_again(now, depth));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a burst has been met that is not yet believed, or a queue that is believed may overflow.
+    pub fn is_alert(&self, now: Instant) -> bool {
+        match self.longest_until(now + ALERT) > SLIGHT {
+            true => self.checks.iter().rev().take(2 * KEPT).any(|it| it.is_missing(now)),
+            false => now < self.alert_until,
+        }
+    }
+
+    fn expect_again(&mut self, now: Instant, depth: Micros) {
+        self.depths.retain(|it| it.0 > depth + Micros::NOISE);
+        self.depths.push((depth, now + QUEUE_LASTS));
+    }
+
+    /// Whether the link loses packets in spells, or carries none now. A full queue drops copies, whose peers then wait for
+    /// repair, and no margin is long enough for that.
+    pub fn drops(&self, now: Instant) -> bool {
+        let mut unheard = self.checks.iter().rev().take_while(|it| !it.is_heard());
+        self.is_exposed && (now < self.drops_until || unheard.any(|it| it.is_missing(now)))
+    }
+
+    /// Whether a queue has spilt over within the last moments: several checks were lost together with their witnesses,
+    /// and a later one has got through. A stall loses nothing.
+    pub fn overflows(&self, now: Instant) -> bool {
+        let passed = self.checks.iter().rev().skip_while(|it| !it.is_heard());
+        let lost = passed.take_while(|it| now < it.sent + OVERFLOW_LASTS).filter(|it| it.is_missing(now));
+        self.is_exposed && self.longest(now) > SLIGHT && lost.count() >= TO_OVERFLOW
+    }
+
     fn read(&mut self, now: Instant, nth: usize) -> Option<Sight> {
-        let Check { sent, own: Some(own), witness, reading: None } = self.checks[nth] else { return None };
+        let Check { sent, own: Some(own), witness, reading: None, .. } = self.checks[nth] else {
+            return None;
+        };
         let Some(own) = own else {
             self.checks[nth].reading = Some(None);
             return None;
@@ -139,15 +243,17 @@ impl Queue {
         let common = readings.get(TO_BE_COMMON - 1).copied();
         let shown = level::highest(&readings, Micros::ZERO).max(common).unwrap_or_default().max(stood);
         // Two routers are hardly ever late alike. A stall can make them so, but a queue that varies is the likelier cause.
-        let is_seconded = witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE);
-        let shown = if is_seconded && self.longest_until(now) > stood + SLIGHT { reading } else { shown };
+        let shown = if is_seconded(own, witness) && self.longest_until(now) > stood + SLIGHT {
+            reading
+        } else {
+            shown
+        };
         let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
         // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
         if believed > SLIGHT && level::recurs(believed, &readings) {
             let rest = self.recurred_at.replace(now).map(|at| now - at);
             if rest.is_some_and(|rest| (EACH_SIGHT.0..QUEUE_LASTS).contains(&rest)) {
-                self.depths.retain(|it| it.0 > believed + Micros::NOISE);
-                self.depths.push((believed, now + QUEUE_LASTS));
+                self.expect_again(now, believed);
             }
         }
         self.remember(now, sent, believed);
@@ -182,7 +288,8 @@ impl Queue {
     /// The checks were of a router that has since been replaced.
     pub fn write_off(&mut self) {
         self.checks.iter_mut().for_each(|check| (check.own, check.reading) = (Some(None), Some(None)));
-        *self = Self { checks: std::mem::take(&mut self.checks), ..Self::default() };
+        *self =
+            Self { checks: std::mem::take(&mut self.checks), is_exposed: self.is_exposed, ..Self::default() };
     }
 
     pub fn is_wary(&self, now: Instant) -> bool {
@@ -229,6 +336,10 @@ impl Queue {
     }
 }
 
+fn is_seconded(own: Micros, witness: Option<Micros>) -> bool {
+    witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE)
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};
@@ -240,7 +351,7 @@ mod tests {
 
     /// The queue after each of so many checks. `excess` gives that of the nth check, and of its witness.
     fn queues(checks: u32, mut excess: impl FnMut(u32) -> [i32; 2]) -> Vec<i32> {
-        let mut queue = Queue::default();
+        let mut queue = Queue { is_exposed: true, ..Queue::default() };
         let check = |nth| {
             let (now, [own, witness]) = (Instant::ZERO + GAP * nth, excess(nth).map(|us| Some(Micros(us))));
             let has_witness = queue.needs_witness();

@@ -7,6 +7,8 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::Instant;
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::exit::Exit;
 use super::locate::Locator;
@@ -15,6 +17,7 @@ use super::queue::{During, Queue, SHORTEST_GAP, SLIGHT};
 use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
+pub const DROPS: &str = "its uplink, which it shares with other members, is dropping packets";
 /// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
 pub(super) const MOST_ACCESS: Micros = Micros(700);
 /// Vouched lengths are rounded down.
@@ -27,6 +30,10 @@ const MOST_VIGILANT: u32 = 10;
 const EXPIRY_GAP: Duration = Duration::from_secs(2);
 /// The checks a second that the senders behind one router share.
 const POOL: f64 = 6.0;
+/// They share this many while they publish and have neighbours, and each then rests at least this long.
+const EXPOSED_POOL: (f64, Duration) = (16.0, Duration::from_millis(80));
+/// And this many times as many, while they look whether a burst recurs.
+const ALERT_HASTE: u32 = 6;
 /// So many checks follow one that meets a new queue, which may be flickering.
 const FOLLOW_UPS: usize = 6;
 /// With no queue to watch, a sender earns one prompted check with each unprompted one, and can save this many.
@@ -41,6 +48,20 @@ const SECOND_HOP: Ttl = Ttl(2);
 const OTHER_WAYS: u8 = 16;
 /// Traces may have spent that hop's errors, so a way that drew none is made up for later, up to this many in all.
 const MOST_OTHER_WAYS: u8 = 128;
+/// A witness is drawn from so many, since any one may be slow too, or lie past another uplink.
+const WITNESSES: usize = 3;
+
+/// One of the quickest of these `echoes` to routers past the exit, each with its least round trip. One that is just as far
+/// as the router that is `checked` may be the same.
+pub fn choose_witness(
+    echoes: impl Iterator<Item = (Micros, Query)>,
+    checked: Micros,
+    rng: &mut impl Rng,
+) -> Option<(Micros, Query)> {
+    let mut fit: Vec<_> = echoes.filter(|it| (it.0 - checked).abs() > Micros::NOISE).collect();
+    fit.sort_by_key(|it| it.0);
+    fit[..fit.len().min(WITNESSES)].choose(rng).copied()
+}
 
 /// What a probe of the uplink's is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +124,9 @@ pub struct Uplink {
     is_prompted: bool,
     /// Between two checks that nothing has prompted.
     rest: Duration,
+    /// The same while a neighbour could read this host's orders early, and until when it counts as publishing.
+    exposed_rest: Duration,
+    exposed_until: Instant,
     /// How much longer than an empty link the last few checks took.
     excess: [Micros; FAINT.0],
     /// This host is busy, and has neighbours.
@@ -125,6 +149,7 @@ impl Uplink {
             is_anchor: exit.anchor.is_some(),
             due: now + (rest / 4).mul_f64(luck),
             rest,
+            exposed_rest: Duration::from_secs_f64(crowd as f64 / EXPOSED_POOL.0).max(EXPOSED_POOL.1),
             spare: MOST_SPARE,
             ..Self::default()
         }
@@ -245,6 +270,29 @@ impl Uplink {
         self.is_vigilant = is_vigilant;
     }
 
+    /// This host has neighbours, and has been offered an order.
+    pub fn expose(&mut self, now: Instant) {
+        if now >= self.exposed_until {
+            self.due = self.due.min(now + self.exposed_rest);
+        }
+        self.exposed_until = now + QUEUE_LASTS;
+    }
+
+    /// The time between two checks, if it is exposed.
+    pub fn exposed_rest(&self, now: Instant) -> Option<Duration> {
+        let haste = if self.queue.is_alert(now) { ALERT_HASTE } else { 1 };
+        (now < self.exposed_until).then(|| VIGILANT_GAP.max(self.exposed_rest / haste))
+    }
+
+    /// Whether copies may be lost in the link while a neighbour gets its own.
+    pub fn drops(&self, now: Instant) -> bool {
+        self.queue.drops(now)
+    }
+
+    pub fn overflows(&self, now: Instant) -> bool {
+        self.queue.overflows(now)
+    }
+
     /// Asks for a check at once.
     pub fn demand(&mut self) {
         self.check_within(SHORTEST_GAP);
@@ -282,8 +330,10 @@ impl Uplink {
         let gap = match (self.misses < MOST_MISSES, self.follow_ups, self.is_vigilant) {
             (true, 1.., _) => SHORTEST_GAP,
             (true, _, true) => VIGILANT_GAP * MOST_VIGILANT.max(self.fellows + 1) / MOST_VIGILANT,
+            (true, ..) => self.exposed_rest(now).unwrap_or(self.rest),
             _ => self.rest,
         };
+        self.queue.is_exposed = now < self.exposed_until;
         self.follow_ups = self.follow_ups.saturating_sub(1);
         // Nobody must be able to time a queue to fall between checks.
         self.due = now + gap.mul_f64(0.75 + luck / 2.0);
@@ -372,11 +422,12 @@ impl Uplink {
         if self.given_up.is_none() {
             return false;
         }
-        let Self { access, rest, is_vigilant, has_started_over, .. } = *self;
+        let Self { access, rest, exposed_rest, is_vigilant, has_started_over, .. } = *self;
         if !has_started_over {
             *self = Self {
                 access,
                 rest,
+                exposed_rest,
                 is_vigilant,
                 has_started_over: true,
                 ..Self::new(now, self.exit, 0, 0.0)
@@ -434,6 +485,10 @@ impl Uplink {
             self.demand();
         }
         None
+    }
+
+    pub fn is_answered(&self, sent: Instant) -> bool {
+        self.queue.excess_of(sent).is_some()
     }
 
     /// Checks at a router past the exit whose least round trip has been `least`. Nothing vouches for the route to it, so

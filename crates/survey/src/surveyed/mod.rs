@@ -308,6 +308,7 @@ impl Estimator for Surveyed {
     fn handle_demand(&mut self, now: Instant) {
         self.count_flow(now);
         self.budget.count_own_order();
+        self.tracker.uplink.handle_demand(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
@@ -354,6 +355,10 @@ impl Estimator for Surveyed {
 
     fn uplink_lag(&self) -> Duration {
         if self.budget.lent == 0.0 { self.tracker.uplink.lag } else { Duration::ZERO }
+    }
+
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.tracker.uplink.overflows(now)
     }
 
     fn revision(&self) -> u64 {

@@ -179,8 +179,7 @@ enum Task {
     /// The flow's branch is credited already.
     FlowAgain(NodeId),
     Greet(NodeId),
-    Uplink(Instant),
-    ThirdHop,
+    Uplink(uplink::Errand),
     /// Its number, and the probe's place in it.
     Volley(u32, usize),
     Outrun(AnchorId),

@@ -45,8 +45,7 @@ impl Tracker {
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Volley(id, place) => self.handle_volley(now, id, place, heard),
-            Task::ThirdHop => self.handle_third_hop(now, heard),
-            Task::Uplink(sent) => self.handle_check(now, sent, heard),
+            Task::Uplink(errand) => self.handle_uplink(now, errand, heard),
             Task::Watch(_) | Task::Rouse(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
         }
         // It may drop an anchor, so it comes when nothing else holds one.

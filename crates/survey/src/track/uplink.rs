@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_distance::listed::direction::Direction;
 use evencast_distance::listed::exit::Exit;
-use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Errand, Sight};
+use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Sight};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
@@ -35,6 +35,15 @@ const VIGILANT_POOL: f64 = 30.0;
 const THIRD_HOP: Ttl = Ttl(3);
 const MOST_THIRD_ASKS: u8 = 3;
 
+/// What a probe of the uplink's is for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Errand {
+    Check(Instant),
+    /// With the check that left then, to a beacon that has answered so soon.
+    Witness(Instant, Micros),
+    ThirdHop,
+}
+
 #[derive(Default)]
 pub(crate) struct Uplink {
     checks: checks::Uplink,
@@ -46,6 +55,8 @@ pub(crate) struct Uplink {
     /// The second hop as this node's panel saw it. Its voters can hunt through a flood that hides it from here.
     pub parent: Option<Ipv4Addr>,
     pub has_listed_neighbours: bool,
+    /// It takes orders, and has neighbours of either kind.
+    is_shared: bool,
     /// That hop's budget must serve traces too, so a sender that is not vigilant checks only while it has a reason.
     checks_owed: u8,
     /// Between two checks of a vigilant sender, and when that began.
@@ -146,9 +157,24 @@ impl Uplink {
         (rtt - self.queue(now)).max(rtt.min(floor))
     }
 
+    pub fn handle_demand(&mut self, now: Instant) {
+        if self.is_shared {
+            self.checks.expose(now);
+        }
+    }
+
+    pub fn drops(&self, now: Instant) -> bool {
+        self.checks.drops(now)
+    }
+
+    pub fn overflows(&self, now: Instant) -> bool {
+        self.direction.outward(now) > Micros::NOISE && self.checks.overflows(now)
+    }
+
     pub(super) fn poll_timeout(&self) -> Instant {
         let has_reason = self.checks_owed > 0 || !self.hop.is_some_and(|it| it.is_confirmed);
-        let wanted_at = match self.vigil {
+        let exposed_gap = self.checks.exposed_rest(self.checked_at);
+        let wanted_at = match self.vigil.into_iter().chain(exposed_gap).min() {
             _ if has_reason => Instant::ZERO,
             Some(gap) => self.checked_at + gap,
             None => Instant::NEVER,
@@ -195,7 +221,8 @@ impl Tracker {
 
     /// A busy sender that has neighbours checks without a reason, as often as its share of the orders allows.
     pub fn set_flow_share(&mut self, share: f64) {
-        let is_vigilant = share >= BUSY_SHARE && self.standings.is_trusted && self.has_neighbours();
+        self.uplink.is_shared = self.standings.is_trusted && self.has_neighbours();
+        let is_vigilant = share >= BUSY_SHARE && self.uplink.is_shared;
         self.uplink.checks.is_vigilant = is_vigilant;
         self.uplink.vigil = is_vigilant.then(|| Duration::from_secs_f64(1.0 / (VIGILANT_POOL * share)));
     }
@@ -250,20 +277,50 @@ impl Tracker {
             now - self.uplink.vigil.unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
         for (query, errand) in self.uplink.checks.poll(now, Some(*outward.to.ip()), self.rng.random()) {
             // With no vouched length to hold the link to, it has no other errand.
-            if let Errand::Check(sent) = errand {
-                self.send(query, Task::Uplink(sent));
+            if let checks::Errand::Check(sent) = errand {
+                self.send(query, Task::Uplink(Errand::Check(sent)));
+                self.send_witness(sent);
             }
         }
         true
     }
 
-    pub(super) fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) {
+    /// Pings one of the nearest beacons past the link along with a check, if that needs a witness.
+    fn send_witness(&mut self, sent: Instant) {
+        let Self { uplink, anchors, rng, .. } = self;
+        let (exit_depth, is_exposed) = (uplink.exit_depth(), uplink.checks.exposed_rest(sent).is_some());
+        let witness = uplink.checks.call_witness(|checked| {
+            let beacons = anchors.values().filter(|it| {
+                is_exposed && it.is_beacon && !it.by_port && it.misses == 0 && it.depth > exit_depth
+            });
+            let echoes = beacons
+                .filter_map(|it| Some((it.quickest?.max(it.live_gauge()?.floor), Query::echo(it.address))));
+            checks::choose_witness(echoes, checked, rng)
+        });
+        if let Some((least, query)) = witness {
+            self.send(query, Task::Uplink(Errand::Witness(sent, least)));
+        }
+    }
+
+    pub(super) fn handle_uplink(&mut self, now: Instant, errand: Errand, heard: Option<Heard>) {
+        match errand {
+            Errand::Check(sent) => self.handle_check(now, sent, heard),
+            Errand::Witness(sent, least) => {
+                let excess = heard.filter(Heard::arrived).map(|it| it.rtt - least);
+                if let Some(sight) = self.uplink.checks.handle_witness(now, sent, excess) {
+                    self.weigh_check(now, sent, sight);
+                }
+            }
+            Errand::ThirdHop => self.handle_third_hop(now, heard),
+        }
+    }
+
+    fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) {
         // A panel that a flood has cut short may have named a router far past the second hop.
         let uplink = &mut self.uplink;
         let heard = heard.filter(|it| it.expired() || Ttl(it.hops_back) <= uplink.exit_depth());
-        let Some((Sight { reading: queue, .. }, heard)) =
-            uplink.checks.handle_check(now, sent, heard).zip(heard)
-        else {
+        let sight = uplink.checks.handle_check(now, sent, heard);
+        let Some(heard) = heard.filter(|_| uplink.checks.is_answered(sent)) else {
             // A flood stops errors, but no echo.
             let is_hidden = uplink.hop.is_none() && uplink.checks.has_been_tried();
             if let Some(parent) = uplink.parent.take_if(|_| is_hidden) {
@@ -281,6 +338,11 @@ impl Tracker {
                 uplink.checks.demand();
             }
         }
+        sight.into_iter().for_each(|sight| self.weigh_check(now, sent, sight));
+    }
+
+    fn weigh_check(&mut self, now: Instant, sent: Instant, Sight { reading: queue, .. }: Sight) {
+        let uplink = &mut self.uplink;
         uplink.checks_owed = if uplink.queue(now).max(queue) > Micros::ZERO {
             CHECKS_TO_CLEAR
         } else {
@@ -333,11 +395,11 @@ impl Tracker {
         if *margin > Micros::ZERO && hop.third_asks < MOST_THIRD_ASKS {
             hop.third_asks += 1;
             let query = outward.at(depth);
-            self.send(query, Task::ThirdHop);
+            self.send(query, Task::Uplink(Errand::ThirdHop));
         }
     }
 
-    pub(super) fn handle_third_hop(&mut self, now: Instant, heard: Option<Heard>) {
+    fn handle_third_hop(&mut self, now: Instant, heard: Option<Heard>) {
         if let Some((hop, heard)) = self.uplink.hop.as_mut().zip(heard.filter(Heard::expired)) {
             hop.least = hop.least.min(heard.rtt);
             self.review_margin(now);
