@@ -31,6 +31,8 @@ struct Sender {
     vouch: Vouch,
     /// A publisher that hears no other's orders takes its own for a small share of the flow.
     is_busy: bool,
+    /// Or else whoever fills the link is no member.
+    has_neighbour: bool,
     seed: u64,
 }
 
@@ -44,12 +46,17 @@ struct Order {
     neighbour_us: i64,
 }
 
-fn started(Sender { vouch, seed, .. }: Sender) -> Simulation<StandIn> {
+fn started(Sender { vouch, seed, has_neighbour, .. }: Sender) -> Simulation<StandIn> {
     let (nodes, pin_subnets) = (20, vouch == Vouch::All);
     let options = RunOptions { nodes, vouch, pin_subnets, seed, colluders: 0.0, ..RunOptions::default() };
     let mut venue = Venue::build(&options).unwrap();
-    let subnet = venue.network.add_subnet(venue.network.host(PUBLISHER.into()).router);
-    venue.network.move_host(HostId::from(NEIGHBOUR), subnet);
+    let network = &mut venue.network;
+    let (moved, router) = match has_neighbour {
+        true => (NEIGHBOUR, network.host(PUBLISHER.into()).router),
+        false => (PUBLISHER, network.add_last_hop(network.city_of(PUBLISHER.into()), 300_000)),
+    };
+    let subnet = network.add_subnet(router);
+    network.move_host(HostId::from(moved), subnet);
     let mut config = Config { keeps_records: true, ..Config::new(&venue) };
     config.costs.stalls.clear();
     let mut simulation = Simulation::new(venue, None, config);
@@ -73,7 +80,7 @@ fn step(simulation: &mut Simulation<StandIn>, sender: Sender) -> Option<Result<u
 fn trade(sender: Sender, pulses: Pulses, seconds: u64) -> Vec<Order> {
     const CALM_MS: u64 = 5000;
     let mut simulation = started(sender);
-    let (router, origin_ns) = (simulation.network().host(PUBLISHER.into()).router, simulation.now_ns());
+    let router = simulation.network().host(PUBLISHER.into()).router;
     let (mut claims, mut reads_us) = (Vec::new(), BTreeMap::<u64, BTreeMap<NodeId, i64>>::new());
     let (mut read, mut depth) = (vec![0; simulation.nodes().count()], 0);
     for ms in 0..CALM_MS + seconds * 1000 {
@@ -110,7 +117,7 @@ fn trade(sender: Sender, pulses: Pulses, seconds: u64) -> Vec<Order> {
 }
 
 fn senders(is_busy: bool) -> [Sender; 2] {
-    [Vouch::All, Vouch::None].map(|vouch| Sender { vouch, is_busy, seed: 2 })
+    [Vouch::All, Vouch::None].map(|vouch| Sender { vouch, is_busy, has_neighbour: true, seed: 2 })
 }
 
 fn assert_is_told_within(sender: Sender, pulses: Pulses, seconds: u64) {
@@ -140,6 +147,14 @@ fn a_quiet_publisher_sees_them_too() {
         for (pulses, seconds) in [(QUICK, 3), (BURSTS, 10), (RARE, 25)] {
             assert_is_told_within(sender, pulses, seconds);
         }
+    }
+}
+
+#[test]
+fn so_does_one_that_shares_its_uplink_with_no_member() {
+    for sender in senders(true) {
+        assert_is_told_within(Sender { has_neighbour: false, ..sender }, FLICKER, 10);
+        assert_is_told_within(Sender { has_neighbour: false, ..sender }, BURSTS, 60);
     }
 }
 

@@ -11,7 +11,6 @@ mod fall;
 mod hearing;
 mod locate;
 pub mod note;
-mod onsets;
 mod pace;
 mod places;
 mod ports;
@@ -553,8 +552,8 @@ impl Estimator for Listed {
 
     fn handle_demand(&mut self, now: Instant) {
         self.pace.budget.count_own_order();
-        if self.has_taken_orders && self.tally.has_listed_neighbours() {
-            self.uplink.expose(now);
+        if self.has_taken_orders {
+            self.uplink.handle_demand(now, self.tally.has_listed_neighbours());
         }
     }
 

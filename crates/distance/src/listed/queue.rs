@@ -3,13 +3,19 @@
 //! A router that holds its own replies looks like a queue that comes and goes. But a queue also delays a *witness*, an
 //! echo to another router that leaves with the check, so a check counts for no more than its witness.
 
+mod onsets;
+mod spells;
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::Instant;
 use smallvec::SmallVec;
 
-use super::onsets::Onsets;
+use self::onsets::Onsets;
+pub use self::spells::Stake;
 use crate::Micros;
 use crate::level::{self, KEPT};
 
@@ -27,13 +33,6 @@ const CHECKS_KEPT: usize = 64;
 /// twenty times as long as it has stood since the last. So a stall is soon forgotten, and a pulse is not.
 const EACH_SIGHT: (Duration, u32) = (Duration::from_secs(1), 20);
 pub const QUEUE_LASTS: Duration = Duration::from_secs(60);
-/// After an onset that no witness has refuted, more are looked for during this long.
-const ALERT: Duration = Duration::from_secs(20);
-/// Longer than any round trip.
-const OVERDUE: Duration = Duration::from_millis(350);
-/// A queue overflows if so many checks of this long a time are lost in it.
-const TO_OVERFLOW: usize = 3;
-const OVERFLOW_LASTS: Duration = Duration::from_millis(1500);
 /// A queue that counts for less than this is new.
 const YOUNG: Duration = Duration::from_secs(8);
 
@@ -59,17 +58,6 @@ struct Check {
     reading: Excess,
 }
 
-impl Check {
-    fn is_heard(&self) -> bool {
-        self.own.flatten().or(self.witness.flatten()).is_some()
-    }
-
-    /// Any one router may just have stopped answering.
-    fn is_missing(&self, now: Instant) -> bool {
-        self.has_witness && !self.is_heard() && now >= self.sent + OVERDUE
-    }
-}
-
 #[derive(Default)]
 pub struct Queue {
     checks: VecDeque<Check>,
@@ -80,12 +68,12 @@ pub struct Queue {
     shortest: (Micros, Instant),
     /// When a depth last recurred.
     recurred_at: Option<Instant>,
-    /// This host has neighbours, and orders that they could read early. Only then are onsets counted.
-    pub is_exposed: bool,
+    pub stake: Stake,
     delays: Onsets<Micros>,
     losses: Onsets<()>,
     drops_until: Instant,
     alert_until: Instant,
+    bursts: (Micros, Instant),
 }
 
 /// What a check has shown.
@@ -136,7 +124,7 @@ impl Queue {
         let follows_silence =
             self.checks.iter().nth_back(1).is_some_and(|check| check.own.flatten().is_none());
         let is_suspect = follows_silence || self.delays.has_any(now) || self.losses.has_any(now);
-        (self.is_exposed && is_suspect)
+        (self.stake != Stake::Idle && is_suspect)
             || own
                 .iter()
                 .max()
@@ -166,61 +154,9 @@ impl Queue {
         self.read(now, nth)
     }
 
-    /// Holds a check against the one before it, once it and its witness have both ended.
-    fn count_onset(&mut self, now: Instant, nth: usize) {
-        let Check { own: Some(own), witness: Some(witness), has_witness, .. } = self.checks[nth] else {
-            return;
-        };
-        let before =
-            nth.checked_sub(1).and_then(|before| self.checks[before].own?).filter(|_| self.is_exposed);
-        match (before, own) {
-            (Some(_), None) => {
-                self.losses.add(now, (has_witness && witness.is_none()).then_some(()));
-                if has_witness && witness.is_none() && self.losses.proven(now).is_some() {
-                    self.drops_until = now + QUEUE_LASTS;
-                }
-            }
-            (Some(before), Some(own)) if own > before + SLIGHT => {
-                let seconded = is_seconded(own, witness).then_some(own);
-                self.delays.add(now, seconded);
-                if seconded.is_some() || witness.is_none() {
-                    self.alert_until = now + ALERT;
-                }
-                seconded
-                    .and(self.delays.proven(now))
-                    .into_iter()
-                    .for_each(|depth| self.expect_again(now, depth));
-            }
-            _ => {}
-        }
-    }
-
-    /// Whether a burst has been met that is not yet believed, or a queue that is believed may overflow.
-    pub fn is_alert(&self, now: Instant) -> bool {
-        match self.longest_until(now + ALERT) > SLIGHT {
-            true => self.checks.iter().rev().take(2 * KEPT).any(|it| it.is_missing(now)),
-            false => now < self.alert_until,
-        }
-    }
-
     fn expect_again(&mut self, now: Instant, depth: Micros) {
         self.depths.retain(|it| it.0 > depth + Micros::NOISE);
         self.depths.push((depth, now + QUEUE_LASTS));
-    }
-
-    /// Whether the link loses packets in spells, or carries none now. A full queue drops copies, whose peers then wait for
-    /// repair, and no margin is long enough for that.
-    pub fn drops(&self, now: Instant) -> bool {
-        let mut unheard = self.checks.iter().rev().take_while(|it| !it.is_heard());
-        self.is_exposed && (now < self.drops_until || unheard.any(|it| it.is_missing(now)))
-    }
-
-    /// Whether a queue has spilt over within the last moments: several checks were lost together with their witnesses,
-    /// and a later one has got through. A stall loses nothing.
-    pub fn overflows(&self, now: Instant) -> bool {
-        let passed = self.checks.iter().rev().skip_while(|it| !it.is_heard());
-        let lost = passed.take_while(|it| now < it.sent + OVERFLOW_LASTS).filter(|it| it.is_missing(now));
-        self.is_exposed && self.longest(now) > SLIGHT && lost.count() >= TO_OVERFLOW
     }
 
     fn read(&mut self, now: Instant, nth: usize) -> Option<Sight> {
@@ -288,8 +224,7 @@ impl Queue {
     /// The checks were of a router that has since been replaced.
     pub fn write_off(&mut self) {
         self.checks.iter_mut().for_each(|check| (check.own, check.reading) = (Some(None), Some(None)));
-        *self =
-            Self { checks: std::mem::take(&mut self.checks), is_exposed: self.is_exposed, ..Self::default() };
+        *self = Self { checks: std::mem::take(&mut self.checks), stake: self.stake, ..Self::default() };
     }
 
     pub fn is_wary(&self, now: Instant) -> bool {
@@ -338,82 +273,4 @@ impl Queue {
 
 fn is_seconded(own: Micros, witness: Option<Micros>) -> bool {
     witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE)
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
-
-    use super::*;
-
-    const GAP: Duration = Duration::from_millis(40);
-
-    /// The queue after each of so many checks. `excess` gives that of the nth check, and of its witness.
-    fn queues(checks: u32, mut excess: impl FnMut(u32) -> [i32; 2]) -> Vec<i32> {
-        let mut queue = Queue { is_exposed: true, ..Queue::default() };
-        let check = |nth| {
-            let (now, [own, witness]) = (Instant::ZERO + GAP * nth, excess(nth).map(|us| Some(Micros(us))));
-            let has_witness = queue.needs_witness();
-            queue.begin_check(now);
-            if has_witness {
-                queue.await_witness();
-                queue.handle_witness(now, now, witness);
-            }
-            queue.handle_check(now, now, own);
-            queue.longest(now).0
-        };
-        (0..checks).map(check).collect()
-    }
-
-    fn sometimes(rng: &mut ChaCha8Rng, share: f64) -> i32 {
-        if rng.random_bool(share) { rng.random_range(0..32_000) } else { 0 }
-    }
-
-    #[test]
-    fn routers_that_hold_one_reply_in_five_show_a_queue_for_under_a_hundredth_of_an_hour() {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let queues = queues(90_000, |_| [0, 1].map(|_| sometimes(&mut rng, 0.2)));
-        assert!(queues.iter().filter(|&&us| us > 0).count() < 900);
-    }
-
-    /// It is as frequent and as uneven as those routers' delay.
-    #[test]
-    fn a_queue_that_passes_itself_off_as_a_busy_router_is_believed() {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let mut depths = Vec::new();
-        let queues = queues(9000, |_| [*depths.push_mut(sometimes(&mut rng, 0.2)); 2]);
-        let unmet: i32 = depths[1..].iter().zip(&queues).map(|(depth, margin)| (depth - margin).max(0)).sum();
-        assert!(unmet * 4 < depths.iter().sum(), "{unmet} of {}", depths.iter().sum::<i32>());
-    }
-
-    #[test]
-    fn a_stall_is_no_queue_and_a_long_one_is_soon_forgotten() {
-        let stall = |ms: i32| {
-            queues(200, move |nth| [(ms - 40 * (nth as i32 - 20)).max(0) * 1000 * i32::from(nth >= 20); 2])
-        };
-        assert_eq!(stall(150).iter().max(), Some(&0));
-        assert_eq!(stall(250).last(), Some(&0));
-    }
-
-    #[test]
-    fn a_queue_is_believed_at_its_third_sight_and_a_pulse_counts_until_the_next() {
-        for (full, period) in [(75, 1500), (5, 25), (2, 5)] {
-            let queues = queues(5000, |nth| [30_000 * i32::from(nth % period >= period - full); 2]);
-            let third = (0..).filter(|nth| nth % period >= period - full).nth(2).unwrap() as usize;
-            assert!(queues[third..].iter().all(|&us| us == 30_000), "{full} of {period}");
-        }
-    }
-
-    #[test]
-    fn a_short_pulse_that_comes_back_counts_for_a_minute_whatever_its_depth() {
-        let queues =
-            queues(3000, |nth| [(30_000 + 1000 * (nth as i32 / 300 % 2)) * i32::from(nth % 300 >= 294); 2]);
-        assert!(queues[600..].iter().all(|&us| us >= 30_000));
-    }
-
-    #[test]
-    fn a_witness_that_leaves_by_another_link_hides_no_queue_that_stands() {
-        assert_eq!(queues(30, |nth| [30_000 * i32::from(nth >= 22), 0])[28..], [0, 30_000]);
-    }
 }

@@ -5,6 +5,7 @@
 
 mod border;
 mod course;
+mod ebb;
 mod flow;
 mod ladder;
 mod lopsided;

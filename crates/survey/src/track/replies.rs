@@ -142,7 +142,7 @@ impl Tracker {
     /// been seen twice, with a check in between.
     fn true_round_trip(&mut self, now: Instant, id: AnchorId, rtt: Micros) -> Micros {
         let Some(Gauge { floor, .. }) = self.anchors[&id].gauge else {
-            return (rtt - self.uplink.queue(now)).max(Micros::ZERO);
+            return self.uplink.first_without_queue(now, rtt);
         };
         let cautious = self.uplink.without_queue(now, rtt, floor);
         let is_hidden = rtt - self.uplink.standing_queue(Instant::ZERO) + Micros::NOISE < cautious;
@@ -190,6 +190,7 @@ impl Tracker {
         if old_floor.map_or(self.standings.is_trusted, |old| old < floor) {
             self.uplink.note_raise(now, id, old_floor);
         }
+        self.note_fall(now, id, old_floor.map(|old| old - floor));
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
         }

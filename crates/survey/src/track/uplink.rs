@@ -14,6 +14,7 @@ use evencast_types::{Instant, LATE_AFTER, NodeId};
 use rand::Rng;
 
 use super::border::Border;
+use super::ebb::Ebb;
 use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
 use super::{AnchorId, Task, Tracker};
@@ -47,7 +48,7 @@ pub(super) enum Errand {
 #[derive(Default)]
 pub(crate) struct Uplink {
     checks: checks::Uplink,
-    /// A probe that goes well past the link, and that no host sees. The checks begin once there is one.
+    /// A probe that goes well past the link, and that no host sees.
     outward: Option<Query>,
     pub(super) border: Option<Border>,
     /// The far end of the link. With a border it lies deeper than its name says.
@@ -70,6 +71,9 @@ pub(crate) struct Uplink {
     raised: Vec<(Instant, AnchorId, Micros, Micros)>,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
+    /// The depth of the bursts that point outward.
+    pub swing: Micros,
+    pub(super) ebb: Ebb,
     /// A queue stands, as when the link has grown, and with no neighbours there is no margin for it.
     pub delays_every_copy: bool,
     /// By how much it does, one way, even if that is too little to tell of.
@@ -114,6 +118,10 @@ struct SecondHop {
 }
 
 impl Uplink {
+    pub fn has_border(&self) -> bool {
+        self.border.is_some()
+    }
+
     /// For a peer with this credit.
     pub fn margin(&self, credit: Duration, least: Duration) -> Duration {
         if credit > self.inside().one_way() { self.margin.whole().max(least) } else { Duration::ZERO }
@@ -152,15 +160,15 @@ impl Uplink {
         self.raised.push((now, id, self.queue(now), old.unwrap_or_default()));
     }
 
+    /// An anchor's first round trip without the queue. One that is shorter than the longest queue has not met that.
+    pub(super) fn first_without_queue(&self, now: Instant, rtt: Micros) -> Micros {
+        let queue = Some(self.queue(now)).filter(|&it| it <= rtt + Micros::NOISE);
+        (rtt - queue.unwrap_or(self.level.latest[0])).max(Micros::ZERO)
+    }
+
     /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
     pub(super) fn without_queue(&self, now: Instant, rtt: Micros, floor: Micros) -> Micros {
         (rtt - self.queue(now)).max(rtt.min(floor))
-    }
-
-    pub fn handle_demand(&mut self, now: Instant) {
-        if self.is_shared {
-            self.checks.expose(now);
-        }
     }
 
     pub fn drops(&self, now: Instant) -> bool {
@@ -171,15 +179,24 @@ impl Uplink {
         self.direction.outward(now) > Micros::NOISE && self.checks.overflows(now)
     }
 
+    /// An address past the link. The checks begin once there is one.
+    fn outside(&self) -> Option<Ipv4Addr> {
+        self.outward.map(|it| *it.to.ip()).or(self.border.map(|it| it.parent))
+    }
+
+    /// Between two checks that have no reason, if it makes any.
+    fn unprompted_gap(&self) -> Option<Duration> {
+        self.vigil.into_iter().chain(self.checks.publishers_rest(self.checked_at)).min()
+    }
+
     pub(super) fn poll_timeout(&self) -> Instant {
         let has_reason = self.checks_owed > 0 || !self.hop.is_some_and(|it| it.is_confirmed);
-        let exposed_gap = self.checks.exposed_rest(self.checked_at);
-        let wanted_at = match self.vigil.into_iter().chain(exposed_gap).min() {
+        let wanted_at = match self.unprompted_gap() {
             _ if has_reason => Instant::ZERO,
             Some(gap) => self.checked_at + gap,
             None => Instant::NEVER,
         };
-        self.outward.map_or(Instant::NEVER, |_| self.checks.poll_timeout().max(wanted_at))
+        self.outside().map_or(Instant::NEVER, |_| self.checks.poll_timeout().max(wanted_at))
     }
 }
 
@@ -200,6 +217,7 @@ impl Tracker {
         };
         self.uplink.direction.review(now, self.roster.ids().len());
         let outward = self.uplink.queue(now).min(self.uplink.direction.outward(now));
+        self.uplink.swing = self.uplink.checks.bursts(now).min(outward);
         let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + outward;
         let margin = if margin > Micros::ZERO && self.has_neighbours() { margin } else { Micros::ZERO };
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
@@ -227,6 +245,12 @@ impl Tracker {
         self.uplink.vigil = is_vigilant.then(|| Duration::from_secs_f64(1.0 / (VIGILANT_POOL * share)));
     }
 
+    pub fn handle_demand(&mut self, now: Instant) {
+        if self.standings.is_trusted {
+            self.uplink.checks.handle_demand(now, self.uplink.is_shared);
+        }
+    }
+
     /// A copy that has come in by the uplink shows whether a queue there points inward.
     pub fn handle_arrival(&mut self, now: Instant, publisher: NodeId, offset_ns: i64) {
         if let Some(distance) =
@@ -246,6 +270,7 @@ impl Tracker {
             let start = now + self.turns.period().mul_f64(self.rng.random()) / 2;
             self.restart_checks(start, self.uplink.border.map(|it| it.parent));
         }
+        self.look_for_hidden_tenants(now, id);
         if has_moved && now >= self.uplink.rested_at {
             self.uplink.rested_at = now + REST.max(self.turns.period() / 12);
             self.uplink.checks_owed = self.uplink.checks_owed.max(1);
@@ -269,13 +294,13 @@ impl Tracker {
 
     /// Queues the check that is due. False if none is.
     pub(super) fn poll_uplink(&mut self, now: Instant) -> bool {
-        let Some(outward) = self.uplink.outward.filter(|_| now >= self.uplink.poll_timeout()) else {
+        let Some(outside) = self.uplink.outside().filter(|_| now >= self.uplink.poll_timeout()) else {
             return false;
         };
         // Nobody must be able to time a queue to fall between checks.
         self.uplink.checked_at =
-            now - self.uplink.vigil.unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
-        for (query, errand) in self.uplink.checks.poll(now, Some(*outward.to.ip()), self.rng.random()) {
+            now - self.uplink.unprompted_gap().unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
+        for (query, errand) in self.uplink.checks.poll(now, Some(outside), self.rng.random()) {
             // With no vouched length to hold the link to, it has no other errand.
             if let checks::Errand::Check(sent) = errand {
                 self.send(query, Task::Uplink(Errand::Check(sent)));
@@ -288,10 +313,11 @@ impl Tracker {
     /// Pings one of the nearest beacons past the link along with a check, if that needs a witness.
     fn send_witness(&mut self, sent: Instant) {
         let Self { uplink, anchors, rng, .. } = self;
-        let (exit_depth, is_exposed) = (uplink.exit_depth(), uplink.checks.exposed_rest(sent).is_some());
+        let (exit_depth, is_publishing) =
+            (uplink.exit_depth(), uplink.checks.publishers_rest(sent).is_some());
         let witness = uplink.checks.call_witness(|checked| {
             let beacons = anchors.values().filter(|it| {
-                is_exposed && it.is_beacon && !it.by_port && it.misses == 0 && it.depth > exit_depth
+                is_publishing && it.is_beacon && !it.by_port && it.misses == 0 && it.depth > exit_depth
             });
             let echoes = beacons
                 .filter_map(|it| Some((it.quickest?.max(it.live_gauge()?.floor), Query::echo(it.address))));
@@ -332,7 +358,10 @@ impl Tracker {
         match &mut uplink.hop {
             // A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
             Some(hop) if hop.address != heard.from => return self.set_border(now, None),
-            Some(hop) => (hop.least, hop.is_confirmed) = (hop.least.min(heard.rtt), true),
+            Some(hop) => {
+                uplink.ebb.note_link(now, hop.least - heard.rtt);
+                (hop.least, hop.is_confirmed) = (hop.least.min(heard.rtt), true);
+            }
             None => {
                 uplink.hop = Some(first);
                 uplink.checks.demand();
@@ -352,6 +381,7 @@ impl Tracker {
         uplink.level.handle_check(sent, queue);
         uplink.direction.handle_check(now, sent, queue, queue, self.roster.ids().len());
         self.take_back_rises(now, sent, queue);
+        self.follow_ebb(now);
         self.review_margin(now);
     }
 

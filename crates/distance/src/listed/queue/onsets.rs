@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use evencast_types::Instant;
 
-use super::queue::QUEUE_LASTS;
+use super::QUEUE_LASTS;
 use crate::level::TO_RECUR;
 
 /// At least one onset in this many must be seconded. Chance seconds one in 200 where a fifth of all replies are held.
