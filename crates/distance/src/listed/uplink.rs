@@ -317,7 +317,7 @@ impl Uplink {
         if let Some((outside, depth)) =
             outside.zip(self.depth).filter(|_| self.stood_in_for.is_some() && now >= self.other_way_at)
         {
-            self.other_way_at = now + EXPIRY_GAP;
+            self.other_way_at = now + rhythm::EXPIRY_GAP;
             probes.push((Query::echo(outside).at(depth), Errand::OtherWay));
         }
         // The hop that was met first may be slow, or lie past a longer cable or a link to one of the provider's customers.

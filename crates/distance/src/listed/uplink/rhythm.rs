@@ -12,7 +12,7 @@ const VIGILANT_GAP: Duration = Duration::from_millis(40);
 /// So many can check one router at that pace. More share as many checks.
 const MOST_VIGILANT: u32 = 8;
 /// Linux makes one error a second for each prober, and traces need some of them.
-const EXPIRY_GAP: Duration = Duration::from_secs(2);
+pub(super) const EXPIRY_GAP: Duration = Duration::from_secs(2);
 /// The checks a second that the senders behind one router share.
 const POOL: f64 = 6.0;
 /// They share this many while they publish and have neighbours, and each then rests at least this long.
