@@ -23,7 +23,7 @@ No margin is long enough for a lost copy, so the orders are refused at the door.
 
 - A check is missing if neither it nor its witness has come back in 350 ms. One silent router proves nothing.
 - A publisher with neighbours says `unknown` while its latest checks are missing, and for a minute after the third such spell.
-- It refuses orders as `overloaded` while it sees a queue that may point outward, and three checks of the last 1.5 s are missing.
+- It refuses orders as `overloaded` while it sees a queue that may point outward, and three checks of the last 1.5 s, or of its last eight, are missing.
 
 The cost is that a neighbour which overfills the link now stops the publisher for as long as it does so, and for about a second more. It could do that before, by sending enough to cut the node off.
 

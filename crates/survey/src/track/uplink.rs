@@ -316,9 +316,9 @@ impl Tracker {
         let (exit_depth, is_publishing) =
             (uplink.exit_depth(), uplink.checks.publishers_rest(sent).is_some());
         let witness = uplink.checks.call_witness(|checked| {
-            let beacons = anchors.values().filter(|it| {
-                is_publishing && it.is_beacon && !it.by_port && it.misses == 0 && it.depth > exit_depth
-            });
+            let beacons = anchors
+                .values()
+                .filter(|it| is_publishing && it.is_beacon && !it.by_port && it.depth > exit_depth);
             let echoes = beacons
                 .filter_map(|it| Some((it.quickest?.max(it.live_gauge()?.floor), Query::echo(it.address))));
             checks::choose_witness(echoes, checked, rng)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, LATE_AFTER};
 
-use super::{Check, QUEUE_LASTS, Queue, SLIGHT, is_seconded};
+use super::{CHECKS_TO_STAND, Check, QUEUE_LASTS, Queue, SLIGHT, is_seconded};
 use crate::Micros;
 use crate::level::KEPT;
 
@@ -12,9 +12,10 @@ use crate::level::KEPT;
 const RENEWAL: Duration = Duration::from_secs(20);
 /// Longer than any round trip.
 const OVERDUE: Duration = Duration::from_millis(350);
-/// A queue overflows if so many checks of this long a time are lost in it.
+/// A queue overflows if so many checks of this long a time are lost in it. The latest few count for longer, since
+/// losses can slow the checks down.
 const TO_OVERFLOW: usize = 3;
-const OVERFLOW_LASTS: Duration = Duration::from_millis(1500);
+const OVERFLOW_LASTS: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(5)];
 
 /// What a queue would cost this host now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -106,8 +107,9 @@ impl Queue {
 
     /// Whether a queue has spilt over within the last moments.
     pub fn overflows(&self, now: Instant) -> bool {
-        let recent = self.checks.iter().rev().take_while(|it| now < it.sent + OVERFLOW_LASTS);
-        let lost = recent.filter(|it| it.is_missing(now));
+        let lasts = |nth| OVERFLOW_LASTS[usize::from(nth < CHECKS_TO_STAND)];
+        let recent = self.checks.iter().rev().enumerate().take_while(|(nth, it)| now < it.sent + lasts(*nth));
+        let lost = recent.filter(|it| it.1.is_missing(now));
         self.stake == Stake::Shared && self.longest(now) > SLIGHT && lost.count() >= TO_OVERFLOW
     }
 }
