@@ -223,8 +223,11 @@ impl<Tape: Blocks> Outcomes<Tape> {
         self.known(sequence).ok_or(Wait::Turn)
     }
 
-    /// An order with no expiry counts in whatever block it is.
+    /// An order with no expiry counts in whatever block it is. One from before the tape, when openings had orders, may be in none.
     fn read_log(&mut self, sequence: u64) {
+        if self.log.opening_before(self.me, Sequence(sequence)).is_some_and(|it| it.header.count > 0) {
+            return;
+        }
         let Ok(Some(batch)) = self.log.batch_after(self.me, Sequence(sequence)) else { return };
         for order in batch.orders().filter(|it| it.conditions.expires.is_none()) {
             self.note(order.sequence.0, Outcome::Confirmed);
@@ -347,6 +350,31 @@ mod tests {
         };
         assert_eq!(told(Some(0)), [1, 2].map(|sequence| Confirmed { id: OrderId(7), sequence }));
         assert_eq!(told(None), [Expired { id: OrderId(7), sequence: 0 }]);
+    }
+
+    #[test]
+    fn an_order_from_before_the_tape_that_is_in_no_block_is_not_called_confirmed() {
+        let (tape, dir) = (Tape::default(), tempfile::tempdir().unwrap());
+        let options =
+            Options { dir: dir.path().into(), venue: "test".into(), node: ME, retention_bytes: 1 << 30 };
+        let (mut log, mut previous) = (Log::open(options, |_| ()).unwrap(), Place::default());
+        let [_, opening] = [(1 << 20, 1), (2 << 20, 0)].map(|(first, orders)| {
+            let mut draft = Draft::default();
+            (0..orders).for_each(|id| draft.push(OrderId(id), b"buy"));
+            let header =
+                Header { publisher: ME, previous, first: Sequence(first), count: 0, instant: WallTime::ZERO };
+            let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test");
+            log.append(Record::Batch {
+                batch: batch.clone(),
+                arrived: WallTime::ZERO,
+                arrival: Arrival::OnTime,
+            });
+            previous = batch.receipt().place();
+            batch
+        });
+        tape.push(EXPIRY, 0, &[opening]);
+        let mut outcomes = Outcomes::new(ME, log.reader(), &tape, Kept::default());
+        assert_eq!(ask(&mut outcomes, &mut Search::default(), 1 << 20), Ok(Outcome::Unknown));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use rand::Rng;
 use super::Clerk;
 use crate::Standing;
 use crate::engine::{self, Engine, Start};
+use crate::link::SILENCE;
 use crate::message::Office;
 use crate::store::Disk;
 
@@ -35,6 +36,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// Call it when the roster or the epoch has changed.
     pub(super) fn reseat(&mut self) {
         let bench = self.ledger.bench(&self.roster).map(|it| it.since_roster(self.recall.epochs_roster()));
+        let is_short = |it: &Bench| self.short_handed == Some(it.committee());
+        let bench = bench.map(|it| if is_short(&it) { it.short_handed() } else { it });
         let old = std::mem::replace(&mut self.bench, bench);
         match old.as_ref().zip(self.bench.as_ref()) {
             Some((old, new)) => self.reports.tray.reseat(old, new),
@@ -55,7 +58,19 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
     }
 
+    /// A committee that has lost a seat does without a silent clerk too, if that is safe.
+    fn make_do(&mut self, now: Instant) {
+        if let Some(bench) = self.bench.as_ref().filter(|_| now > self.moved + SILENCE)
+            && bench.ids().filter(|&id| id == self.me || self.links.is_live(id, now)).count() < bench.quorum()
+            && bench.clone().short_handed().quorum() < bench.quorum()
+        {
+            self.short_handed = Some(bench.committee());
+            self.reseat();
+        }
+    }
+
     pub(super) fn keep_office(&mut self, now: Instant) {
+        self.make_do(now);
         if self.stored == self.ledger.blocks() {
             self.stored_at = now;
         } else if now > self.stored_at + UNSTORED && !self.shelf.is_waiting() {

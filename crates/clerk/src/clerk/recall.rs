@@ -184,6 +184,11 @@ impl Recall {
         (holders.len() < bench.third() && !has_begun).then_some(holders)
     }
 
+    /// Whether that clerk's log holds chains that the tape has yet to inherit. It may, until it has said otherwise.
+    pub fn has_old_chains(&self, id: NodeId) -> bool {
+        self.hellos.get(&id).is_none_or(|it| it.0.old_chains > 0)
+    }
+
     /// The nonces that a handover should name.
     pub fn nonces(&self, now: Instant) -> Vec<u64> {
         self.hellos.keys().filter_map(|&id| self.hello(id, now)?.nonce).collect()

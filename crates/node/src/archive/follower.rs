@@ -6,11 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use evencast_client::{Endpoint, Wanted};
 use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
 use evencast_replica::{Mender, Vault, VaultError};
+use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
 use tokio::sync::Notify;
@@ -21,6 +22,7 @@ use super::source::{Download, goes_on_at, is_lack};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
+const ADRIFT_AFTER: Duration = Duration::from_secs(10);
 const MEND_EVERY: Duration = Duration::from_secs(2);
 /// A block can name a roster before its source has that.
 const ASK_FOR_ROSTERS_EVERY: Duration = Duration::from_secs(1);
@@ -76,7 +78,13 @@ impl Follower {
     }
 
     async fn keep_up(&self) {
+        let mut looked_at = None;
         loop {
+            let is_adrift = self.vault.borrow().reader().lag(clock::mono()) > ADRIFT_AFTER;
+            if looked_at.is_none_or(|it| is_adrift && clock::mono() > it + ADRIFT_AFTER) {
+                self.take_bearings().await;
+                looked_at = Some(clock::mono());
+            }
             let (wanted, mut failures) = (self.next(), Vec::new());
             for source in &self.config.sources {
                 let Err(error) = self.follow(source).await;
@@ -125,11 +133,43 @@ impl Follower {
     }
 
     async fn fetch_rosters(&self, source: &SourceConfig) -> anyhow::Result<()> {
+        let Some(newer) = self.later_rosters(source).await? else { return Ok(()) };
+        // Signers who have been replaced can sign other rosters, and a source that has the true ones shows that.
+        for other in self.config.sources.iter().filter(|it| it.api != source.api) {
+            if let Ok(Some(theirs)) = self.later_rosters(other).await {
+                let is_rival = newer.clone().merge(&theirs.history()).is_err_and(|why| why.is_proof());
+                ensure!(
+                    !is_rival,
+                    "{} has other signed rosters, so give the archive a venue file that you trust",
+                    other.api
+                );
+            }
+        }
+        self.take_up(newer.into())
+    }
+
+    async fn later_rosters(&self, source: &SourceConfig) -> anyhow::Result<Option<Chain>> {
         let file =
             self.download(source, Wanted::Rosters).await?.whole().await.ok().context("it gave no rosters")?;
-        let newer =
-            with_offered_rosters(&self.venue.borrow(), "its venue file".as_ref(), str::from_utf8(&file)?)?;
-        newer.map_or(Ok(()), |chain| self.take_up(chain.into()))
+        Ok(with_offered_rosters(&self.venue.borrow(), "its venue file".as_ref(), str::from_utf8(&file)?)?)
+    }
+
+    /// Clerks who have handed over can sign any blocks. So it goes on from a later committee's checkpoint if any source has
+    /// one, and proves the blocks before that by their hashes.
+    async fn take_bearings(&self) {
+        for source in &self.config.sources {
+            let (_, committee) =
+                (self.fetch_rosters(source).await, self.vault.borrow().ledger().tip().term().1);
+            let is_replaced =
+                self.venue.borrow().roster.committees().last().is_some_and(|it| it.from > committee);
+            if is_replaced && let Some(later) = self.fetch_checkpoint(source, committee + 1).await {
+                if let Err(error) = self.vault.borrow_mut().leap_and_await(later, &self.venue.borrow().roster)
+                {
+                    tracing::error!("{error}");
+                }
+                self.has_leapt.notify_one();
+            }
+        }
     }
 
     fn take_up(&self, venue: Venue) -> anyhow::Result<()> {
@@ -161,7 +201,7 @@ impl Follower {
     async fn leap(&self, failures: &[(&SourceConfig, anyhow::Error)]) -> bool {
         let mut checkpoints = Vec::new();
         for (source, _) in failures.iter().filter(|(_, error)| is_lack(error)) {
-            checkpoints.extend(self.fetch_checkpoint(source).await);
+            checkpoints.extend(self.fetch_checkpoint(source, 0).await);
         }
         let Some(checkpoint) = checkpoints.into_iter().min_by_key(Ledger::blocks) else { return false };
         let wanted = self.next();
@@ -177,13 +217,15 @@ impl Follower {
         leapt.is_ok()
     }
 
-    /// The first that can be believed. Earlier ones may be of clerks who left long ago.
-    async fn fetch_checkpoint(&self, source: &SourceConfig) -> Option<Ledger> {
+    /// The first that can be believed, of that committee or a later one. Earlier ones may be of clerks who left long ago.
+    async fn fetch_checkpoint(&self, source: &SourceConfig, committee: u32) -> Option<Ledger> {
         let (_, mut after) = (self.fetch_rosters(source).await, self.next());
         for _ in 0..MOST_CHECKPOINTS {
             let bytes = self.download(source, Wanted::Checkpoint { after }).await.ok()?.whole().await.ok()?;
             let checkpoint = Ledger::decode(&bytes).filter(|it| it.blocks() > after)?;
-            if self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster) {
+            if checkpoint.tip().term().1 >= committee
+                && self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster)
+            {
                 return Some(checkpoint);
             }
             after = checkpoint.blocks();
@@ -194,6 +236,7 @@ impl Follower {
     async fn keep_whole(&self) {
         loop {
             let _ = timeout(MEND_EVERY, self.has_leapt.notified()).await;
+            let is_awaiting = self.vault.borrow().is_awaiting();
             for source in &self.config.sources {
                 let mut mender = Mender::default();
                 if let Err(why) = self.mend(source, &mut mender).await {
@@ -202,6 +245,10 @@ impl Follower {
                 if mender.gained() > 0 {
                     tracing::info!("fetched {} missing blocks from {}", mender.gained(), source.api);
                 }
+            }
+            if is_awaiting {
+                self.vault.borrow_mut().stop_awaiting(&self.venue.borrow().roster);
+                (self.wake_readers)();
             }
         }
     }

@@ -117,6 +117,7 @@ impl Clerking {
             roster: Arc::clone(roster),
             ledger,
             inheritance: inheritance.clone(),
+            spare_bytes: setup.retention_bytes / 2,
             seed,
         };
         if self.failure.is_none() {

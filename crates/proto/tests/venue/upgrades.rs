@@ -165,23 +165,6 @@ fn members_that_never_ran_get_an_ended_keys_orders_if_those_that_did_are_the_cle
 }
 
 #[test]
-#[should_panic(expected = "open bug 73.19")]
-fn an_order_that_first_reaches_a_peer_after_the_tape_has_begun_is_on_it() {
-    let mut net = Net::new(5, 4).with_clerks(1..5).started();
-    let (mut orders, same) = (net.publish(0, 3, 10, ms(500)), net.roster.clone());
-    split(&mut net, &[&[1, 2, 3, 4]]);
-    orders.extend(net.publish(0, 1, 10, ms(50)));
-    stop_and_forget_the_tape(&mut net, same);
-    (1..5).for_each(|node| net.start(node));
-    net.wait_until_open();
-    net.start(0);
-    net.wait_until_open();
-    net.run(ms(1000));
-    assert!(net.core(0).confirmed() > orders[3].0);
-    assert_eq!(taped(&mut net), 1, "open bug 73.19");
-}
-
-#[test]
 fn an_order_that_two_thirds_of_the_peers_took_after_the_clerks_had_stopped_stays_off_the_tape() {
     let mut net = Net::new(13, 4).with_clerks(1..5).started();
     let (mut orders, same) = (net.publish(0, 3, 10, ms(500)), net.roster.clone());

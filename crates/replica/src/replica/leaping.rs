@@ -13,6 +13,7 @@ use crate::note::{Form, PRESENT};
 use crate::roll_call::RollCall;
 use crate::transfer::Transfer;
 
+const ADRIFT_AFTER: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A checkpoint that is being fetched, and the offers that are left if it fails.
@@ -24,10 +25,21 @@ pub(super) struct Jump {
 }
 
 impl<S: Suite> Replica<S> {
+    /// Clerks may have handed over while it was down, or while its tape stood still.
+    pub(super) fn lacks_bearings(&mut self, now: Instant) -> bool {
+        if now > self.grown_at.max(self.bearings.taken_at()) + ADRIFT_AFTER
+            && !self.follower.ready().is_empty()
+        {
+            self.bearings.lose(now);
+        }
+        self.bearings.are_lacking(&self.ledger, &self.roster, self.is_caught_up)
+    }
+
     pub(super) fn take_bearings(&mut self, now: Instant, stream: &impl Stream) {
         let tape = (&self.ledger, &*self.roster);
         if stream.has_started()
-            && let Some(end) = self.bearings.take::<S>(now, tape, self.follower.sample(0), &mut self.out)
+            && let Some(end) =
+                self.bearings.take::<S>(now, tape, self.follower.sample(OTHERS_CALLED), &mut self.out)
         {
             self.skip_to(now, end);
         }

@@ -111,7 +111,7 @@ impl<S: Suite> Replica<S> {
             ledger,
             archive,
             base_committee,
-            feeder: Feeder::default(),
+            feeder: Feeder::new(seed),
             bearings: Bearings::default(),
             foresight: Foresight::default(),
             foreseen: None,
@@ -300,7 +300,7 @@ impl<S: Suite> Replica<S> {
         {
             self.fail(now, &error);
         }
-        if !self.is_caught_up && self.bearings.are_lacking(&self.ledger, &self.roster) {
+        if self.lacks_bearings(now) {
             self.take_bearings(now, stream);
             self.show(now);
             return false;

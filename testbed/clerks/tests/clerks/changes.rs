@@ -301,3 +301,25 @@ fn one_false_clerk_makes_no_second_tape_with_two_that_never_hear_of_their_revoca
     venue.run(15_000);
     assert!(venue.hosts[0].ledger.blocks() > venue.hosts[2].ledger.blocks() + 10);
 }
+
+fn goes_on_after_a_revocation_while_another_is_down(clerks: usize) -> bool {
+    let mut venue = running(44, clerks, clerks);
+    venue.kill(3);
+    venue.signers.replace_key(0);
+    venue.sign_roster();
+    venue.swap_disk(0, Default::default());
+    venue.start(0);
+    venue.run(10_000);
+    committee(&venue, 0) == 1 && is_voting(&venue, 0) && venue.untaped(venue.now - 2000) == 0
+}
+
+#[test]
+fn five_or_six_clerks_go_on_when_one_key_is_revoked_while_another_clerk_is_down() {
+    assert_eq!([5, 6].map(goes_on_after_a_revocation_while_another_is_down), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug 7.2")]
+fn so_do_four() {
+    assert!(goes_on_after_a_revocation_while_another_is_down(4), "open bug 7.2");
+}

@@ -99,7 +99,7 @@ impl Round {
         let (members, now, suspect) = (venue.members(), venue.now().mono, self.suspect);
         let Venue { rng, hosts, roster, .. } = venue;
         let at = *members.choose(rng).unwrap();
-        let what = match rng.random_range(0..26) {
+        let what = match rng.random_range(0..27) {
             0 => hosts[at].process.take().map_or("nothing", |_| "killed"),
             1 => hosts[at].process.take().map(|it| it.stop()).map_or("nothing", |()| "stopped"),
             2 => (hosts[at].cut_power(rng), "power cut").1,
@@ -125,6 +125,7 @@ impl Round {
                 }
                 "all are in touch, and have room"
             }
+            26 => (venue.starve_clerks(15), "the clerks are short of cores").1,
             _ => (venue.start_the_rest(&[]), "all start").1,
         };
         venue.say(format!(
@@ -167,11 +168,13 @@ impl Round {
         let may_await_members = self.ends_seats || later.iter().any(|it| it.clerks.len() == 1);
         venue.hosts[clerks[0]].roster = venue.roster.clone();
         venue.start_the_rest(&absent);
+        venue.starve_clerks(1);
         venue.say("the faults end");
         let since = venue.now().wall;
         let trades = venue.run_until(45, |venue| {
             let awaits = |it: evencast_clerk::Status| it.standing == Standing::AwaitingMembers;
-            if may_await_members && venue.running().any(|(_, it)| it.clerk_status().is_some_and(awaits)) {
+            let is_waiting = venue.running().any(|(_, it)| it.clerk_status().is_some_and(awaits));
+            if may_await_members && (is_waiting || venue.running().count() == 1) {
                 venue.start_the_rest(&[]);
             }
             if self.ends_seats && venue.now().wall > since + Duration::from_secs(8) {

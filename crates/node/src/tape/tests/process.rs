@@ -18,7 +18,7 @@ use evencast_types::{Instant, NodeId, Now, Roster};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::stream::Stream;
+use super::stream::{Chains, Stream};
 use crate::saved::SavedFile;
 use crate::tape::keeper::Keeper;
 use crate::tape::machine::{Clerk, Machine};
@@ -80,6 +80,8 @@ pub struct Process {
     pub reader: Reader,
     pub stream: Stream,
     pub started: Instant,
+    /// The clerk gets a core in one step of so many.
+    pub sloth: u32,
     /// The blocks before this one have been held against the other nodes'.
     pub checked: u64,
 }
@@ -127,8 +129,9 @@ impl Process {
             keeper: Keeper::new(setup, desk.clone(), replica, core, Box::new(innards.clone())),
             due: now.mono,
             scrubber: (Scrubber::new(reader.clone()), now.mono),
-            stream: Stream::new(me, log),
+            stream: Stream::new(me, log, seed.is_multiple_of(2)),
             started: now.mono,
+            sloth: 1,
             checked: reader.numbers().end.saturating_sub(1),
             innards,
             inbox,
@@ -161,7 +164,7 @@ impl Process {
     }
 
     /// Returns the notes that it sends.
-    pub fn step(&mut self, now: Now) -> Vec<(Voice, NodeId, Bytes)> {
+    pub fn step(&mut self, now: Now, chains: &mut Chains) -> Vec<(Voice, NodeId, Bytes)> {
         self.step_other_threads(now);
         if self.inbox.try_iter().map(|it| self.keeper.handle(it)).filter(|&it| it).count() > 0 {
             self.due = now.mono;
@@ -169,7 +172,7 @@ impl Process {
         for _ in 0..100 {
             if now.mono >= self.due {
                 self.due = now.mono + self.keeper.turn(now.mono);
-                self.finals.try_iter().for_each(|news| self.stream.handle_final(&news));
+                self.finals.try_iter().for_each(|news| self.stream.handle_final(&news, chains));
             }
         }
         self.desk.notes_out.lock().unwrap().drain(..).collect()
@@ -188,7 +191,7 @@ impl Process {
         innards.clerk.take_if(|(_, mailbox, _)| Arc::strong_count(&mailbox.0) == 1);
         let Some((clerk, mailbox, due)) = &mut innards.clerk else { return };
         let (inputs, status) = &mut *mailbox.0.lock().unwrap();
-        if now.mono >= *due || !inputs.is_empty() {
+        if (now.mono >= *due || !inputs.is_empty()) && innards.rng.random_ratio(1, self.sloth) {
             inputs.drain(..).for_each(|input| clerk.take(input, now));
             *due = clerk.poll(now, &mut |output| self.desk.carry(output));
             *status = clerk.status(now.mono);

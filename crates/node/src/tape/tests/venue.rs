@@ -81,6 +81,10 @@ impl Venue {
                 .ok();
     }
 
+    pub fn starve_clerks(&mut self, sloth: u32) {
+        self.hosts.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.sloth = sloth);
+    }
+
     /// The hosts whose keys the newest roster lists.
     pub fn members(&self) -> Vec<usize> {
         let is_member = |it: &Host| it.is_listed_in(&self.roster) && it.conduct != Conduct::Twin(1);
@@ -175,7 +179,7 @@ impl Venue {
         self.stand_in_for_core(at, &peers, now);
         let host = &mut self.hosts[at];
         let (from, conduct, process) = (host.id, host.conduct, host.process.as_mut().expect("it runs"));
-        for (voice, to, note) in process.step(now) {
+        for (voice, to, note) in process.step(now, &mut self.chains) {
             let Some(&to) = peers.iter().find(|&&it| self.hosts[it].id == to) else { continue };
             let mut notes = vec![note.clone()];
             match (conduct, voice) {
@@ -205,7 +209,7 @@ impl Venue {
             host.roster = newest;
         }
         let Process { stream, desk, started, .. } = host.process.as_mut().expect("it runs");
-        let wants = self.rng.random_ratio(1, 100);
+        let wants = (self.ms / STEP_MS + 17 * at as u64).is_multiple_of(100);
         let signed = (host.conduct != Conduct::Twin(1) && host.conduct != Conduct::Unaware)
             .then(|| stream.publish(&mut self.chains, &host.key, wants, now.wall));
         stream.take_in(&self.chains, &ids, now.wall);
