@@ -112,3 +112,11 @@ def test_an_understudys_renewals_take_no_orders_turn(desk):
     assert [(it.writer.turn, it.data) for it in sent] == [(3, b""), (4, b"buy")]
     desk.tape([renewals[1], sent[1]])
     assert first.done() and second.done() and first.confirmed() == second.confirmed() == 0
+
+
+def test_a_beat_is_not_spent_on_a_turn_that_the_understudy_has_sent(desk):
+    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
+    desk.turns.note_awake()
+    for sent in range(3):
+        _renew(link, desk.turns.understudy._board, "m", sent)
+    assert desk.sent_after(desk.turns.beat_s)[-1].writer.turn == 4

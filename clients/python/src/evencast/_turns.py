@@ -158,7 +158,9 @@ class Turns:
                     link.turns[id] = next_turn
                 send(id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
-            elif self._unsent and not self.understudy.leaves_to_an_order(next_turn):
+            elif self.understudy.has_renewed(next_turn) or (
+                self._unsent and not self.understudy.leaves_to_an_order(next_turn)
+            ):
                 self._turns[next_turn] = _OpenTurn(RENEWAL)
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
                 turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
