@@ -15,3 +15,16 @@ Its copies came 26 ms late at two clerks, over a lopsided route, and the grace i
 
 ## State
 It is fixed.
+
+Seven daemons on `routed` then ran at 700 orders/s for 15 s, once for each row, on a quiet machine. The later build also had a trial of another change, which acts only on a tape that is behind.
+
+| Seed | Auctions | Late, before | Late, after | Time to final at p99, before | After |
+|---|---|---|---|---|---|
+| 7701 | None | 0.68% | 0 | 775 ms | 730 ms |
+| 7711 | None | 0 | 0 | 660 | 693 |
+| 7712 | None | 0 | 0 | 650 | 631 |
+| 7701 | 300 ms | 0.29% | 0 | 761 | 1,673 |
+| 7711 | 300 ms | 0 | 0 | 520 | 578 |
+| 7712 | 300 ms | 0 | 0 | 706 | 733 |
+
+The delay of 1.7 s came in 4 runs of 15 before the fix too. It costs no order its place, and is not traced.

@@ -83,7 +83,11 @@ pub struct VenueTime {
 
 impl VenueTime {
     /// Goes on from a setting of the node's last run. After a reboot, only the wall clock can say how long ago that was.
+    /// One that has passed the saved time may have been slow until the reboot, so it needs no lead.
     pub fn resume(host: Now, saved: ClockSetting, is_same_boot: bool) -> Self {
+        if !is_same_boot && host.wall >= saved.time(saved.read).wall {
+            return Self::default();
+        }
         let moved_ns = if is_same_boot { saved.moved_ns(host) } else { 0 };
         let faded_ns = host.wall.nanos_after(saved.read.wall).saturating_sub(moved_ns).max(0) / FADE;
         let lead_ns = saved.offset_ns.saturating_sub(moved_ns).saturating_sub(faded_ns).max(0);

@@ -237,6 +237,16 @@ fn the_time_counts_a_reboot_in_which_the_clocks_are_set_back() {
     assert!(counts_a_stop(4, false, false), "open bug 38.1");
 }
 
+/// 98.1.
+#[test]
+fn a_reboot_that_mends_slow_clocks_leaves_no_lead() {
+    let mut venue = Venue::new(1, 0);
+    venue.set_all(-HOUR_MS);
+    venue.run(1000);
+    venue.set_all(0);
+    assert_eq!(VenueTime::resume(venue.host(0, 0), venue.nodes[0].0.setting.unwrap(), false).lead_ns, 0);
+}
+
 #[test]
 fn the_drift_of_a_long_stop_begins_no_lead() {
     let mut venue = Venue::new(1, 0);
