@@ -47,5 +47,5 @@ The two tests in `testbed/clerks/tests/clerks/outages.rs` now drive the clerks' 
 Late orders are fixed, and so is a stop of the clerks while the time is ahead ([86.2](86.2-stale-quote-counts-after-most-clerks-restart.md)).
 
 No fix is possible for a stop that no clock has counted. If most clerks' hosts reboot, and their clocks are set back before the nodes start, then a stop of ten minutes with a step of nine leaves the same disks and readings as a stop of one minute.
-Likewise, a suspension of most clerks during a lead, or a reboot that outlasts the lead, reads just like clocks that had been set back by mistake, and are set right. Taking it for a suspension would leave the venue's time ahead for weeks after each such slip, which expires quotes that should count.
+Likewise, a suspension of most clerks during a lead, or a reboot that lasts for half of the lead, reads just like clocks that had been set back by mistake, and are set right. Taking it for a suspension would leave the venue's time ahead for weeks after each such slip, which expires quotes that should count.
 The clerks that ran on are under a third, so their word cannot decide it. `the_time_counts_a_reboot_in_which_the_clocks_are_set_back` is expected to fail.

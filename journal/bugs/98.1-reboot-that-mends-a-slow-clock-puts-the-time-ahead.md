@@ -6,7 +6,7 @@ A tester, a model, found it on real daemons, within an hour of the fix of [86.2]
 
 **Cause.** After a reboot, a node took all that its wall clock had gained for the length of the stop. I had seen this case while I wrote the fix, and wrongly thought it rare enough to bear. A reboot is the usual way in which a clock is mended.
 
-**Fix.** After a reboot, a clock that has passed the saved time gets no lead. The cost is that a reboot which outlasts a true lead counts for that much less ([38.1](38.1-tape-stays-ahead-of-corrected-clocks.md)).
+**Fix.** After a reboot, a clock that has gained half of the saved lead gets none. I first asked for the whole, and the tester saw that a clock which was only roughly mended would still get it. The cost is that a reboot which lasts for half of a true lead counts for less, or not at all ([38.1](38.1-tape-stays-ahead-of-corrected-clocks.md)).
 
 **Test.** `a_reboot_that_mends_slow_clocks_leaves_no_lead` in `crates/replica/src/venue_time/tests.rs`.
 

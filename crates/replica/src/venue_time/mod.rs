@@ -83,9 +83,9 @@ pub struct VenueTime {
 
 impl VenueTime {
     /// Goes on from a setting of the node's last run. After a reboot, only the wall clock can say how long ago that was.
-    /// One that has passed the saved time may have been slow until the reboot, so it needs no lead.
+    /// One that has gained half of the lead may have been slow until the reboot, so the lead is dropped.
     pub fn resume(host: Now, saved: ClockSetting, is_same_boot: bool) -> Self {
-        if !is_same_boot && host.wall >= saved.time(saved.read).wall {
+        if !is_same_boot && host.wall.nanos_after(saved.read.wall) >= saved.offset_ns / 2 {
             return Self::default();
         }
         let moved_ns = if is_same_boot { saved.moved_ns(host) } else { 0 };

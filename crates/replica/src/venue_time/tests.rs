@@ -243,7 +243,7 @@ fn a_reboot_that_mends_slow_clocks_leaves_no_lead() {
     let mut venue = Venue::new(1, 0);
     venue.set_all(-HOUR_MS);
     venue.run(1000);
-    venue.set_all(0);
+    venue.set_all(-5000);
     assert_eq!(VenueTime::resume(venue.host(0, 0), venue.nodes[0].0.setting.unwrap(), false).lead_ns, 0);
 }
 
