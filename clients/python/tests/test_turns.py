@@ -1,13 +1,17 @@
 """A writer's turns, with no socket and no clock. The Rust library's `writer_tests.rs` has the same cases."""
 
+import multiprocessing
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from venue import PATIENCE_S
 
 from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
 from evencast._blocks import Part, Taping
+from evencast._connection import Target
 from evencast._turns import Turns
-from evencast._understudy import _renew
+from evencast._understudy import Understudy, _renew
 
 
 class Desk:
@@ -120,3 +124,12 @@ def test_a_beat_is_not_spent_on_a_turn_that_the_understudy_has_sent(desk):
     for sent in range(3):
         _renew(link, desk.turns.understudy._board, "m", sent)
     assert desk.sent_after(desk.turns.beat_s)[-1].writer.turn == 4
+
+
+def test_a_forked_worker_does_not_keep_the_understudy_alive():
+    with closing(Understudy()) as understudy:
+        understudy.start(Target("unix:unused", None, 1), "m", 1)
+        with multiprocessing.get_context("fork").Pool(1):
+            # An `exec` does just this.
+            understudy._process.stdin.close()
+            assert understudy._process.wait(PATIENCE_S) == 0

@@ -12,8 +12,10 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import IO
 
 from . import _conditions, _wire
 from ._connection import Connection, Target
@@ -24,6 +26,17 @@ from ._pending import RENEWAL
 _AWAKE_NS, _ENDPOINT, _NUMBER, _SETTLED, _LAST_TURN, _LAST_ORDER, _RENEWED = range(7)
 _BOARD_BYTES = 56
 _START = "import sys; sys.path.append(sys.argv[1]); from evencast._understudy import main; main()"
+# An understudy ends when its pipe closes, so no forked worker may keep one open.
+_PIPES: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+
+
+def _close_pipes() -> None:
+    for pipe in _PIPES:
+        pipe.close()
+
+
+if sys.platform == "linux":
+    os.register_at_fork(after_in_child=_close_pipes)
 
 
 class Understudy:
@@ -44,12 +57,14 @@ class Understudy:
             self._board = memoryview(mmap.mmap(file.fileno(), _BOARD_BYTES)).cast("Q")
             self._process = subprocess.Popen(
                 [sys.executable, "-IS", "-c", _START, Path(__file__).parents[1], str(file.fileno())],
+                bufsize=0,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
                 pass_fds=[file.fileno()],
                 start_new_session=True,
             )
+            _PIPES.update(filter(None, [self._process.stdin]))
 
     def close(self) -> None:
         if process := self._process:
