@@ -75,6 +75,8 @@ impl Tally {
 struct Youth {
     /// Most of it was at least so old when it was fetched, by its publishers' clocks. No more than [`ID_MEMORY`] counts.
     came_at: Duration,
+    /// The same for all of it.
+    all_came_at: Duration,
     /// The end of the node's own batches in it.
     own_end: Sequence,
 }
@@ -82,23 +84,27 @@ struct Youth {
 impl Youth {
     fn of(segment: &Segment, span: Range<u64>, me: NodeId) -> Self {
         let (mut fetched, mut own_end) = (Vec::new(), Sequence::ZERO);
+        let mut all_came_at = ID_MEMORY;
         for entry in entries(segment, span.clone()) {
             let Record::Batch { ref batch, arrived, arrival } = entry.record else { continue };
             // A subscriber reads what was fetched for it only once all of that has come.
             if matches!(arrival, Arrival::Repaired | Arrival::Replayed) && !entry.is_mend {
                 fetched.push(((arrived - batch.header().instant).min(ID_MEMORY), entry.frame_bytes() as u64));
+            } else {
+                all_came_at = Duration::ZERO;
             }
             if entry.publisher() == me {
                 own_end = own_end.max(batch.header().end());
             }
         }
         fetched.sort_unstable();
+        all_came_at = fetched.first().map_or(all_came_at, |&(age, _)| age.min(all_came_at));
         let mut old_bytes = 0;
         let median = fetched.into_iter().rfind(|(_, bytes)| {
             old_bytes += bytes;
             2 * old_bytes > span.end - span.start
         });
-        Self { came_at: median.map_or(Duration::ZERO, |(age, _)| age), own_end }
+        Self { came_at: median.map_or(Duration::ZERO, |(age, _)| age), all_came_at, own_end }
     }
 }
 
@@ -116,6 +122,8 @@ pub struct Limits {
     pub least_age: Duration,
     /// How long even those stay, so that subscribers can read them.
     pub least_stay: Duration,
+    /// Otherwise a few young orders do not keep a segment of old ones.
+    pub is_roomy: bool,
 }
 
 #[derive(Default)]
@@ -149,7 +157,8 @@ impl History {
                 let Some(own) = self.tallies.get(&(start, end)).map(|it| it.shares.get(&me).copied()) else {
                     return start;
                 };
-                let Youth { came_at, own_end } = self.youth_of(segment, start..end, me);
+                let Youth { came_at, all_came_at, own_end } = self.youth_of(segment, start..end, me);
+                let came_at = if limits.is_roomy { all_came_at } else { came_at };
                 let owed = limits.least_age.mul_f64((ID_MEMORY - came_at).div_duration_f64(ID_MEMORY));
                 let owed = owed.max(limits.least_stay);
                 if !owed.is_zero() && limits.ages.older_than(Instant::now(), owed) < end {

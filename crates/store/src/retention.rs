@@ -205,6 +205,7 @@ impl Retention {
             slack_bytes: self.segment_bytes,
             ages: self.ages.clone(),
             least_age: self.patience.least_age,
+            is_roomy,
             least_stay: if is_roomy { self.patience.least_stay } else { Duration::ZERO },
         };
         let keep_from =

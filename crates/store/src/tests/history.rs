@@ -177,3 +177,16 @@ fn what_was_fetched_for_a_subscriber_stays_until_it_can_have_read_it() {
     drop(log);
     assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(1), Sequence::ZERO) == all);
 }
+
+#[test]
+fn young_orders_stay_among_old_ones_on_a_disk_that_has_room() {
+    let (dir, mut script) = (tempfile::tempdir().unwrap(), Script::default());
+    let mut log = Log::open_on(options(dir.path(), 256 << 10), YOUNG, RealDisk, |_| ()).unwrap();
+    script.arrival = Some(Arrival::Replayed);
+    for (publisher, age_s, batches) in [(1, 100, 2), (2, 20, 1)].repeat(200) {
+        script.age = Duration::from_secs(age_s);
+        script.extend(&mut log, publisher, 2000, batches);
+    }
+    drop(log);
+    assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(2), Sequence::ZERO) == script.chain(NodeId(2)));
+}
