@@ -87,18 +87,17 @@ impl Youth {
         let mut all_came_at = ID_MEMORY;
         for entry in entries(segment, span.clone()) {
             let Record::Batch { ref batch, arrived, arrival } = entry.record else { continue };
+            let is_fetched = matches!(arrival, Arrival::Repaired | Arrival::Replayed);
+            let age =
+                if is_fetched { (arrived - batch.header().instant).min(ID_MEMORY) } else { Duration::ZERO };
+            all_came_at = all_came_at.min(age);
             // A subscriber reads what was fetched for it only once all of that has come.
-            if matches!(arrival, Arrival::Repaired | Arrival::Replayed) && !entry.is_mend {
-                fetched.push(((arrived - batch.header().instant).min(ID_MEMORY), entry.frame_bytes() as u64));
-            } else {
-                all_came_at = Duration::ZERO;
-            }
+            fetched.extend((!entry.is_mend).then(|| (age, entry.frame_bytes() as u64)));
             if entry.publisher() == me {
                 own_end = own_end.max(batch.header().end());
             }
         }
         fetched.sort_unstable();
-        all_came_at = fetched.first().map_or(all_came_at, |&(age, _)| age.min(all_came_at));
         let mut old_bytes = 0;
         let median = fetched.into_iter().rfind(|(_, bytes)| {
             old_bytes += bytes;
@@ -158,7 +157,7 @@ impl History {
                     return start;
                 };
                 let Youth { came_at, all_came_at, own_end } = self.youth_of(segment, start..end, me);
-                let came_at = if limits.is_roomy { all_came_at } else { came_at };
+                let came_at = if limits.is_roomy { came_at.min(all_came_at) } else { came_at };
                 let owed = limits.least_age.mul_f64((ID_MEMORY - came_at).div_duration_f64(ID_MEMORY));
                 let owed = owed.max(limits.least_stay);
                 if !owed.is_zero() && limits.ages.older_than(Instant::now(), owed) < end {

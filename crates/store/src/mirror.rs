@@ -72,6 +72,7 @@ impl Mirror {
         let entries: Vec<_> = self.shared.state.lock().index.unconfirmed().cloned().collect();
         let (draft, bytes) = (self.path.with_extension("new"), encode(self.salt, &entries));
         let file = DurableFile::replace(&self.disk, &draft, &self.path, &bytes)?;
+        self.shared.state.lock().is_mirrored = true;
         Ok(Arc::clone(self.file.insert(Arc::new(file))))
     }
 

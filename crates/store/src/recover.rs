@@ -105,7 +105,8 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     let mut ages = ages.unwrap_or(Ages::new(patience));
     let Progress { confirmed, own_from, .. } = progress.clone().unwrap_or_default();
     let mirrored = Mirrored::read(&directory.mirror_path(), directory.salt);
-    let sole_from = if mirrored.is_whole { u64::MAX } else { own_from };
+    let is_current = progress.as_ref().is_none_or(|it| it.is_mirrored);
+    let sole_from = if mirrored.is_whole && is_current { u64::MAX } else { own_from };
     let mut segments = directory.segments()?;
     let first_start = segments.first().map_or(0, |first| first.start);
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.

@@ -239,7 +239,7 @@ fn progress(state: &State) -> Progress {
     let own = &state.index.own;
     let firsts = own.after(own.me, own.confirmed).take(1).chain(state.index.unsent.first());
     let own_from = firsts.map(|entry| entry.position).fold(state.durable_end, u64::min);
-    Progress { confirmed: own.confirmed, start: state.start(), own_from }
+    Progress { confirmed: own.confirmed, start: state.start(), own_from, is_mirrored: state.is_mirrored }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.

@@ -63,6 +63,8 @@ pub struct State {
     pub durable: Mark,
     /// The core is waiting for the records up to here.
     pub wanted: Mark,
+    /// This process has written the mirror.
+    pub is_mirrored: bool,
     pub closing: bool,
     /// Why the last commit failed, until one succeeds.
     pub failure: Option<String>,
@@ -132,6 +134,7 @@ impl Shared {
             words: 0,
             durable: Mark(0),
             wanted: Mark(0),
+            is_mirrored: false,
             closing: false,
             failure: None,
             commits: 0,

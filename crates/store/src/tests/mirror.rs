@@ -82,3 +82,17 @@ fn the_mirror_sheds_what_is_confirmed_and_comes_back_if_it_is_deleted() {
     let Some(Record::Signed(last)) = script.records.last() else { panic!("the script ends in one") };
     assert_eq!(open(dir.path(), AMPLE_BYTES).unsent().last(), Some(last));
 }
+
+#[test]
+fn a_mirror_is_not_trusted_once_a_release_that_keeps_none_has_run() {
+    for has_run in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        written_with_mirror(dir.path(), 3, false);
+        let log = Log::open_on(options(dir.path(), SMALL_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+        // That release leaves zeros where `ages` has this mark.
+        log.reader().shared.state.lock().is_mirrored &= !has_run;
+        drop(log);
+        CHECKPOINTS.iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());
+        assert_eq!(open_while_unreadable(dir.path(), &segment_files(dir.path())[..1]).is_err(), has_run);
+    }
+}
