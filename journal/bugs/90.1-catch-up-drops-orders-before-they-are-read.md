@@ -10,9 +10,6 @@ A model that was fixing the log found it, with an earlier tester's script. Its g
 
 **Tests.** `subscribers_get_time_to_read_old_orders_on_a_disk_that_has_room` and `what_was_fetched_for_a_subscriber_stays_until_it_can_have_read_it` in `crates/store/src/tests/history.rs` both failed without the fix.
 
-**Young orders among old ones.** A segment went if most of it was old, and took the rest with it. A record of clients on a new disk then showed a gap over orders that were 50 s old. We did not trace that run, but this would explain it.
-All of a segment must now be old, while the disk has room. `young_orders_stay_among_old_ones_on_a_disk_that_has_room` failed without that.
-
 ## State
 
-It is fixed. A log that takes over a quarter of its room still goes by most of a segment, since it would otherwise fill its disk.
+It is fixed.
