@@ -189,7 +189,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                     clerks: self.is_clerk(from),
                 };
                 let sizes = Panels { assessors: self.assessors.len(), clerks: self.clerks().len() };
-                self.publisher.throttle.handle_ration(now, (from, seats), ration, sizes);
+                let needed = sizes.needed(self.context.roster.ids().len());
+                self.publisher.throttle.handle_ration(now, (from, seats), ration, needed);
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
             Frame::Aged { end } => {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::notice::Notice;
-use evencast_proto::wire::Frame;
-use evencast_proto::{MAX_DATAGRAM_BYTES, Production};
-use evencast_types::{Now, Roster, TapeRules};
+use evencast_proto::wire::{Frame, Piece};
+use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Ration};
+use evencast_types::{Now, OrderId, Roster, TapeRules};
 
-use crate::net::{Net, id, ms};
+use crate::net::{Net, id, key, ms};
 
 const CLERKS: [usize; 4] = [0, 1, 3, 4];
 
@@ -84,9 +85,50 @@ fn a_publisher_whose_datagrams_wait_ten_milliseconds_still_gives_notice() {
         net.core(2).handle_datagram(Now { mono: now.mono - ms(10), ..now }, &mut datagram[..length]);
         net.core(2).poll_output(now);
     }
+    assert!(gives_notice(&mut net));
+}
+
+fn gives_notice(net: &mut Net) -> bool {
     net.submit(2, 1, b"buy").unwrap();
     net.run(ms(400));
-    assert!(!notices(&mut net, 0).is_empty());
+    notices(net, 0).iter().any(|it| it.1.publisher == id(2))
+}
+
+/// For a fifth of a second, node 2 reads a batch every 10 ms that has waited for 60, and so much `junk` with it.
+fn strain(net: &mut Net, junk: usize) {
+    let mut previous = Place { end: net.submit(6, 1, b"sell").unwrap() + 5, ..Place::default() };
+    for _ in 0..20 {
+        let (now, mut draft) = (net.clock(2), Draft::default());
+        draft.push(OrderId(previous.end.0.into()), b"sell");
+        let header = Header { publisher: id(6), previous, first: previous.end, count: 0, instant: now.wall };
+        let batch = draft.sign::<Production>(header, &key(6), "test");
+        previous = batch.receipt().place();
+        let frames = Frame::Copy { piece: Piece::cut(&batch).next().unwrap() }.to_bytes();
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        let (_, length) = net.core(6).seal(id(2), &frames, &mut datagram).unwrap();
+        net.core(2).handle_datagram(Now { mono: now.mono - ms(60), ..now }, &mut datagram[..length]);
+        (0..junk).for_each(|_| net.core(2).handle_datagram(now, &mut [0; 40]));
+        net.core(2).poll_output(now);
+        net.run(ms(10));
+    }
+}
+
+#[test]
+fn a_strained_publisher_gives_notice_if_junk_may_be_the_cause() {
+    for junk in [0, 2] {
+        let mut net = holding();
+        strain(&mut net, junk);
+        assert_eq!(gives_notice(&mut net), junk > 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.5")]
+fn a_rationed_publisher_gives_notice() {
+    let (mut net, ration) = (holding(), Frame::Ration { ration: Ration(10_000) }.to_bytes());
+    [0, 1, 3].into_iter().for_each(|from| net.send_frames(from, 2, &ration));
+    net.run(ms(400));
+    assert!(gives_notice(&mut net), "open bug 83.5");
 }
 
 #[test]
