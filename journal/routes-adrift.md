@@ -32,3 +32,16 @@ One wrong turn cost most of the time. A place whose anchor has fallen silent is 
 - A site that is adrift is late by its whole distance until each sender has traced it. That takes seconds in a small venue, and 100 s for each such gateway at a quiet sender among 4,000.
 - A site that is capped by a sender's own trace can be late by the widest branch.
 - A move of one subnet among `k` is found up to `k` times later, and lowers the credit of all of them.
+
+## On new seeds
+These are listed venues under `host-only:without=queue-at-sender`, at p99. The last is from before these changes.
+
+| Nodes, seed | Measured from | Early side | Head start |
+|---|---|---|---|
+| 1,000, 88003 and 88004 | 52 s | 164 and 156 us | 134 and 122 ms, before any node says `fair` |
+| 1,000, 88005 | 180 s or later. All were ready by 150 s | 141 us | 255 us |
+| 4,000, 88001 | 100 s | 189 us | 144 ms, before any node says `fair` |
+
+In each run some single estimate was 48 to 120 ms too high, though no order was read over 218 us early. I did not trace that. A settled run of 4,000 was stopped for want of CPU.
+
+On real routers, 13 of 16 listed venues of 8 were fair, on seeds 88101 to 88116 with `--busy`. No liar gained over 59 us, and no honest member was over 46 us early. In the other three a member was 8 to 110 ms late, and in two of those the rig had fallen behind.

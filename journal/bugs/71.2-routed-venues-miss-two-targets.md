@@ -17,3 +17,9 @@ Its queue had made each of them trace its own route, and the site kept what that
 
 ## The fix
 A sender's own trace now counts [less the widest branch](../routes-adrift.md) that it knows. No colluder's credit was then over 0.4 ms too high at the end of that run.
+
+That was not enough for a sender that knew of no branch so wide, and one pair still gained 2,153 us. So a sender now also keeps the least of its last six to twelve traces. That pair's credit was then right after 12 s.
+
+## State
+The gain of 2 ms for good is **fixed**. The target is still missed, so that far **both attempts failed**: the test now shows 254 us against 250, and is still expected to fail. The 12 s are the search for a quicker branch, as in [6.1](6.1-flaky-tests.md#state).
+The harm under the second attack was not traced, and no fix was tried. Before these changes it was 94 and 346 us on the two seeds, over 20 s.

@@ -26,3 +26,5 @@ A broadcast address that has no route, at a router before the link's own, now sh
 
 ## State
 **Fixed.**
+
+The tester's case now passes on real daemons, with the member within 0.4 ms of the others, and so does its control.

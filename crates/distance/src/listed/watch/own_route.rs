@@ -29,6 +29,8 @@ pub(super) struct OwnRoute {
     shown: Option<Micros>,
     /// Until a trace has ended, the gateway is believed.
     is_presumed: bool,
+    /// The hop that traces have lately ended at, and its round trips. One probe may have taken the slowest ECMP branch.
+    deepest: (Option<(Key, Ttl)>, Least),
     /// So is the least of its round trips from while this node was starting.
     first: Option<Micros>,
     checked_at: Instant,
@@ -142,8 +144,10 @@ impl Listed {
             return self.ask_own_route(key, query.at(query.ttl - 1));
         }
         let shown = heard.map_or(Micros::ZERO, |it| it.rtt - self.uplink.queue(self.now));
-        // One probe may have taken the slowest ECMP branch.
-        let shown = (shown - self.census.widest(shown)).max(Micros::ZERO);
+        let end = Some((*query.to.ip(), query.ttl));
+        let mut samples = if route.deepest.0 == end { route.deepest.1 } else { Least::default() };
+        samples.sample(shown);
+        let shown = (samples.get().unwrap_or(shown) - self.census.widest(shown)).max(Micros::ZERO);
         let (reach, is_adrift) = (shown + TOLERANCE, self.is_adrift(place));
         let is_as_far = heard.is_some_and(|it| it.from == anchor.address)
             || self.stations[&anchor.address].floor().is_some_and(|it| it <= reach);
@@ -153,6 +157,7 @@ impl Listed {
             shown + place.facts.last_link
         };
         let route = self.place(key).finding.own_route_mut().expect("it has just been found");
+        route.deepest = (end, samples);
         match is_as_far {
             _ if is_adrift => {
                 route.reaches.retain(|it| it.0 != *query.to.ip());
