@@ -8,8 +8,8 @@ After [80 s at 20,000 orders/s](../machines-with-the-tape.md#the-last-run), `lab
 
 **Cost.** In a checked run, one node now serves a reader of the tape while it is measured.
 
-**Test.** `a_checked_run_reads_the_whole_tape_though_its_first_node_will_not_give_it_at_the_end` in `tests/lab/main.rs` takes that node's socket away, since 300 MB are too much for CI.
+**Test.** `a_checked_run_reads_the_whole_tape_though_its_first_node_will_not_give_it_at_the_end` in `tests/lab/main.rs` takes that node's socket away, since 300 MB are too much for CI. The old lab then reported 0 of 40 orders.
 
 ## State
 
-It is fixed. The run of 1.4 million orders was not repeated.
+It is fixed. Seven real daemons then took 20,000 orders a second for 82 s, and the lab found all 1,640,000 on the tape.

@@ -49,7 +49,7 @@ A publisher now obeys its assessors only if they are over a third of all members
 
 **Cost.** In a large venue, slow members that are between a third and a half may now fall behind alone. If they hold up the tape, over a third of the clerks still set a ration.
 
-`a_slow_third_of_a_large_venue_rations_no_publisher_and_two_thirds_ration_all` in `crates/proto/src/publish/throttle.rs` uses the real draws of 60, 150 and 600 members.
+`a_slow_third_of_a_large_venue_rations_no_publisher_and_two_thirds_ration_all` in `crates/proto/src/publish/throttle.rs` uses the real draws of 60, 150 and 600 members. Under the old rule, 21 of the 60 were rationed.
 
 ## State
 

@@ -40,7 +40,7 @@ A ration takes over a third of the assessors, so junk at one node can only make 
 
 Followers looked right, since they are other hosts. But each rule failed a test, and a colluder could be a node's only follower. An honest overload has hardly any junk, so the last rule leaves it alone. A flood that is smaller than that is under a tenth of the node's work.
 
-`a_strained_publisher_gives_notice_if_junk_may_be_the_cause` in `crates/proto/tests/venue/holds.rs` holds that.
+`a_strained_publisher_gives_notice_if_junk_may_be_the_cause` in `crates/proto/tests/venue/holds.rs` holds that, and failed without it.
 
 ## On real daemons
 
