@@ -282,6 +282,15 @@ fn an_owner_borrows_within_a_second_of_losing_a_post_and_only_until_it_is_back()
 }
 
 #[test]
+fn an_owner_that_loses_a_post_borrows_though_no_lender_is_spare() {
+    let mut line = owning(&[NEAR_POST, MIDDLE_POST, FAR_POST]);
+    [1, 2].into_iter().for_each(|lender| lend(&mut line, lender, false));
+    line.posts.remove(&SPARE_POST);
+    line.trade(OWNER, ms(4000));
+    assert_fair(line.try_out(OWNER));
+}
+
+#[test]
 fn an_owner_refuses_lenders_whose_fleets_miss_as_many_peers_as_its_own() {
     let mut line = owning(&[NEAR_POST, MIDDLE_POST]);
     line.posts.remove(&SPARE_POST);

@@ -41,6 +41,19 @@ fn a_post_that_hears_no_answers_gives_up_its_credits_until_it_does() {
 }
 
 #[test]
+fn an_owner_that_replaces_a_post_in_one_step_is_not_fair_until_the_new_one_serves() {
+    let mut line = fleet(&BOTH);
+    line.set_fleet(OWNER, plan(&[MIDDLE_POST, SPARE_POST]));
+    line.run(ms(30));
+    for _ in 0..800 {
+        let server = line.nodes[OWNER].post_for(id(FAR_PEERS[0])).and_then(|it| it.0.parse().ok());
+        assert!(server == Some(SPARE_POST) || line.nodes[OWNER].claim() == Claim::Degraded);
+        line.run(ms(10));
+    }
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+}
+
+#[test]
 fn a_post_takes_its_neighbour_back_after_a_detour() {
     let (mut line, peer) = (fleet(&[NEAR_POST, MIDDLE_POST, FAR_POST]), FAR_PEERS[0]);
     let server = |line: &Line| line.nodes[OWNER].post_for(id(peer)).unwrap().0.parse::<usize>().unwrap();
@@ -66,6 +79,18 @@ fn so_does_one_that_restarts_while_a_post_hears_no_answers() {
     line.change(|it| _ = it.deaf.insert(FAR_POST));
     line.run(ms(2000));
     assert_that_restarts_make_only_the_far_peers_late(line);
+}
+
+#[test]
+fn a_new_way_of_timing_peers_while_a_post_is_deaf_makes_no_others_late() {
+    let mut line = fleet(&[FAR_POST]);
+    line.change(|it| _ = it.deaf.insert(FAR_POST));
+    line.run(ms(3000));
+    line.change(|it| it.lead.push(1));
+    line.run(ms(2000));
+    let orders = line.trade(OWNER, ms(20));
+    let [beside, middle] = [1, 2].map(|peer| line.soonest_read(&[peer], &orders));
+    assert!(middle <= beside, "{beside:?} {middle:?}");
 }
 
 fn assert_that_restarts_make_only_the_far_peers_late(mut line: Line) {

@@ -47,6 +47,8 @@ pub struct Changes {
     pub deaf: BTreeSet<usize>,
     /// Every host times these peers as so much farther than they are.
     pub lies: BTreeMap<usize, Duration>,
+    /// What owners tell their posts about how to time each peer.
+    pub lead: Vec<u8>,
     /// Estimators know that every last link earns no credit.
     pub has_last_links: bool,
     revision: u64,
@@ -106,6 +108,9 @@ impl Estimator for Halves {
             cause: self.changes.lock().unwrap().has_last_links.then_some(Cause::LastLink),
             ..Verdict::default()
         }
+    }
+    fn lead(&self, _: NodeId) -> Option<Vec<u8>> {
+        Some(self.changes.lock().unwrap().lead.clone())
     }
     fn is_rough(&self, _: NodeId) -> bool {
         self.is_rough

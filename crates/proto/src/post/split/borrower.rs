@@ -308,13 +308,14 @@ impl<S: Suite> Borrower<S> {
         Some((needs[needs.len() - 1 - spare.min(1)].max(self.whole_needs.unwrap_or_default()), spare))
     }
 
-    /// How many peers the lenders' fleets would miss, though one of the best withheld its shares.
+    /// How many peers the lenders' fleets would miss, though one of the best withheld its shares, if one is spare.
     pub fn missed(&self) -> Option<usize> {
         let usable = self.lenders.iter().filter(|lender| lender.needs(self.most, self.swing).is_some());
         let mut missed: SmallVec<[_; MOST_LENDERS]> =
             usable.filter_map(|it| Some(it.loan()?.missed)).collect();
         missed.sort_unstable();
-        missed.get(needed(self.lenders.len())).map(|&peers| peers.into())
+        let needed = needed(self.lenders.len());
+        missed.get(needed).or(missed.get(needed - 1)).map(|&peers| peers.into())
     }
 
     /// What the loans ask of a batch, for a node whose clock makes it this late. It takes two crowded lenders to slow it.
