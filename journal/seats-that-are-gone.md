@@ -15,7 +15,7 @@
 
 ## The rule
 
-Of `n` seats, `f` may be false. Say that `g` had left by the roster under which the epoch began, and that `r` are left now. Whoever signs for one of the `g` is false. A full quorum that uses `k` of them shares at least `r + g - f - k` seats with the rest, of which at most `f - k` are false. So the rest are safe if `r + g > 2f`. Two rests under different rosters share the smaller, so also `r > f`, which was the whole rule of 0.4.0. That release therefore accepts every such certificate.
+Of `n` seats, `f` may be false. Say that `g` had left by the roster under which the epoch began, and that `r` are left now. Whoever signs for one of the `g` is false. A full quorum that uses `k` of them shares at least `r + g - f - k` seats with the rest, of which at most `f - k` are false. So the rest are safe if `r + g > 2f`. Two rests under different rosters share the smaller, so also `r > f`, which was the whole rule of 0.4.0. That release therefore accepts every such certificate. Seats beyond `3f + 1` do not count towards `g`, since [7.2](bugs/7.2-stray-under-an-old-key-stops-the-start.md) uses those.
 
 A certificate does not say when its epoch began. It is conclusive all the same if its block names a roster, and all whom that roster leaves have signed. An honest one of them has reported the roster, since a clerk reports none that ends its own key. That clerk voted afterwards, so it knew that the rest were enough.
 

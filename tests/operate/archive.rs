@@ -211,6 +211,7 @@ fn beside_a_false_archive(edit: impl FnOnce(&mut Venue)) -> Venue {
     venue.wait_until_healthy("a");
     venue.publish("a", "true");
     venue.add("b");
+    venue.ok("venue clerks b");
     venue.start("b");
     wait_until(|| venue.status("b")["tape"]["clerk"]["voting"] == true);
     let next = venue.status("b")["tape"]["next"].as_u64().unwrap();

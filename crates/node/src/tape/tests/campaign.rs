@@ -14,18 +14,18 @@ const ROUNDS: usize = 4;
 const STRIKES: usize = 12;
 const MOST_MEMBERS: usize = 7;
 /// About fifteen seconds of the tape.
-pub const WRAPPING: u64 = 100_000;
+pub const WRAPPING: u64 = 300_000;
 pub const AMPLE: u64 = 1 << 30;
 
 /// What a round may do, so that under a third of any committee is false or has lost its disk.
 #[derive(Debug)]
-struct Round {
+pub struct Round {
     /// The one host that may lose its disk, or be false.
-    suspect: usize,
-    loses_disk: bool,
-    ends_seats: bool,
+    pub suspect: usize,
+    pub loses_disk: bool,
+    pub ends_seats: bool,
     /// No committee of this round has fewer seats.
-    least_clerks: usize,
+    pub least_clerks: usize,
     /// The committee in office when it began.
     committee: u32,
 }
@@ -42,6 +42,7 @@ pub fn run(seed: u64) {
     for _ in 0..ROUNDS {
         let round = Round::draw(&mut venue);
         let (mut backup, lost) = (venue.hosts[round.suspect].back_up(), venue.lost_blocks());
+        round.plot(&mut venue);
         for _ in 0..STRIKES {
             round.strike(&mut venue, &mut backup);
             let ms = 10 << venue.rng.random_range(0..10);
@@ -68,6 +69,14 @@ impl Round {
         let bears_one = later.all(|it| it.clerks.len() >= ENOUGH_CLERKS) && venue.rng.random_ratio(3, 4);
         let (mut suspect, loses_disk) =
             (*venue.members().choose(&mut venue.rng).unwrap(), venue.rng.random::<bool>());
+        // The founder, or a lone clerk, has most to forget.
+        if venue.rng.random() {
+            suspect = venue
+                .members()
+                .into_iter()
+                .find(|&at| venue.hosts[at].id == venue.roster.clerks()[0])
+                .unwrap();
+        }
         if bears_one && !loses_disk {
             let may_forge = venue.roster.committees()[0].clerks.len() == 1 && venue.members()[0] == 0;
             let conduct = if may_forge {
@@ -109,7 +118,7 @@ impl Round {
             }
             5 => (hosts.iter_mut().for_each(|it| it.side = rng.random_range(0..2)), "partition").1,
             6 => (hosts[at].side = 2, "cut off").1,
-            7 => (hosts[at].disk.fail_syncs(rng.random_range(1..4)), "syncs fail").1,
+            7 => (hosts[at].disk.fail_syncs(1 << rng.random_range(0..5)), "syncs fail").1,
             8 => (hosts[at].disk.set_free(0), "disk full").1,
             9 if self.loses_disk => {
                 (hosts[suspect].restore(&Backup::empty(roster)), "the suspect has a new disk").1
@@ -182,6 +191,7 @@ impl Round {
             }
             venue.delete_tapes_as_advised();
             venue.have_all_traded(since)
+                && venue.running().all(|(_, it)| it.desk.status.load().stopped_because.is_none())
         });
         assert!(trades, "it does not trade:\n{}", venue.describe());
         venue.say(format!("it trades after {} ms", (venue.now().wall - since).as_millis()));

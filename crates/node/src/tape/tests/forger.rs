@@ -12,11 +12,12 @@ pub fn lies(founder: &Host, victim: &Host, note: Bytes) -> Vec<Bytes> {
     let reader = &victim.process.as_ref().expect("it is a peer").reader;
     let base = reader.base(u64::MAX).ok().and_then(|it| Ledger::decode(&it.read().ok()?));
     // A node that has yet to pass the founder's blocks cannot tell, which is bug 73.14.
-    let (Some(Note::End { will_feed, .. }), Some(base)) =
+    let (Some(Note::End { will_feed, .. }), Some(mut base)) =
         (Note::decode(&note), base.filter(|it| it.tip().committee > 0))
     else {
         return vec![note];
     };
+    while reader.entry(base.blocks()).is_ok_and(|it| base.replay(&it.certified).is_ok()) {}
     let next = base.blocks() + 5000;
     let tip = Tip { epoch: 0, committee: 0, blocks: next, next: None, ..base.tip().clone() };
     let ballot = Ballot { height: 1, parent: [0; 32], grounds: [0; 32], tip: tip.clone() };

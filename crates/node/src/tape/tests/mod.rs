@@ -5,6 +5,7 @@ mod campaign;
 mod forger;
 mod host;
 mod operators;
+mod plots;
 mod process;
 mod signers;
 mod stream;

@@ -106,7 +106,7 @@ impl Stream {
             chains.openings.insert(opening.receipt().hash(), self.opening.insert(opening).clone());
             return None;
         }
-        draft.push(OrderId(previous.end.0.into()), &[7; 1000]);
+        draft.push(OrderId(previous.end.0.into()), &[7; 4000]);
         chain.push(draft.sign::<Production>(header, key, VENUE));
         chain.last().cloned()
     }

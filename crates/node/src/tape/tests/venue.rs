@@ -152,7 +152,10 @@ impl Venue {
     /// The hosts with which that one has a session.
     fn peers(&self, at: usize) -> Vec<usize> {
         let host = &self.hosts[at];
-        let talks = |a: &Host, b: &Host| b.is_listed_in(&a.roster) && a.conduct != Conduct::Twin(b.id.0 % 2);
+        let has_twins = self.hosts.iter().any(|it| it.conduct == Conduct::Twin(0));
+        let talks = |a: &Host, b: &Host| {
+            b.is_listed_in(&a.roster) && !(has_twins && a.conduct == Conduct::Twin(b.id.0 % 2))
+        };
         let is_peer = |it: &Host| {
             it.id != host.id
                 && it.side == host.side
