@@ -150,4 +150,4 @@ The script that had first shown that fault found it, on the last run of all scri
 | The minutes until a move is found | **No fix is possible** within the routers' budget, as for [5.1](5.1-lying-pays.md#state) |
 | Choosing a port in an open venue, and the slower cable of seed 7007 | **Real attempts failed.** Racing the ports met the target on one seed of three, and raised the harm on all. Capping by the orders' own flow left the cable's 1,047 us as they were |
 | A flood that hides the nearer of two ways out, or a quicker cable | **Real attempts failed.** Pressing on left honest members 20 and 26 ms late. [88.1](88.1-flood-hides-a-quicker-branch.md) has a further one |
-| A pulsed or sudden queue beside a publisher that has no posts or lenders | **No fix is possible**, as journal/pulses.md shows. The publisher says `degraded` once a few checks have met it |
+| A pulsed or sudden queue beside a publisher that has no posts or lenders | **No fix is possible**, as [that decision](../pulses.md) shows. The publisher says `degraded` once a few checks have met it |
