@@ -23,6 +23,18 @@ A borrower with no spare lender stops borrowing if one withholds. It then had no
 
 I first meant to let the finding lapse, with a pause that doubles. But each lapse would spend two seconds of real orders on a lender that still withholds, and a long cut would be followed by as long a pause. So the borrower now sends shares that open nothing, and tells the peers that it will ask which prints to look for. A trial follows a real batch's instant, so it gives no order away and an idle node sends none.
 
+## On real daemons
+The tester's scripts were run again on a busy machine. These are median lags.
+
+| Bug | Before | After |
+|---|---|---|
+| 92.1 | 15 ms early for good | 0.2 ms apart within 4 s of the cut's end. Two earlier runs, which shared starved cores with other cases, had lags of over 500 ms |
+| 92.3 | 144 late orders under `fair` | None of 233 under `fair` |
+| 92.4 | 39 ms late under `fair` | 0.3 ms under `fair` in one run. In another it stayed 39 ms, but never under `fair`. I guess that a second lender was late there |
+| 92.5 | 31 ms late under `fair` | 0.2 ms under `fair` |
+
+The controls of 92.1 and 92.5 passed. The other two did not get through their set-up, and nor did a first run of 92.4 and of 92.5.
+
 ## Costs, and what it cannot see
 A busy borrower hails each post once a second, where it did so every nine. That is as many datagrams as the shares of one batch. A finding of late peers lasts up to 40 s after the last order. Nodes of 0.4.0 ignore both new notes.
 
