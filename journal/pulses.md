@@ -42,12 +42,18 @@ The table gives the last time, in a minute of pulses, at which an order was read
 
 Those runs checked six times as often, for 20 s. That drew 364 probes a second at a crowded router, where a test allows 350 and there had been 335. It is now four times, for a minute, and eight busy senders share a router's quick checks where ten did. The router then gets 309.
 
+A quiet listed publisher then still took 13 s on one throw of the dice, where its test allows 10. It had left a share of the checks for every member behind its anchor. Now only those that publish count. The table was not measured again after either change.
+
 A publisher with no neighbour counts onsets too, since whoever fills its link need not be a member. It counts only those of over 5 ms, or ordinary jitter would degrade every publisher for good.
 
 ## Wrong guesses
 - **That one sight, with its witness, could end `fair`.** Where routers hold a fifth of their replies, two agree by chance once in a thousand checks, which is every 40 s for a busy sender. So onsets are weighed against those that the witness refutes.
 - **That the checks were at random.** A surveying sender that was not busy checked exactly once a second, and never met bursts that came every 400 ms.
 - **That a lost witness had made an honest member late** by 271 us under `pulses-behind-silence`. More senders now knew of that queue, and one took it off the first round trip to a near router, which was shorter than the queue. That member then passed for a neighbour.
+
+## The 13 forms again
+With five lenders, 150 listed nodes and 500 orders/s for 8 s, on seed 87101 and with stalls, the settled head start was 416 to 451 us at p99 in all 13 forms of `queue-at-sender`. No order was refused, and no copy was missing.
+The added delay was 96 to 156 ms, so [as before](ways-out.md#what-it-does) these figures do not count without near lenders. That build lacked the last change above. The run among 1,000 nodes was not repeated.
 
 ## Costs
 - Three bursts of over 1.1 ms that checks meet within a minute set a publisher's neighbours back by the second deepest, for a minute, under `degraded`. An honest neighbour's uploads do that too.

@@ -42,8 +42,14 @@ The last rule acts only once a route has grown, so it costs an honest venue noth
 
 The cost falls on a listed sender with an unlisted tenant above it. Its neighbours are late by the part of the way out that nothing vouches for, as an unlisted sender's are. While a queue stands, its listed credits also take in half of it, so its unlisted peers can be that much behind.
 
+## The tester's script still shows it
+
+On real routers the tenant still read 17 to 28 ms early, with the publisher listed and in an open venue. Among four members its panel proves no blind address, and the publisher times it at the publisher's own gateway. So no beacon lies past the link, and the last rule never acts.
+Trying every beacon of the finding, and not only the nearest, changed nothing in either venue, and was not kept. The next thing to try is to take the far end of the link from the sender's own routes to other members, with no help from the panel.
+
 ## State
 
-- An unlisted tenant is fixed, whether or not the sender is listed.
+- An unlisted tenant with a blind address, or with a beacon past the link, is fixed in the network model, whether or not the sender is listed.
+- For one with neither, which is the tester's case, two attempts failed.
 - A listed tenant above an unlisted sender is open, and no fix was tried. The survey knows nothing of listed sites, and the listed estimator nothing of this sender's routers. `nor_does_a_listed_one_on_an_unlisted_senders_orders` is expected to fail.
 - A tenant with no blind address, whose queue has stood since the sender's start, draws the replies of a long link, as in [31.7](31.7-silent-check-lets-a-queue-pay.md#state).

@@ -25,6 +25,8 @@ No margin is long enough for a lost copy, so the orders are refused at the door.
 - A publisher with neighbours says `unknown` while its latest checks are missing, and for a minute after the third such spell.
 - It refuses orders as `overloaded` while it sees a queue that may point outward, and three checks of the last 1.5 s, or of its last eight, are missing.
 
+In one run of the same script, the publisher took no orders from the first second of the upload until about a second after its end. The neighbour read 19 orders early where it had read 49, still by up to 584 ms.
+
 The cost is that a neighbour which overfills the link now stops the publisher for as long as it does so, and for about a second more. It could do that before, by sending enough to cut the node off.
 
 ## Tests

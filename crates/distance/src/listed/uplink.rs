@@ -125,7 +125,7 @@ pub struct Uplink {
     /// This host is busy, and has neighbours.
     pub is_vigilant: bool,
     /// The other busy senders that may check the same router.
-    pub fellows: u32,
+    fellows: u32,
     /// Every member's site is listed, so none can hold a queue between the exit and the anchor.
     pub may_leave_anchor: bool,
 }

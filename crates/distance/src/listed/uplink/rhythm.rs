@@ -43,6 +43,16 @@ impl Uplink {
         self.stake = (if has_neighbours { Stake::Shared } else { Stake::Alone }, now + QUEUE_LASTS);
     }
 
+    /// Whether it is publishing beside a neighbour.
+    pub fn is_shared(&self, now: Instant) -> bool {
+        self.stake(now) == Stake::Shared
+    }
+
+    /// So many other senders that may check the same router are `busy`, and so many publish at all.
+    pub fn set_fellows(&mut self, busy: u32, publishing: usize) {
+        (self.fellows, self.shared_rest) = (busy, rests(publishing + 1).1);
+    }
+
     fn stake(&self, now: Instant) -> Stake {
         if now < self.stake.1 { self.stake.0 } else { Stake::Idle }
     }
