@@ -7,7 +7,6 @@ mod command;
 mod defences;
 mod duel;
 mod each_form;
-mod hidden_routes;
 mod holes;
 mod listed;
 mod noisy;
