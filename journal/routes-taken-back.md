@@ -3,3 +3,5 @@
 Commits c7d7007e and 53d4cd37 held fixes and traces for 31.4, 37.1, 61.2, 68.4, 71.2, 76.9 and 83.22, and arguments for several more. They were joined after only 14 tests of attacks had run. The whole set then had four failures, and in one a site was credited 73 ms too much after a start. 0fc1319b reverts them, with their journal files.
 
 With each part switched off in turn, the fix of 83.22 failed three of those tests, for a reason that is not known. The fourth, `mute_routers_do_not_pay`, showed 251 us against 250, and passed once two mends of 61.2 were off too. The rest can come back once it has passed every test of attacks.
+
+The fix of 76.9 is back already. Without it, `prompt_last_hops_on_the_internet_are_found` failed beside the changes to the uplink's checks. With it, that test has shown -926 us against a limit of -1,000, so it may pass only by its dice. Why the uplink's changes bring it so near is not traced.
