@@ -118,11 +118,6 @@ pub trait Estimator: Send {
         Duration::ZERO
     }
 
-    /// Whether that queue is dropping what leaves, while a neighbour would get its copy.
-    fn uplink_overflows(&self, _now: Instant) -> bool {
-        false
-    }
-
     /// Changes whenever any `one_way` or `margin` does.
     fn revision(&self) -> u64;
 

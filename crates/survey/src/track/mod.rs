@@ -5,7 +5,6 @@
 
 mod border;
 mod course;
-mod ebb;
 mod flow;
 mod ladder;
 mod lopsided;
@@ -180,7 +179,8 @@ enum Task {
     /// The flow's branch is credited already.
     FlowAgain(NodeId),
     Greet(NodeId),
-    Uplink(uplink::Errand),
+    Uplink(Instant),
+    ThirdHop,
     /// Its number, and the probe's place in it.
     Volley(u32, usize),
     Outrun(AnchorId),

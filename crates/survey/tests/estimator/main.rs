@@ -1,6 +1,5 @@
 //! The estimator and the survey, against the network model in virtual time.
 
-mod borders;
 mod changes;
 mod harness;
 mod liars;
