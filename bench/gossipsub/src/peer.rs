@@ -213,7 +213,7 @@ impl Peer {
                 repeat: false,
                 expired: false,
                 firm: None,
-                other_firms: Default::default(),
+                context: Default::default(),
                 conditions: Default::default(),
                 bytes,
             };

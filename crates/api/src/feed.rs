@@ -5,7 +5,7 @@ use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Refused, Unreadable};
+use evencast_proto::store::{Record, Refused};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -42,10 +42,6 @@ impl Feed {
 
     pub fn positions(&self) -> Positions {
         self.next.iter().map(|(&publisher, &next)| (publisher, next)).collect()
-    }
-
-    pub(crate) fn publishers(&self) -> Vec<NodeId> {
-        self.next.keys().copied().collect()
     }
 
     /// A record that was appended while the subscriber was there.
@@ -120,41 +116,19 @@ impl Feed {
     pub fn replay(
         &mut self,
         record: &Record,
-        mut batch_after: impl FnMut(NodeId, Sequence) -> Option<Batch>,
+        batch_after: impl FnOnce(NodeId, Sequence) -> Option<Batch>,
         emit: impl FnMut(Event),
     ) {
-        if self
-            .sift(std::slice::from_ref(record), |publisher, end| Ok(batch_after(publisher, end)))
-            .is_ok_and(|it| it[0])
+        if let Record::Batch { batch, .. } = record
+            && let header = batch.header()
+            && (self.astray.remove(&header.publisher) || header.is_opening())
+            && batch_after(header.publisher, header.end() - 1).is_none_or(|it| {
+                it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
+            })
         {
-            self.replay_sifted(record, emit);
+            self.astray.insert(header.publisher);
+            return;
         }
-    }
-
-    /// Which of these records a replay shows. It does all the reading, and changes nothing if that fails.
-    pub(crate) fn sift(
-        &mut self,
-        records: &[Record],
-        mut batch_after: impl FnMut(NodeId, Sequence) -> Result<Option<Batch>, Unreadable>,
-    ) -> Result<Vec<bool>, Unreadable> {
-        let (mut astray, mut are_shown) = (self.astray.clone(), vec![true; records.len()]);
-        for (record, is_shown) in records.iter().zip(&mut are_shown) {
-            if let Record::Batch { batch, .. } = record
-                && let header = batch.header()
-                && (astray.remove(&header.publisher) || header.is_opening())
-                && batch_after(header.publisher, header.end() - 1)?.is_none_or(|it| {
-                    it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
-                })
-            {
-                astray.insert(header.publisher);
-                *is_shown = false;
-            }
-        }
-        self.astray = astray;
-        Ok(are_shown)
-    }
-
-    pub(crate) fn replay_sifted(&mut self, record: &Record, emit: impl FnMut(Event)) {
         self.read(record, Some(Arrival::Replayed), emit);
     }
 
@@ -263,7 +237,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         repeat: false,
         expired: order.conditions.has_expired(judged_at),
         firm: None,
-        other_firms: Vec::new(),
+        context: Default::default(),
         conditions: order.conditions,
         bytes: batch.bytes().slice_ref(order.bytes),
     })

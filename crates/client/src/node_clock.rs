@@ -135,7 +135,7 @@ mod tests {
             repeat: false,
             expired: false,
             firm: None,
-            other_firms: Vec::new(),
+            context: Default::default(),
             conditions: Default::default(),
             bytes,
         });

@@ -24,7 +24,6 @@ mod machines;
 mod member;
 mod nodes;
 mod posts;
-mod reading;
 mod reckon;
 mod run;
 mod script;

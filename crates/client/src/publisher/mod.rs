@@ -3,7 +3,6 @@
 mod deadlines;
 mod doubts;
 mod entry;
-mod first_uses;
 mod ids;
 mod inquiries;
 mod ledger;

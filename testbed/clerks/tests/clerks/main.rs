@@ -9,7 +9,7 @@ mod disks;
 mod hostile;
 mod outages;
 mod overload;
-mod witnesses;
+mod returns;
 
 use std::ops::Range;
 

@@ -58,7 +58,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             repeat: object["repeat"] == true,
             expired: false,
             firm: None,
-            other_firms: Vec::new(),
+            context: Default::default(),
             conditions: Default::default(),
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),
