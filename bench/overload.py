@@ -2,7 +2,7 @@
 """Overloads a venue of real daemons, through real clients, and holds what their traders see against the limits.
 
 The daemons share a few cores, so that they are overloaded before the lab is. It needs six quiet cores, and takes about
-eight minutes. It exits with 1 if a limit is missed.
+eight minutes. It exits with 1 if a limit is missed. `--capacity 6000` plays the troubles at 4,500 orders a second.
 """
 
 import argparse
@@ -24,6 +24,7 @@ STEP = 1.1
 STEPS = 12
 STEP_S = 4
 MOST_LAG_MS = 2000
+CLIENT_TIMEOUT_MS = 30_000
 IDLE_S = 2
 BEFORE_S = 6
 TROUBLE_S = 4
@@ -59,6 +60,22 @@ def refused_percent(part: Report) -> float:
 
 def taken_per_s(part: Report) -> float:
     return float(part["orders"] / (part["until_s"] - part["from_s"]))
+
+
+def outcomes(report: Report, has_deaths: bool = False) -> Iterator[Figure]:
+    """A node that dies for good never tells its traders of their last orders."""
+    traders = report["extra"]["traders"]
+    yield Figure(
+        "orders left unknown",
+        traders.get("unknown", 0),
+        most=INFINITE if has_deaths else 0,
+    )
+    yield Figure(
+        "the slowest confirmation, ms",
+        (traders["confirmation_us"]["max"] or INFINITE) / 1000,
+        most=CLIENT_TIMEOUT_MS,
+    )
+    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
 
 
 @dataclass
@@ -206,7 +223,7 @@ def recovery(
     yield Figure(
         "the tape's lag 12 s after, ms", report["lags_ms"][1], most=MOST_LAG_MS
     )
-    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
+    yield from outcomes(report, has_deaths=any('"kill"' in it for it in events))
 
 
 def spike(lab: Lab, capacity: float) -> Iterator[Figure]:
@@ -289,7 +306,7 @@ def twice(lab: Lab, capacity: float) -> Iterator[Figure]:
         sum(taken) ** 2 / len(taken) / sum(it * it for it in taken),
         least=0.95,
     )
-    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
+    yield from outcomes(report)
 
 
 def swamp(lab: Lab, capacity: float) -> Iterator[Figure]:
@@ -309,7 +326,7 @@ def swamp(lab: Lab, capacity: float) -> Iterator[Figure]:
     yield Figure("the tape's lag at the end, ms", report["lags_ms"][0])
     yield Figure("the tape's lag 5 s after, ms", report["lags_ms"][1])
     yield Figure("timely 5-9 s after, %", 100 * after["timely_share"], least=99)
-    yield Figure("copies missing", report["deliveries"]["missing"], most=0)
+    yield from outcomes(report)
 
 
 def minority(

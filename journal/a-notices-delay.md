@@ -13,5 +13,10 @@ Only the chosen option was built.
 
 A clerk's delay is the median of its last three, so that one stall does not lengthen the hold, and a longer route is learnt within 8 s. A question passes through one more thread than a notice does, so the figure errs high.
 
-A publisher passes over as many of the slowest clerks as may collude. Those cannot lengthen its hold, and any quorum of honest reports still has a third that the hold covers. Clerks that understate the delay cannot bring the hold below the credits.
+A publisher passes over as many of the slowest clerks as may collude. Those cannot lengthen its hold, and clerks that understate the delay cannot bring it below the credits.
 The figure is part of the member's claim to the venue's reach, so other cities hold as long if over 15% of the members need it.
+
+## Clerks that cannot vouch
+
+I first reasoned that any quorum of reports then has a third that the hold covers. That spent the whole margin on slow notices, and left none for clerks that are down, or whose copies come after the grace ([77.8](bugs/77.8-orders-are-still-late-on-routed.md)).
+So the hold also covers a quorum of the clerks that could vouch. While a quorum of honest ones can, false clerks add nothing by that. Otherwise one can claim up to 25 ms over its credit, and beyond that it counts as unable to vouch. The other choice was to let it make all of that member's orders late.

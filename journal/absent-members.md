@@ -36,6 +36,8 @@ Signatures alone cannot prove a roster to a node that may have missed [a change 
 
 **The cost.** Signers who were replaced within the last day, with one colluding member, can capture a node that has missed that change and hears more colluders than honest members for 4 s. A tape that has stood still for over a day, with under half of its clerks and a third of its members left, still needs the file at each survivor.
 
+That cost was too high, and [a stricter rule](vouching-for-a-roster.md) has replaced this one.
+
 ## Every place that counts peers or members
 | Place | What it counts | Why it may stay |
 |---|---|---|

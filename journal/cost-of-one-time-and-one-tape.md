@@ -93,3 +93,19 @@ So both happen on a quiet host too. Neither was traced.
 ## What was not measured
 
 Each part has one seed, right clocks and no faults. So nothing here shows what the fixes cost during a restart, a step of a clock or a change of clerks, or in a larger venue.
+
+## The mirror, the leader's wait and the new quorums
+
+A model compared b88321ad with 0fc1319b in the same way, three times each. The four venues on `routed` ran at once, on 8 cores each.
+
+| | b88321ad | 0fc1319b |
+|---|---|---|
+| One city: time to final at p50 and p99, in ms | 68 and 95; 69 and 95; 72 and 104 | 69 and 98; 69 and 96; 72 and 100 |
+| Its cores for each node | 0.39, 0.41, 0.45 | 0.40, 0.41, 0.48 |
+| Its late orders | 0, 0, 0.007% | 0.036%, 0, 0.064% |
+| Seed 7701: late | 0.77%, 0.72%, 0.70% | None |
+| With auctions: late | 0, 0.28%, 0.29% | None |
+| With auctions: p99, in ms | 1,722; 856; 768 | 1,720; 1,722; 1,768 |
+| Seed 7721, with and without auctions: late | None | None |
+
+So the delay of 1.7 s may have become more common, in place of the late orders. It is not traced.

@@ -7,7 +7,7 @@ Each difference made a bug: [77.2](bugs/77.2-stale-quote-counts-after-a-step.md)
 
 ## Which way may the time jump?
 
-An expiry is safe if the time runs at least as fast as true time. A jump ahead only expires quotes early, while a doubted jump or a fall keeps them alive. So the venue's time follows the clocks ahead at once, and never falls more than a second behind the tape.
+An expiry is safe if the time runs at least as fast as true time. A jump ahead only expires quotes early, while a doubted jump or a fall keeps them alive. So the venue's time follows the clocks ahead at once, and never goes back on what a clerk has told a member.
 
 Only the chosen option was built. The others failed on paper.
 
@@ -22,8 +22,13 @@ Only the chosen option was built. The others failed on paper.
 
 A lead fades by a millisecond a second. Faster would falsify the hold: at one part in 100, an order held for 160 ms would land 1.6 ms before the time that it names.
 
-**The cost.** If most clerks' clocks are an hour fast, even for a moment, the venue's time is ahead for 41 days. Orders are on time meanwhile, and the libraries take their expiries from the node, but a program that takes `expires_ns` from its own clock has its orders refused. Before, a slip of under ten minutes left no trace. Stopping all clerks for the length of the lead ends it.
-The same rule is what is left of 38.1: clerks that all restart during a lead go on from the tape's end, so that stop is not counted against expiries.
+**The cost.** If most clerks' clocks are an hour fast, even for a moment, the venue's time is ahead for 41 days. Orders are on time meanwhile, and the libraries take their expiries from the node, but a program that takes `expires_ns` from its own clock has its orders refused. Before, a slip of under ten minutes left no trace.
+
+## A restart
+
+Clerks that restarted during a lead first went on from the tape's end, so their stop did not count against expiries ([86.2](bugs/86.2-stale-quote-counts-after-most-clerks-restart.md)).
+Saving the lead alone would have missed the likeliest way to mend a fast clock, which is to stop the node, set the clock, and start it. So a node saves both clocks every 10 s, with the kernel's boot id, and the raw clock measures a stop within one boot.
+The raw clock drifts, and over a weekend that would pass for a step of seconds. The fade of one part in 1,000 goes on during the stop, and is twice the worst drift that the kernel corrects.
 
 ## A step of one host's clock
 

@@ -33,3 +33,22 @@ These figures are simulated, at p99, from one run each of seed 5201. That is the
 | 4,000 | After | 0 | 31 ms | 6.9 ms | Below zero |
 
 At 4,000 every order was timely, the early side was 0.85 ms, and one router got 972 probes a second. Some nodes were still not ready after 125 s. **The 6.9 ms misses the target of 2.5, and was not traced.** Nor was an early side of 24 ms, at p99.9 there and at p99 in the smaller run, which had a warm-up of only 60 s.
+
+## What is left, traced
+This is the run of 1,500 again, simulated on seed 5201, before the fix below. It was stopped after the orders of its first 0.4 s.
+
+| What showed | Cause |
+|---|---|
+| An early side of 24.5 ms | A neighbour's first pulse of 30 ms begins in a publisher's uplink just as the measuring does. Shares for far posts cross it with 5.5 ms to spare, and those for the nearest posts do not cross it. It was over for orders after 0.23 s. That is the first second of [5.7](bugs/5.7-other-lies.md) |
+| Eight members 9 ms late for nearly every borrower | [Far posts served them](bugs/95.9-far-post-serves-a-queued-site.md). That is fixed, and is my guess for the 6.9 ms at 4,000 |
+| At least eight more, 2.5 ms late | Most posts had no timing of their site, and so credited nothing |
+| One owner's late side of 32 ms | It was gone for orders after 80 ms, and those peers read the first batches at nearly one moment. So I infer that relays withheld the bodies |
+
+Sending each share at once would have spared most of the 24.5 ms, since the hold leaves about 20 ms unused. But one firm may host the posts of most lenders in a city, and could then read 190 ms early where it now reads 10. So it was not built.
+
+**The run of 4,000 has not been repeated.** One on seed 9501 got about one core of a busy machine, and was stopped in its warm-up. The 31 to 55 ms among 1,000 nodes are [honest peers behind inward queues](signed-legs.md#where-it-stands), which no sender can shorten.
+
+## Cases on real routers that fail on a busy machine
+The case of routers that hold one reply in five was run three times at a load of over 100, and failed each time. So did its control, with 36 orders of 480 over 2 ms apart, beside 49 with the trigger. In the run that recorded them, all twelve credits stayed within 0.4 ms of the truth. So the held replies did not spread the copies, and stalls of the rig did. With the trigger, though, publishers said `fair` for at most 211 orders, against 386 in the control. The commonest reason was a queue in the uplink, which the stalls may explain. That wants a run on a quiet machine.
+
+Such stalls are also the likely cause of the few orders that two cases of posts had over 5 ms early under `fair`. That was not proven.

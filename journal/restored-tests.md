@@ -8,6 +8,7 @@ A model read the 758 commits before release 0.4.0, and listed the tests and prom
 | The lab's check of the tape passed with no order confirmed | It needs a confirmed order, and the lab waits up to 120 s for the first | It passes |
 | Only owners that had seen a queue had to leave their peers to their posts, and the case of four posts was gone | Every owner must, with 4 posts and with 60 | Four posts fail, which is [83.3](bugs/83.3-four-posts-leave-peers-behind-a-queue.md) |
 | A moved site's credit was checked at one moment | Every credit is checked until the fourth miss, at a start and when idle | The old form fails, since a starting node has no credit to give until after that miss. From then on the gateway counts as silent by nature, so the old form asked for more than the fix of 59.3 gives |
+| A test that hung was ended after an hour | It has 30 minutes | |
 | A property of the log's rewinds had 8 cases | It has 30 | |
 | `spoil-tape` damaged only segments | A third of its damage goes to the notes beside them | No long record has played it yet |
 | Retention had lost its numbers, and Recovery and Innocence a sentence each | They are back | The code still had those numbers, and the checker still judged both sentences |

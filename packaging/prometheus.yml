@@ -7,6 +7,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: evencast
     scheme: https
+    # If the certificate does not name the target below, add its name here as server_name.
     tls_config: { ca_file: api.crt }
     authorization: { credentials_file: prometheus.token }
     static_configs:

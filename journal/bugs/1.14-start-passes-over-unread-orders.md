@@ -1,4 +1,4 @@
-# 1.14 A read error of a few seconds at a start lost accepted orders (open, no test in CI)
+# 1.14 A read error of a few seconds at a start lost accepted orders
 
 **Found by** the second tester of the operator's tools, a model, as a lead. Its grade is Loss.
 
@@ -30,6 +30,13 @@ a copy made with `dd conv=noerror,sync` turns the error into damage, which costs
 
 **Test.** `a_lasting_read_error_stops_the_start_only_where_unconfirmed_orders_may_lie` in `crates/store/src/tests/sole_copies.rs`. On the real nodes, all three orders reached the peers after the next start.
 
-## Closed
+## The mirror
 
-The stop is now stated as a limit in docs/log-format.md. No backfill can help, since the orders in question are on no other disk, and no later batch names their hashes.
+The stop was at first stated as a limit. No backfill can help, since the orders in question are on no other disk, and no later batch names their hashes.
+
+A start now goes on after 3 s if [the mirror](../mirror-of-own-orders.md) is whole, since that has every unconfirmed order. The sector is then damage like any other.
+`what_cannot_be_read_stops_a_start_only_if_the_mirror_is_damaged_too` in `crates/store/src/tests/mirror.rs` failed without it.
+
+## State
+
+It is fixed. A start still refuses if the mirror is damaged too, or is not there yet, as at the first start after an upgrade from 0.4.0. That is right, because the sector may then have the only copy of an accepted order, and may be readable later.

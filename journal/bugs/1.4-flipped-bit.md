@@ -42,3 +42,18 @@ That option was too weak as the only guard, but it suits a second one.
 **What is left.** A record that is damaged in both copies is lost, and so are all if both files are deleted. The disk then has no copy of it, and no number of copies rules that out. The notes of old jumps have no checksum of their own, and are not saved.
 
 **Tests.** `words_and_own_batches_outlive_damage_to_both_copies_of_the_checkpoint` and `a_batch_that_is_damaged_in_both_copies_takes_no_other_with_it` in `crates/store/src/tests/sole_copies.rs`.
+
+## The mirror
+
+Unconfirmed orders are now in [a third file](../mirror-of-own-orders.md). `own_batches_outlive_the_loss_of_both_copies_of_the_checkpoint` in `crates/store/src/tests/mirror.rs` failed without it.
+
+## The wait without end
+
+Members that are no clerks need not run, so over a third of the peers can be absent for good. A node then never gave up any damage. It now asks the clerks too, and gives up after 90 s if most of them lack the batch.
+`damage_that_no_clerk_can_mend_is_given_up_though_most_members_do_not_run` in `crates/proto/tests/venue/absentees.rs` failed without that. A node that hears neither most peers nor most clerks still waits, since it is cut off.
+
+## State
+
+- The loss of both checkpoints is fixed, and so is the wait.
+- No fix is possible for an unconfirmed batch that is lost from every file, and that no peer has. Its bytes exist nowhere. `own_batches_outlive_the_loss_of_all_three_files` in `crates/store/src/tests/sole_copies.rs` is expected to fail.
+- No fix is possible for the unconfirmed batches after that one. They name its hash, so no clerk can check them. Signed again on another batch, they would give one number two meanings at any peer that has the first version, and the publisher cannot know that none has. `accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them` in `crates/proto/tests/venue/disks.rs` is expected to fail.

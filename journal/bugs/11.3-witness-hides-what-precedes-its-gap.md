@@ -1,4 +1,4 @@
-# 11.3: A witness that has taken a gap says that all before it is past retention, though it holds it (open, no test in CI)
+# 11.3: A witness that has taken a gap says that all before it is past retention, though it holds it (open)
 
 Found by the third core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 2.4.
 
@@ -29,3 +29,13 @@ A gap no longer hides what precedes it. The log leaves out only those batches th
 ## Gaps that release 0.2.0 took
 
 They no longer hide their past either, and the chain's `floor` and the word's `keeps_past` are gone. The cost is the one above: a stray whose jump nobody knows is given to a late node.
+
+## A stray whose jump the tape has
+
+A test for what was left showed more. A new disk also took a stray from a holder that was behind, though the tape's cut had told it of the jump. It showed that order, and then withdrew it. It now takes no batch that a final opening jumps over.
+`a_new_disk_takes_no_stray_that_the_tape_has_passed_over` in `crates/proto/tests/venue/holders.rs` failed without that.
+
+## State
+
+- The hidden history is fixed, and so is a stray whose jump the tape has.
+- No fix is possible if the opening is in no log, and its jump is neither in the cut nor noted by the holder. That is so for a gap of release 0.2.0, or after more starts than the cut keeps. The holder's last batch is well signed and follows its chain, just as if it had been confirmed. To withhold every batch that might be a stray is the loss that this entry began with. `a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape` is expected to fail.

@@ -1,6 +1,6 @@
-# 11.4: A running node that was cut off past retention withdraws an order with no proof (open)
+# 11.4: A running node that was cut off past retention withdraws an order with no proof
 
-Found by the third core tester, a model. Its grade is Promise, and it is fixed for the last 8 starts of a publisher. It came with the fix for 3.9.
+Found by the third core tester, a model. Its grade is Promise. It came with the fix for 3.9.
 
 ## The promise
 
@@ -26,6 +26,17 @@ Nor has one whose peers all met that opening only as a gap, or under an earlier 
 
 `the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_opening_has_gone` in `crates/proto/tests/venue/jumps.rs` shows it.
 
-## No fix is left to try
+## Why it first stayed open
 
-The withdrawal itself is right, since the tape's certified cut names the jump. Only the publisher's own signature is missing, and any bounded store of those has an edge. `it_has_it_after_eight_starts_of_the_publisher` bounds it, and the test after that is expected to fail.
+The withdrawal itself is right, since the tape's certified cut names the jump. Only the publisher's own signature is missing, and any bounded store of those has an edge. `it_has_it_after_eight_starts_of_the_publisher` bounded it.
+
+## The edge need not show
+
+That was wrong. A node withdraws such an order only for a jump that the tape's cut names, and the cut is bounded too: 64 jumps for each publisher, and 8,192 in all. So it is enough for peers to keep at least as many receipts.
+They now keep up to 64 for each publisher, and share 32,768 among all. That is still 8 each, and 5 MB, among 4,000 members.
+
+`it_has_it_for_as_many_starts_as_the_tape_remembers` in `crates/proto/tests/venue/jumps.rs` failed without it.
+
+## State
+
+It is fixed. The promise already excepts a proof that no peer holds. A stray whose jump the tape has forgotten is [11.3](11.3-witness-hides-what-precedes-its-gap.md).

@@ -79,3 +79,12 @@ With the hash on no disk and the key ended, one peer's batch cannot be told from
 ## No fix is left to try
 
 It takes a gap with no note, damage to the one batch before it, an ended key, and under a third of the peers holding that batch. The subscriber is told `gap`, and the order stays at that peer. `the_batch_before_a_gap_that_has_no_note_comes_back_once_peers_agree_on_it` in `crates/store/src/tests/gaps.rs` bounds it.
+
+## The tape as a source
+
+The log now [takes a batch from the node's own tape](../mending-from-the-tape.md), whatever its key. `the_tape_is_enough_before_a_gap_that_has_no_note` in `crates/store/src/tests/gaps.rs` failed without that.
+
+## State
+
+- It is fixed while the batch's block is on the node's tape.
+- Otherwise no fix is possible. Nothing at the node names the batch's hash, so the true holder's answer is the same as that of one colluder with the stolen key. To take it would break Unaltered.

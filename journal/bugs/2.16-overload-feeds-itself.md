@@ -1,4 +1,4 @@
-# 2.16 Overload fed itself (open, no test in CI)
+# 2.16 Overload fed itself (open)
 
 **Found by** the project's own runs of 512 and 4,000 daemons, and narrowed down by a model that tested overload.
 
@@ -47,3 +47,16 @@ The causes of the last two were never found. They need many quiet machines, so n
 
 **With the tape.** `bench/overload.py --cases swamp` offers 28 daemons ten times their capacity from their first order. [That capacity is defined more strictly](../starved-tape.md), so the load is lighter than the tester's. The simulator's 30 slow hosts, at ten times theirs, were up to 3.6 s behind
 in the first 5 s and 0.23 s in the next, on six seeds. The tester's fifty daemons [no longer fit one core](68.3-fifty-daemons-no-longer-fit-one-core.md), so that case stays open.
+
+## Bursts among 4,000
+
+One simulated run of 4,000 nodes, with bursts and the death of the busiest, once had a head start of 817 ms at p99. I found no record of its seed or options. `--scenario bursts-and-faults --estimator direct-ping --colluders 0` on seed 9601 gave 201 us at p99 over 60,666 orders, and no copy was missing.
+Only the 0.3 s after the burst from all stood out, with 64 ms. Nodes were then 113 ms behind at p99, and repairs took 292 ms at p99 over the run. That fits [lost copies that are repaired through backlogs](../bursts.md#what-is-left), but does not prove that the 817 ms had that cause.
+
+## State
+
+[The old workload](../the-old-workload.md) was run again on real daemons.
+
+- The tape's lag is now bounded, and running nodes left no order unknown, also at ten times the capacity from the first order. [The door](75.9-a-tape-that-is-behind-refuses-nothing.md) fixed that.
+- Fewer than 99% of orders are timely after a fault at that load. Four changes were built and run, and none mended it.
+- A node that is no clerk refuses nothing while no block comes at all, since it cannot tell starved clerks from a lost quorum. No run left an order unknown by that, and no fix was tried. It needs a word from the clerks on the wire. `a_member_refuses_orders_while_starved_clerks_make_no_block` in `crates/proto/tests/venue/confirmations.rs` is expected to fail.

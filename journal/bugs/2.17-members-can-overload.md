@@ -36,3 +36,9 @@ A fix was tried only for the stalled opening, the reserve and the volley.
 **Since [the tape decides](../one-answer.md).** No peer is asked about an opening, so none can stall it.
 
 **Measured again at 032d912a.** `bench node --role ordinary` ran once for 4 s in each case, with two cores for the node. No order was missing. With idle colluders, a volley and a flood, the core thread took 0.56, 0.66 and 0.84 of a core, and hand-over took 20, 47 and 31 ms at p99. No new fix was tried for the reserve or the volley.
+
+## State
+
+- No fix is possible for the reserve, for many members within their rations, or for a peer that names its own locality. Each argument is above.
+- For the volley, a larger buffer was tried and failed. A datagram is lost there before the node can look at it.
+- The stalled opening is fixed, and [junk that the node does read](83.14-junk-is-not-charged.md) has its own entry.

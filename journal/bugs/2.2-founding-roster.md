@@ -45,3 +45,15 @@ which was this bug. It now asserts that the member refuses them.
 ## No fix is left to try
 
 The first block now needs every founding clerk, so one founder with its disk prevents it. With none, the two runs above are still the same bytes. `founders_that_all_have_new_disks_wait_while_later_members_call_them` in `crates/proto/tests/venue/old_rosters.rs` bounds it.
+
+## A second reading
+
+Another model read this as a sceptic. The two runs are alike only if the founders come back with the founding file. But the usual fault loses `data_dir` and spares the rest, and a founder's file was old only because the node never wrote to it. The packaged service did, but only at a start.
+
+[The venue file now follows the chain](../vouching-for-a-roster.md#the-venue-file-follows-the-chain). A founder that loses its data directory therefore starts on the newest roster, and waits for the later members. `a_founder_that_loses_its_disk_knows_of_the_members_that_it_heard_of_from_a_peer` in tests/operate/rosters.rs failed before that.
+
+The table above misses one option. `join` could leave a mark in `data_dir` as it makes the key, and only a founder with that mark would sign block 0. A lost host would then fail safe. But founders whose configs were written by hand or by `evencast config` have no mark, and must start. So must those that copy their key to the host that will run it. It is the flag for the first start in another form, and was not built.
+
+## State
+
+It is fixed for founders that lose their data directories. For founders that are all restored from files as old as the founding, and hear nobody, no fix is possible, by the two runs above.

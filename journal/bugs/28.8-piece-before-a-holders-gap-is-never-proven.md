@@ -1,4 +1,4 @@
-# 28.8: A new disk cannot prove a piece that begins under an ended key and ends at its holder's gap (open, no test in CI)
+# 28.8: A new disk cannot prove a piece that begins under an ended key and ends at its holder's gap (open)
 
 The eighth core tester, a model, found it, in random histories of real daemons. Its grade is Loss, and it is fixed. Unlike 28.4, it needs no peer to be down.
 
@@ -29,3 +29,13 @@ A piece that lies wholly under an ended key, at under a third of the witnesses, 
 The fix for 28.4 ends the first form. For the second, the holder's answer to the inquiry already says where its ended key closed, and that a listed key built on that. The node now fetches the one batch after that place, and walks back from it.
 
 **Tests.** `a_piece_that_begins_under_an_ended_key_and_ends_at_its_holders_gap_is_proven_by_the_next_key` and `a_new_disk_passes_one_peers_piece_of_a_leavers_chain_while_another_peer_is_down` in `crates/proto/tests/venue/holders.rs`.
+
+## The tape as a source
+
+The log now [fills its gaps from the node's own tape](../mending-from-the-tape.md). So such a piece reaches later replays once the node has fetched its blocks.
+`the_tape_fills_gaps_and_damage_with_no_peer_and_a_peers_late_copy_is_not_kept` in `crates/store/src/tests/gaps.rs` failed without that. `crates/replica/tests/replicas/gleaning.rs` tests the search, also for a block that comes later.
+
+## State
+
+- Both forms that the tester found are fixed. A piece whose blocks the node's tape has is no longer a lasting gap.
+- No fix is possible for a piece that lies wholly under an ended key, once the batches after it and its blocks are gone. No chain of hashes leads to it from anything that the clerks have signed, so a thief could have made every byte of it. `a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to` in `crates/proto/tests/venue/holders.rs` is expected to fail.

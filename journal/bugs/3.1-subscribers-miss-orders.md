@@ -78,3 +78,13 @@ An opening is shown only [once it is final](../one-answer.md), so no position li
 ## No fix is left to try
 
 Whether an order is a repeat depends on what that subscriber saw, and a bare position does not say. The subscriber was told `abandoned`, so one that undoes such orders is right. `saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence` in `testbed/checker/tests/seeds.rs` bounds it.
+
+## Brief cursors
+
+A record of clients under faults met the unmarked repeats with `save(brief=True)` too, on two seeds of five, and 94 times in one. `evencast subscribe --cursor` saves that form, so a crash of the command did the same. A brief cursor [now keeps the orders that are not yet on the tape](../brief-cursors.md).
+
+The tests are `a_brief_cursor_keeps_just_the_orders_that_can_come_again` in both libraries, and the last case of `clients/python/tests/test_every_client.py`.
+
+## State
+
+Missed orders and brief cursors are fixed. For bare positions no fix is possible. One subscriber saw an order and its abandonment, and another saw neither. Both then save the same number, and the retry is a repeat only for the first.

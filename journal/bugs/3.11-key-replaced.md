@@ -43,4 +43,18 @@ A record of clients under faults, by a model at 971e8a31, met `key_replaced` bef
 
 The node now walks back through the openings that it keeps past retention, to the new holder's first, and cuts the gap there. The subscriber gets the old holder's gap, the event, and then the rest of the gap. `a_gap_over_both_holders_orders_is_cut_where_the_new_one_begins` shows it.
 
-It is still open at a node that lacks that opening or the one before it, as after a new disk, or after seven more starts of the publisher. Only a signature shows who made a batch, so such a node cannot tell where the holders meet. A fix would have the tape's cut name each holder's first number, which changes what the clerks sign. The test after that one is expected to fail.
+It stayed open at a node that lacks that opening or the one before it, as after a new disk, or after seven more starts of the publisher. Only a signature shows who made a batch, so such a node cannot tell where the holders meet. A fix would have the tape's cut name each holder's first number, which changes what the clerks sign.
+
+## A node that lacks the openings
+
+That fix was not needed. If the node cannot tell where the holders meet, the whole gap can come first, since nothing in it is shown. The one danger was the subscriber that stops just after the gap, and counts as told at a node with a longer log.
+
+But a cursor that was last moved by a gap names no last order in its `history`. So a node no longer takes such a position to show anything, and announces the holder again. Any cursor, even of 0.4.0, drops an announcement that it has had. A library that starts from bare positions has no such memory, so it sends its `history` after `subscribe`.
+
+It costs a second announcement to `subscribe --after` with plain lines, on standard error, at each run.
+
+`a_node_that_lacks_the_openings_announces_after_the_gap_and_once_wherever_the_subscriber_stops` shows it.
+
+## State
+
+It is fixed for every subscriber that sends `history`, as the libraries and the command do. For bare positions no fix is possible. The node cannot tell whether the gap hides the old holder's orders or the new one's. If it comes first, a subscriber that stops after it has the same number as one that was told, and one of them is then told twice or never.

@@ -58,3 +58,17 @@ and `the_node_keeps_the_terms_of_each_order` and old_orders.rs in crates/api/tes
 ## No fix is left to try
 
 The tape is kept for a quarter as long as the log, so it knows no id that the log has lost. Only a retry that comes long after the documented 90 s, under an id of the trader's own, can meet this. The first test of `crates/api/tests/server/old_orders.rs` bounds it.
+
+## Two parts that could be fixed after all
+
+**A timely retry.** The account above was wrong to say that only a late retry meets this. [74.3](74.3-timely-retry-publishes-twice.md) doubles a retry that begins at 80 s and reaches a restarted node at 115 s, and its fix went by the time in a library's id. A node now takes any other id to be 150 s old, which is the most that a timely retry can reach. It publishes the retry only if its memory or its log covers that.
+
+The cost falls in the first minute after a start, at a node whose log has retired its earlier batches and has none of its own that is 150 s old. A retry of an order that never arrived then ends as unknown.
+
+**A late retry by the same publisher.** The library knew when it had sent the order, and threw that away at the outcome, or 300 s after an unknown one. It now keeps the times of its last 131,072 orders under the trader's ids, and after 150 s a retry of one only asks. A publisher that lets the library choose its ids keeps nothing.
+
+The tests are `a_traders_own_id_is_taken_to_be_as_old_as_a_timely_retry_can_be` in `crates/api/src/old_orders.rs`, and those with `knows_the_age_of_a_traders_own_id` in both libraries. The test that is expected to fail has moved to that file too, since it now needs a node that has run for a minute.
+
+## State
+
+Timely retries, and late ones by the publisher that sent the order, are fixed. For a late retry by any other process, a real attempt failed, and no fix is possible: the two histories above give the node the same bytes and the same frame, and one of them is promised its order.

@@ -1,4 +1,4 @@
-# 30.1: Once a venue has named signers, a key that it had revoked before comes back unremarked (open, no test in CI)
+# 30.1: Once a venue has named signers, a key that it had revoked before comes back unremarked
 
 The seventh tester of the operator's tools, a model, found it. Its grade is Hole.
 
@@ -25,3 +25,13 @@ refuses any change that gives such a key to a member. Loading does not, so a cha
 A member that was removed before the founding leaves no key in `departures`, so its key can still be admitted under a new id, as it could before the founding.
 
 `a_key_that_was_revoked_before_the_founding_is_in_no_new_roster` in crates/roster/tests fails without the fix. The tester's script passed.
+
+## Keys that end before the founding
+
+`venue remove` noted no key. Nor had `venue revoke` since 0.4.0, so the first fix covered only files of 0.3.0. Both now add the key to `departures`, which every release since 0.3.0 reads. Until the founding, whoever edits the file can still add that key, as they can any other. After it, a member that left needs a new key to come back.
+
+`a_key_that_ends_before_the_founding_is_noted_so_that_no_roster_brings_it_back` in `crates/config/tests/files.rs` shows it.
+
+## State
+
+It is fixed. A key that an earlier release removed is in no file, so nothing can know it.

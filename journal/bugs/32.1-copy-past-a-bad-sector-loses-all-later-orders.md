@@ -1,4 +1,4 @@
-# 32.1: The remedy for a bad sector loses every accepted order after that sector (open)
+# 32.1: The remedy for a bad sector loses every accepted order after that sector
 
 The ninth tester of the log, a model, found it. Its grade is Loss. The second fix of [1.14](1.14-start-passes-over-unread-orders.md) caused it.
 
@@ -30,9 +30,18 @@ To take every bad frame with a sound one after it for damage would need no note.
 ## The likely cause of what is left
 
 [72.1](72.1-bad-byte-cuts-off-accepted-orders.md) has since replaced the note, so the log cuts off no sound frame. But a batch's two copies lie side by side, and one sector can take both. Each later batch names its hash, so the tape can take none of them, and the next opening passes over them.
-`accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them` in `crates/proto/tests/venue/disks.rs` shows that in virtual time, and is expected to fail. We did not repeat the tester's run.
+`accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them` in `crates/proto/tests/venue/disks.rs` shows that in virtual time. We did not repeat the tester's run.
 
 | Option | Verdict |
 |---|---|
 | Sign the later batches again, on the last sound one | Rejected on paper. A peer may hold the first version, and the two would prove that the publisher had equivocated. |
 | Keep the two copies a sector apart | Not built. It takes up to 4 KiB of padding for each batch, and a new kind of frame. |
+
+## The mirror
+
+Each unconfirmed batch is now also in [a file of its own](../mirror-of-own-orders.md), so no sector has every copy. `no_sector_takes_an_accepted_order_with_it` in `crates/store/src/tests/mirror.rs` failed at the first sector without it.
+On four real nodes, one zeroed sector lost 13 of 20 accepted orders before the fix, and none after it.
+
+## State
+
+It is fixed. The loss of a batch from both files is [1.4](1.4-flipped-bit.md).

@@ -21,3 +21,13 @@ It is the same wait as for any damage that only a silent peer might mend, so it 
 ## Why it stays
 
 The node cannot tell this from [13.7](13.7-damage-just-before-a-gap-is-never-mended.md), where the one peer that still holds the batch is restarting. The running peers give the same answers in both. To give up early would turn that wait of 90 s back into a lost order.
+
+## The tape as a source
+
+The batch was on node 5's own tape all along, and [the log now takes it from there](../mending-from-the-tape.md). On real daemons the replay then took 4.0 s, against 94.6 s before.
+`the_tape_fills_gaps_and_damage_with_no_peer_and_a_peers_late_copy_is_not_kept` in `crates/store/src/tests/gaps.rs` failed without that.
+
+## State
+
+- The tester's case is fixed, as is any damage whose block is on the node's tape.
+- For older damage no fix is possible, for the reason above. `damage_is_given_up_soon_though_one_peer_is_down` in `crates/proto/tests/venue/disks.rs` is expected to fail. Up to that moment it is the same as `damage_is_given_up_only_when_no_peer_retains_it`, which demands the opposite.

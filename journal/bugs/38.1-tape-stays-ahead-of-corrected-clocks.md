@@ -1,6 +1,6 @@
 # 38.1: Once the clerks' clocks have been fast, every order is late, and nothing says so (open)
 
-The tape's first tester, a model, found it. Its grade is Wrong. Orders are now on time again within seconds. A small part is open, as the last section says.
+The tape's first tester, a model, found it. Its grade is Wrong. Orders are now on time again within seconds. A small part cannot be fixed, as the last section says.
 
 ## The promise
 
@@ -42,5 +42,10 @@ It gave the clerk a time of its own, and [a stale quote then counted](77.2-stale
 
 The two tests in `testbed/clerks/tests/clerks/outages.rs` now drive the clerks' and publishers' clocks through the real `VenueTime`, with the same leap, spans and limit. The second was an expected failure, and passes.
 
-**What is open.** Clerks that all restart while the venue's time is ahead go on from the tape's end. That stop is not counted, so a quote that was held up across it can still count. Saving the lead would mend that, but it would also take away the only quick way to end a lead, and I have not tried it.
-`the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks` in `crates/replica/src/venue_time/tests.rs` is expected to fail.
+## State
+
+Late orders are fixed, and so is a stop of the clerks while the time is ahead ([86.2](86.2-stale-quote-counts-after-most-clerks-restart.md)).
+
+No fix is possible for a stop that no clock has counted. If most clerks' hosts reboot, and their clocks are set back before the nodes start, then a stop of ten minutes with a step of nine leaves the same disks and readings as a stop of one minute.
+Likewise, a suspension of most clerks during a lead, or a reboot that lasts for half of the lead, reads just like clocks that had been set back by mistake, and are set right. Taking it for a suspension would leave the venue's time ahead for weeks after each such slip, which expires quotes that should count.
+The clerks that ran on are under a third, so their word cannot decide it. `the_time_counts_a_reboot_in_which_the_clocks_are_set_back` is expected to fail.

@@ -19,3 +19,7 @@ The last test there shows what is left.
 ## No fix is left to try
 
 The tape names each roster, but its certificates are checked against the clerks that this node knows, and those are the members who have gone. It costs time and no order. `a_node_that_was_away_while_every_peer_changed_its_key_and_moved_catches_up` in `crates/roster/tests/rosters/letters.rs` bounds it, and the test of replaced signers there shows what a looser rule would allow.
+
+## State
+
+No fix is possible. The expected failure and the test of replaced signers beside it give the node the same kind of letters, from keys that only the signers vouch for, and ask for opposite outcomes. The same holds for a node that never left, [if it hears too few members and too few clerks](../vouching-for-a-roster.md). Enough clerks are always enough, however many other members have gone.

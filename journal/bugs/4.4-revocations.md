@@ -28,3 +28,7 @@ others have traded. What can be known is told: `key_replaced` marks where the ne
 **Tests.** `tests/operate/proposals.rs`, `a_stopped_node_is_not_left_alone_with_the_roster_that_changes_its_key` in `tests/operate/files.rs`, and
 `an_older_file_does_not_bring_a_revoked_key_back` in `crates/config/tests/in_force.rs`. The sync was checked with strace, and has no test.
 `a_revocation_withdraws_what_a_thief_had_published` in `crates/proto/tests/venue/old_rosters.rs` shows the open part.
+
+## State
+
+No fix is possible. Another model checked the two histories against the tape. They still give every node the same bytes, since the clerks sign the same block in both. The signers can give up a thief's blocks by restarting the tape, but only with everybody else's orders in them.

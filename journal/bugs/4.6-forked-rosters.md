@@ -28,3 +28,12 @@ Nodes raise `roster_alarm` when the two sides meet. Such a venue can name a four
 **Tests.** `crates/roster/tests/rosters/forks.rs`, whose `by_default_one_of_three_signers_cannot_fork_the_roster` was an expected failure before, `by_default_no_one_of_four_or_more_signers_can_fork_or_freeze_the_venue` beside it, and
 `a_key_signs_one_roster_of_a_number_by_whatever_name_and_however_many_at_once` in `tests/operate/proposals.rs`.
 `nor_can_one_where_two_of_three_are_enough` in forks.rs shows what is left.
+
+## State
+
+Another model checked the argument, and no fix is possible for either part.
+
+- **Two of three.** The argument is older than the tape, so I asked whether the clerks could choose between two rosters. They cannot choose for a roster that restarts the tape, which must work when every clerk is gone. A dishonest signer can get one signed on each side of a cut. Refusing that threshold would freeze the venues that have it as soon as one key is lost.
+- **Three of three.** Any rule that lets two signers replace a lost third key is a threshold of two, since no node can tell a lost key from a silent one.
+
+Mending a split [can no longer stop the tape](82.1-mended-split-stops-the-tape.md).

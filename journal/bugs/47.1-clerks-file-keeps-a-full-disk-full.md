@@ -1,4 +1,4 @@
-# 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long (open, no test in CI)
+# 47.1: A clerk whose disk a burst has filled can refuse orders for twice as long
 
 A model found it, with an earlier tester's script. Its grade is Stuck, and it is fixed.
 
@@ -14,4 +14,11 @@ A model found it, with an earlier tester's script. Its grade is Stuck, and it is
 
 **Measured.** Before the fix, one run of eight failed, and in three of ten others the file held about 7 MB when the disk filled. After it, 17 of 20 runs passed, on cores that those runs and a build had starved.
 Two of the rest timed out with room on the disk. In the third the burst had taken a minute, the clerk's file held 0.2 MB, and the log alone filled the disk a second time.
-That is a limit of the log: what a node fetches must age 90 s too, so one that has missed more than its disk holds waits twice. No test in the repository shows the fix.
+What a node fetched had to age 90 s too, so one that had missed more than its disk holds waited twice. No test shows those three fixes.
+
+**The second wait.** A log that is at twice its limit now counts the age that orders had when it fetched them, and keeps them only for the rest of the 90 s. So the wait ends 90 s after the burst does.
+`fetched_orders_wait_only_for_the_rest_of_the_least_age` in `crates/store/src/tests/history.rs` failed without that.
+
+## State
+
+It is fixed. A disk that cannot hold 90 s of orders still refuses them for up to that long, since every log must keep so much.

@@ -1,4 +1,4 @@
-# 49.7: A tape that is behind stops, with all clerks voting, after a clerk's key has ended (open, no test in CI)
+# 49.7: A tape that is behind stops, with all clerks voting, after a clerk's key has ended
 
 [The tape's long record](../tape-record.md), by a model, found it in two builds in which the tape alone confirms orders. Its grade is Stall, and it is fixed in 8dd40545.
 
@@ -12,3 +12,9 @@ In a second record, one of four clerks got a new disk and another rotated its ke
 The first case seemed to outlive a restart from its saved files, but only because they were replayed on a build with another numbering of epochs.
 
 **Test.** No script shows it on real daemons. Three short records that aimed at it held. With that fix, it did not show in three records of 30 minutes.
+
+**The trace.** `a_tape_that_is_far_behind_goes_on_after_a_clerks_key_has_ended` in `crates/node/src/tape/tests` plays the first case in virtual time. With the fix of 48.1 taken out, the tape stops while every clerk says that it votes. The key matters only because its node starts again, and signs a new opening.
+
+## State
+
+It is fixed.

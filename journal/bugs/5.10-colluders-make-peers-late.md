@@ -26,7 +26,7 @@ Clocks that are trusted would tell the two apart. Members need keep none, and ot
 | A flood hides the nearer of a listed sender's two ways out, so it holds its neighbours back | [The one mend that was tried](5.7-other-lies.md#where-liars-gain-in-listed-venues) did more harm on real routers |
 | Nine tenths of a city withhold their shards, and the rest read late in the first second | The publisher cannot know before it has heard. Sending every body whole is what relays exist to avoid |
 | In an open venue, floods delay the start by minutes, and one that lets nothing through leaves its victims late | A router's address is learnt only from an error. A listed anchor needs none |
-| One member whose site contradicts the roster keeps every sender `degraded` | Not tried. The roster is then wrong, and that member could gain |
+| One member whose surveyed site contradicts the roster keeps every sender `degraded` | The roster is then wrong, and that member could gain. For listed sites it [is fixed](95.4-exposed-anchor.md) |
 
 I did not run the start of 500 `routed` nodes under `rush-panel` again. The workload of a crowded city was started, and did not end on a busy machine.
 

@@ -29,3 +29,8 @@ With 4,000 members that may publish, each would have to receive 350 Gbit/s. Padd
 
 A borrower's sealed body leaves at once, so near peers see its size up to 150 ms early. Timing the bodies would need their one-way delays, which a borrower lacks. It could safely hold each until a whole round trip before the instant,
 but a peer halfway round would still have it about 75 ms early, by arithmetic. That was not built.
+
+## State
+- The publisher's own subscribers are fixed.
+- No fix is possible for the host of a single post.
+- For a large batch's size, whole copies were built and failed, and no link could carry the padding. A borrower's body must come before the instant by whatever it cannot know of the way, so holding it back could only shorten the warning.

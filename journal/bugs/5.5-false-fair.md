@@ -1,4 +1,4 @@
-# 5.5: `fair` and `on time` are said of peers that are served late (open, no test in CI)
+# 5.5: `fair` and `on time` are said of peers that are served late (open)
 
 **Found by** the fairness tester and the hosts tester, both models, on real daemons and Linux routers at 44c44f3. The figures are from single runs of their scripts.
 
@@ -44,3 +44,13 @@ Copies that the node holds back itself, by a margin or by `max_delay_ms`, [now c
 
 ## Tests
 `verdicts` in crates/proto/tests/venue, `verdicts` in crates/survey/tests/estimator, and `a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds` in the node's `overload`.
+
+## Why a few late peers cannot count
+A member behind a long link that nothing vouches for is late, and so is one behind a filter. A member beside its router can delay its answers, or filter its own probes, and then shows the sender exactly the same. If the first made a node `degraded`, the second could keep every node of the venue so for good, and `fair` would mean nothing. So up to 15% must be allowed for. Those same colluders can make some honest neighbours late as well, which is what the further 5% are for. That figure is a choice.
+
+A joiner cannot be credited before it has been timed, or a liar would join anew for each lie.
+
+`a_node_is_not_fair_while_one_honest_peer_is_late` is expected to fail.
+
+## State
+The four ways in the table, and the late peers that had a credit, are fixed. No fix is possible for as many as could be liars, or for a joiner.

@@ -41,3 +41,8 @@ More vantage points do not help: a false fact adds the same delay to every host'
 
 A neighbour's queue at a sparse fleet's post [no longer pays](../posts-with-neighbours.md), and nor does a played gateway in a dense fleet with [signed legs](../signed-legs.md). Where sites are not listed, `dense_credit_us = 0` is the costly cure, and is the owner's to choose. With 100 simulated nodes and 25 posts under `jam-router:lie=30ms`, it took the best colluder's gain from 236 us to 96, and the median head start from 0.9 ms to 1.9.
 A leg that shortens is still early, by up to the cap, until the post next times it. A queue in the owner's own uplink was not measured again.
+
+## State
+- A bound of zero, a moved machine and the standing down are fixed.
+- No fix is possible for an offset that the time source does not report, and the one that was built failed.
+- For lies through a sparse fleet, a cap was built and failed.

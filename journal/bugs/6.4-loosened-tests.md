@@ -154,3 +154,9 @@ A model that wrote none of these changes read them, and built nothing. No passin
 | `a_thief_leaves_the_new_holder_numbers_however_high_it_goes`, and the tests of a job's lock, of `/health`, of a mark that picks the uplink, and of a step back in the API | They are stricter. Each keeps its cases and adds others |
 | The benches of both estimators, the sender's rig, the simulator's disk and the tests of elders | They are as strict. The new options are off in the old tests |
 | Three scripts of the clients' open bugs | They are stricter, since CI now runs them |
+
+## State
+
+The refusals at the simulated capacity are open, after two real attempts. [One](../starved-tape.md#the-refusals-at-capacity-64) sent no second copies under a ration.
+
+The other dropped a second copy as it queued. No seed of 25 then refused 1% at 160 orders a second, against 7, and the worst refused 0.5%. But a fifth past that load only 3.2% were refused, where the test wants 5%, so just 4 seeds kept both limits. It had only moved the capacity, and mostly in the simulator, since a daemon already drops a second copy unopened. It was not kept.

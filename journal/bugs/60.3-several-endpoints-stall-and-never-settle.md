@@ -18,3 +18,7 @@ Once it has moved and `a` is back, `publisher.publish(b"one", retry_of=first.id)
 **Mended in part.** A retry now asks every endpoint, and waits for one that is down. A publisher moves as soon as its orders in doubt have expired, and goes on asking after them.
 
 **What is left.** An order with no expiry of its own holds the publisher until its timeout. [No client can do better](../orders-across-nodes.md#why-a-publisher-must-wait) without letting that order count after later ones, which is 60.10. In `clients/python/tests/test_several_nodes.py`, the first test is expected to fail, and the second bounds it.
+
+## State
+
+Retries and orders with an expiry are fixed. For the rest no fix is possible. A node that is dead for good and one that is about to return with the order look the same. If the publisher moves, the order counts after later ones in the second history, and only its own signed expiry could prevent that.

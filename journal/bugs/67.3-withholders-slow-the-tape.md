@@ -13,6 +13,6 @@ The lab on twelve machines showed it at 891fc32b: under `host-only`, confirmatio
 
 The two halves were not measured apart.
 
-**A hole beside it, found by reading.** A voter already fetched for a proposal that it had not checked, and put the answer on its desk, which reports what it holds. So one false clerk could have got a batch under a revoked key onto the tape. An answer now reaches the desk only once a third of the clerks have named it. No test plays that attack.
+**A hole beside it, found by reading.** A voter already fetched for a proposal that it had not checked, and put the answer on its desk, which reports what it holds. So one false clerk could have got a batch under a revoked key onto the tape. An answer now reaches the desk only once a third of the clerks have named it. `one_clerk_cannot_make_another_name_a_batch_that_its_node_has_not_taken` in `crates/clerk` plays that attack.
 
 **Test.** `members_that_keep_their_batches_from_some_clerks_hardly_delay_the_tape` in `testbed/clerks/tests/clerks/batches.rs`.

@@ -18,3 +18,13 @@
 No order is lost. The record's fault `strand` plays the first row, and the tape goes on once the other clerk is back.
 
 If the empty disk voted, it and one clerk that had missed the last block would be two of a quorum of three. One false clerk could then fork the tape. `a_quorum_goes_on_though_one_of_it_has_a_new_disk` in `testbed/clerks` is expected to fail.
+
+## Five or six clerks
+
+That argument holds only where two quorums share just a third of the seats. Among five they share three, which is one more than the false clerk and the empty disk. So a clerk that has lost votes now goes on with a quorum, wherever the committee has a seat to spare for each such clerk. `four_clerks_of_five_go_on_though_one_of_them_has_a_new_disk` shows it.
+
+## State
+
+It is fixed for five and six clerks. No fix is possible for four, seven, ten and so on. Say that A has a new disk, D is away, and B and C know of no further block. A cannot tell that from a world in which it made one with B and D, and B is false.
+
+Nor can a new venue start without a clerk. Its disks and messages are those of a quorum that has lost its disks, while the absent clerk holds the tape.

@@ -13,7 +13,7 @@ In a venue of five, node 5 is down. Node 1's last order reaches only node 2, and
 its four witnesses answer, and all three hold its last confirmed order. It still refuses orders as `catching_up` for as long as node 5 stays down (60
 s were tried), while it says `caught_up`. With the same key it starts in a second.
 
-`a_new_key_on_a_new_disk_starts_though_one_witness_holds_a_stray_and_another_is_down` in `crates/proto/tests/venue/stalemates.rs` shows it, and is expected to fail.
+`a_new_key_on_a_new_disk_starts_though_one_witness_holds_a_stray_and_another_is_down` in `crates/proto/tests/venue/stalemates.rs` shows it.
 
 ## The cause
 
@@ -43,8 +43,16 @@ The two tests stay, to guard against either.
 A simulated campaign with withholding met a relative of this in one seed of 22. In a venue of four, the one colluder of three witnesses named a closing and withheld its batches, so the new holder never started. That is outside the conditions.
 None of 66 seeds with ten members broke a promise.
 
-**Since [the tape decides](../one-answer.md).** The stray no longer matters, and a node that is no clerk starts. A clerk still waits, for another reason: its revoked seat and the clerk that is down are two faults, and six clerks or fewer bear only one. `a_clerks_new_key_starts_though_another_of_five_clerks_is_down` is expected to fail.
+**Since [the tape decides](../one-answer.md).** The stray no longer matters, and a node that is no clerk starts. A clerk still waited, for another reason: its revoked seat and the clerk that is down were two faults. `a_clerks_new_key_starts_though_another_of_five_clerks_is_down` showed that.
 
-## No fix is left to try
+## Five or six clerks
 
-The three clerks that run would have to be a quorum. Two sets of three among five seats can share just one, and a certificate cannot show that its signers had heard of the revocation. So one false clerk could then split the tape. It costs time and no order. `it_starts_once_that_clerk_is_back_and_keeps_its_orders` bounds it.
+We then argued that the three who run could be no quorum, since two sets of three among five seats can share just one. That was wrong. The revoked seat is in no such set, so they are three of four, and share two seats with each other and with any four of the five.
+
+So the rest of a committee now go on without as many of their own as may be false, as long as they are over twice that many. They do so only once the tape has stood still for 2.5 s and that clerk is silent, because 0.4.0 refuses such certificates. A node or an archive of that release stops at such a block, where the whole tape would have stopped before.
+
+`five_or_six_clerks_go_on_when_one_key_is_revoked_while_another_clerk_is_down` in `testbed/clerks` shows it, and the test above is turned round. `any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats` tries the rule for up to ten seats.
+
+## State
+
+It is fixed for five and six clerks. No fix is possible for four. The two that run cannot tell this from a partition in which one of them is false, and has made blocks with the silent clerk and the old key's holder. The same goes for seven with two down, and so on. `so_do_four` is expected to fail.

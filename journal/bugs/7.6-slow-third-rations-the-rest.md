@@ -1,6 +1,6 @@
-# 7.6: When just a third of the members are slow, the others refuse orders (open, no test in CI)
+# 7.6: When just a third of the members are slow, the others refuse orders
 
-Found by the core tester, a model. Its grade is Promise. It is fixed in small venues, as the last section says.
+Found by the core tester, a model. Its grade is Promise.
 
 ## The promise
 
@@ -42,3 +42,17 @@ A script showed what was left, with two members that read far less than is offer
 The rule for late confirmations now needs over a third of the clerks, so two of six never set a ration. The script's node refused 0 of 7,500 orders, against 1,080 at 891fc32b, in one run each. `two_slow_members_of_six_set_no_ration_however_late_confirmations_are` replaces the script and the older test.
 
 **Cost.** Six clerks need five for a block, so the tape falls behind with the slow two, as it would stop if they were dead. In a large venue assessors are still a draw, so a slow third of the members can be over a third of some publishers' assessors.
+
+## In large venues
+
+A publisher now obeys its assessors only if they are over a third of all members, or over half of the assessors. Up to 72 members, a slow third can never be so many. Among 4,000 it would have to be 65 of 128 where 43 are expected, which is four standard deviations. The worst size is 193, where by calculation about one publisher in 500 can still be rationed.
+
+**Cost.** In a large venue, slow members that are between a third and a half may now fall behind alone. If they hold up the tape, over a third of the clerks still set a ration.
+
+`a_slow_third_of_a_large_venue_rations_no_publisher_and_two_thirds_ration_all` in `crates/proto/src/publish/throttle.rs` uses the real draws of 60, 150 and 600 members. Under the old rule, 21 of the 60 were rationed.
+
+## State
+
+It is fixed, but for that chance, which no draw can be rid of.
+
+Slow clerks that a quorum needs still slow the tape, as dead ones would stop it. No rule can make a block without its quorum. [The door](../bounds.md#the-door) then refuses orders, so the backlog is bounded.

@@ -11,3 +11,5 @@ A reviewer of the design, a model, found it by reading. Its grade is Stuck, and 
 **What is left.** An append still shares a sector with the end of the record before it. If a disk spoils that whole sector, the clerk finds the damage, and keeps the earlier records.
 
 **Tests.** `a_sector_that_is_spoilt_while_its_head_is_written_costs_no_vote`, `a_log_with_one_head_opens_whole` and `what_was_saved_survives_failed_syncs_and_a_power_cut` in `crates/clerk/src/store/log.rs`. No test shows the sync of the folder, since the test disk does not lose names.
+
+A second model put both heads back in the first record's sector, and saw the first test fail.

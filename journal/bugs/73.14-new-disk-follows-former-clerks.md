@@ -8,6 +8,16 @@ The journal knew of it, and a model that read the journal listed it. It is fixed
 
 **Fix.** A node that starts among replaced clerks first asks each clerk that the roster names for its checkpoint. It leaps to the one of the latest committee, and proves older blocks from there. So a joiner now always leaps, if the clerks have ever changed.
 
-**What stays open.** If no present clerk answers, the node follows the old ones. It cannot do otherwise: its files and messages are then those of a venue whose new clerks have not started yet, which must go on trading. Withholding such blocks would stop every venue that admits a fourth member before that one runs. An archive has the same fault if its first source is false. Either takes a quorum of a former committee.
+Three more holes were closed later.
 
-**Test.** `a_new_disk_does_not_follow_a_former_clerk_that_answers_first`, and `nor_one_that_alone_answers`, which is expected to fail, in `crates/replica/tests/replicas/former_clerks.rs`.
+- A node now asks eight other members too, since any one true checkpoint is enough.
+- A running node asks again when its tape has stood still for 10 s. The clerks may have handed over while it was cut off.
+- An archive asks each source in the same way. Its readers wait meanwhile for the blocks that it has leapt over.
+
+**Cost.** While new clerks are awaited, the first block after a long stop can take 2 s more.
+
+**Tests.** `a_new_disk_does_not_follow_a_former_clerk_that_answers_first` and the two after it, in `crates/replica/tests/replicas/former_clerks.rs`, and `an_archive_does_not_follow_a_former_clerk_whose_tape_it_is_offered_first` in `tests/operate`.
+
+## State
+
+It is fixed wherever an honest peer or source gives a later checkpoint. No fix is possible if none does. The node's files and messages are then those of a venue whose new clerks have not started yet, which must go on trading. Withholding such blocks would stop every venue that admits a fourth member before that one runs. It takes a quorum of a former committee. `nor_one_that_alone_answers` is expected to fail.

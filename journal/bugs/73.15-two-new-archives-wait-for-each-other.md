@@ -8,4 +8,4 @@ A tester, a model, found it on real daemons at 971e8a31. It is fixed.
 
 **Fix.** An archive now uses [the nodes' fetcher](../holding-the-tape.md), which seeks every block that it lacks at every source. So it waits for nobody, and leaps to the first checkpoint that it can believe.
 
-**Test.** `an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_another` in `tests/operate/archive.rs`, and `it_ends_with_every_block_that_any_source_has` in `crates/replica`.
+**Test.** `an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_another` in `tests/operate/archive.rs`, and `it_ends_with_every_block_that_any_source_has` in `crates/replica`. The first fails if an archive waits for every source before it leaps. The second fails if it seeks nothing before its first block.

@@ -10,4 +10,4 @@ A reviewer, a model, found it by reading 971e8a31. It is fixed.
 
 Two other findings of that review need no change. The engine is never told whom the gate has blocked, which no longer matters, since nobody's answers are dropped. And a clerk votes against a proposal that has a report under a key which it lacks, where the engine's contract would have it wait. But the roster that brings the key restarts the engine, so a wait would lose the same view.
 
-**Test.** `a_flood_or_a_run_of_false_messages_costs_only_its_sender_and_not_for_long` in `crates/clerk/src/clerk/gate.rs` holds the price. No test holds the order of the gate and the link.
+**Test.** `a_flood_or_a_run_of_false_messages_costs_only_its_sender_and_not_for_long` in `crates/clerk/src/clerk/gate.rs` holds the price. `a_note_that_the_gate_refuses_is_not_acknowledged` holds the order of the gate and the link. Both fail without the fix.

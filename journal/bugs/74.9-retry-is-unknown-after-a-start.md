@@ -1,11 +1,22 @@
-# 74.9: after a start, a retry is unknown if its block has left the tape (open)
+# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (open)
 
 The developer, a model, saw this while fixing [74.2](74.2-retries-get-no-outcome.md).
 
 **How it shows.** An order with an expiry is confirmed. Its node restarts, and its tape retires that block, both within 90 s. A retry then ends as unknown, where the promise Retry gives it its number. Nothing is published twice, and no outcome is false. It takes a tape that holds under 90 s, and the default holds at least seven minutes at the full rate.
 
-**Cause.** The node keeps outcomes only in memory.
+**Cause.** The node kept outcomes only in memory.
 
-**What is left to try.** No fix was tried. A file of outcomes would cover a restart, but not a new disk, or an order that was placed while its node was down. Keeping 90 s of every tape would cover all three, but the tape must give way to the log on a short disk.
+**Fix.** While its tape may hold under 160 s, a node writes the outcomes of that time to the file `outcomes`, twice a second, on a thread of its own. It also goes back once through its own orders of the last 160 s, and reads the block of each that it has not judged. That covers a crash before a write, and orders that were placed while it was down.
 
-**Test.** `an_outcome_outlasts_both_its_block_and_a_start_of_the_node` in `crates/api/src/outcomes.rs` is expected to fail.
+The file has a hash, and names the last restart of the tape. If either is wrong it is ignored, and the answer is unknown again. A node with the default retention never writes it.
+
+| Option | Why not |
+|---|---|
+| Keep 90 s of every tape | A small tape would take up to four times its stated size, and it must give way to the log on a short disk |
+| Write the file always | It adds two syncs a second to the disk that accepts orders, where the tape already answers |
+
+**Tests.** `an_outcome_outlasts_both_its_block_and_a_start_of_the_node` and the two after it, in `crates/api/src/outcomes.rs`. The second is expected to fail.
+
+## State
+
+A restart is fixed. No fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.

@@ -9,3 +9,7 @@ A tester, a model, found it on real daemons at 971e8a31. It is fixed.
 **Fix.** Half of the clerks can answer in the members' place. A node whose last block is under a day old takes the roster on its signatures, unless as many members object as agree. News also goes to some clerks. [Absent members](../absent-members.md#rosters) says what that risks.
 
 **Tests.** `the_last_survivor_takes_a_removal_on_its_signatures_only_if_its_tape_is_recent` and `a_roster_spreads_while_only_a_quorum_of_the_clerks_runs`, in crates/roster/tests/rosters/spread.rs.
+
+## State
+
+It is fixed wherever enough clerks are left to take over. The rule about a recent block opened [97.1](97.1-replaced-signers-capture-a-lone-node.md), and is gone with its test. Two survivors of four clerks need a restart of the tape, and each needs that roster as a file. [No rule can spare them that](../vouching-for-a-roster.md) and keep one colluder from capturing a node.

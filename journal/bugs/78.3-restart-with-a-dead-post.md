@@ -17,3 +17,6 @@
 **Cost.** The file has about three bytes for each pair of post and peer. An owner with a new disk has no such file, so its peers are late, and it is `degraded`, until the post is back or revoked.
 
 **Test.** `an_owner_that_restarts_while_a_post_is_down_makes_only_that_posts_peers_late`.
+
+## State
+It is fixed, but for [95.1](95.1-new-disk-while-a-post-is-down.md), for which no fix is possible.

@@ -15,3 +15,6 @@ I first meant to infer a measurement from a fall in the bound, which needs no ne
 **Cost.** The peers are still early, under `degraded`, for three of chrony's polls. If a time server jumps and chrony follows it, that is now believed after three polls too, like any error that chrony does not report (5.9).
 
 **Tests.** `routes_that_trade_places_pass_for_a_clock_only_until_both_sources_have_looked_again`, and two in `drift.rs`.
+
+## State
+It is fixed, but for [95.2](95.2-traded-routes-pass-for-a-clock.md), for which no fix is possible.

@@ -9,3 +9,6 @@
 | Three of seven read a borrower's orders 20 ms late | A lender with posts spoke of its fleet alone | `a_borrower_is_degraded_by_the_peers_that_its_lenders_serve_late` |
 
 **Fix.** There is [one count of late peers](../one-verdict.md), whichever host serves them, and a lender tells its borrowers its whole verdict.
+
+## State
+It is fixed, but for [the first seconds](95.3-fair-for-seconds-after-a-filter.md).

@@ -42,3 +42,7 @@ No epoch is lost [once it has been shown](../one-answer.md). Only positions from
 ## No fix is left to try
 
 The only other answer to those positions is silence, which would hide orders from a subscriber that really lacks them. No new position can lie there. `a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap` bounds it.
+
+## State
+
+It is fixed for every position that a node with the tape has given out. For older bare positions no fix is possible, and a real attempt failed. The lost epoch may have branched off before the confirmed orders or after them, and the position is the same number in both histories.

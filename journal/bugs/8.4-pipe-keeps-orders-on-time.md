@@ -36,3 +36,7 @@ The script is gone, and the bug [is still open](../clients-second-reading.md#thr
 ## No fix is left to try
 
 The flag is true when the line is written, and a pipe's writer cannot change it afterwards. To call every piped order `late` would be wrong for every prompt reader. A line has `instant_ns`, by which its reader can judge. The test above bounds it.
+
+## State
+
+Orders behind a stale line are fixed. For the first, a real attempt failed, and no fix is possible: a prompt reader and a busy one both leave an empty pipe, and the line must be written before they differ.

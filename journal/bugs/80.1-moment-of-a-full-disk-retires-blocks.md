@@ -18,6 +18,6 @@ The record's full disk fails writes but leaves `statvfs` alone, so the test of 5
 
 ## The fix
 
-The tape's share of its disk is now the largest that it has had in the last 10 s. Blocks that a longer shortage retires [come back](../holding-the-tape.md) once there is room, if peers still have them.
+The tape's share of its disk became the largest that it has had in the last 10 s. Blocks that a longer shortage retires [come back](../holding-the-tape.md) once there is room, if peers still have them.
 
-`a_disk_that_is_full_for_a_moment_costs_no_block` in `crates/replica/src/archive/retention.rs` shows it.
+Since [94.2](94.2-full-disks-delete-final-blocks.md) the share never shrinks, and the test of that bug covers this one. It fails if the share follows the free room.

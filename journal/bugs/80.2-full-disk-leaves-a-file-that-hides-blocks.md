@@ -18,4 +18,4 @@ Another program fills a node's disk for at most 3 s. The node goes on, and its w
 
 A segment gets its name only once it is on disk. A name no longer decides where a block is looked for, so a file that release 0.4.0 left hides nothing.
 
-`an_empty_file_that_a_full_disk_has_left_hides_no_block` in `crates/replica/tests/replicas/disks.rs` shows it.
+`an_empty_file_that_a_full_disk_has_left_hides_no_block` in `crates/replica/tests/replicas/disks.rs` shows it. It fails without the fix.

@@ -20,4 +20,4 @@ It showed with one disk for all of the node's files, after many fills. The scrip
 
 The replica keeps its clerk's blocks in memory until the disk takes them.
 
-`a_lone_clerks_blocks_wait_for_a_disk_that_refuses_them` in `crates/replica/tests/replicas/disks.rs` shows it.
+`a_lone_clerks_blocks_wait_for_a_disk_that_refuses_them` in `crates/replica/tests/replicas/disks.rs` shows it. It fails without the fix.

@@ -20,4 +20,4 @@ After 5 s of failures, `Clerking::start` in crates/node/src/tape/clerking.rs dro
 
 A clerk that cannot read its file does not start. `status` says why, and the node tries again every 5 s. An error counts as damage only once it has lasted a minute while other sectors of the file can be read.
 
-`a_file_that_cannot_be_read_is_not_taken_for_a_damaged_one` in `crates/clerk/src/store/log.rs` shows it.
+`a_file_that_cannot_be_read_is_not_taken_for_a_damaged_one` in `crates/clerk/src/store/log.rs` shows it. It fails without the fix.

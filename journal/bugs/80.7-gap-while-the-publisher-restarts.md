@@ -24,3 +24,18 @@ A node that starts while the publisher is down still gives it up in 1.6 s, and a
 
 We first made every node wait, unless the hole began at the chain's start. The tests of 26.2, 28.4 and 34.1 then failed: a joiner or a new disk must have a dead publisher's orders within 20 s, or the next disk may be replaced while it still lacks them. A node that has just started cannot tell a restart from a death, so we kept their rule.
 `a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started` is expected to fail.
+
+## A node that has just started
+
+It now waits until it has been in touch for 15 s, which covers a restart of the publisher and stays within those tests' 20 s. Meanwhile it takes orders, but does not say `caught_up`.
+`a_publisher_that_restarts_is_waited_for_by_a_node_that_has_just_started` failed without that.
+
+We first gave those 15 s to joiners and new disks too. `orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good` then failed, since its joiners must pass a gap within 8 s. So a node that has none of the chain does not wait.
+
+The first fix also caused [93.4](93.4-wait-for-a-dead-publisher-loses-its-orders.md).
+
+## State
+
+- It is fixed for a stop of up to 90 s at a running node, and of up to 15 s at one that restarts.
+- Two attempts to wait longer at a start failed, as above.
+- No wait can close it. A publisher that returns a moment after the wait looks the same as a dead one until then. Orders are shown in sequence, so a wait without end would keep a dead publisher's later confirmed orders from the subscriber for good.

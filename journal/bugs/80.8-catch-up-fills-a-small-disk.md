@@ -1,4 +1,4 @@
-# 80.8: A node that keeps less history than its peers fills its disk as it catches up (open, no test in CI)
+# 80.8: A node that keeps less history than its peers fills its disk as it catches up
 
 A tester of the core, a model, found it. It is fixed.
 
@@ -24,6 +24,16 @@ To exempt every fetched segment would need no clock. But a node that had been pa
 
 `a_catch_up_keeps_only_young_orders_and_own_ones_beyond_twice_the_limit` in `crates/store/src/tests/history.rs` shows it.
 
-## What is left
+## The node's own history
 
-A segment of which over an eighth is the node's own history still stays for 90 s. So a busy publisher on a new, small disk can refuse orders for that long.
+A segment of which over an eighth is the node's own history still stayed for 90 s. So a busy publisher on a new, small disk could refuse orders for that long.
+
+That had two causes, and both are mended. The log is now told which of its own orders two thirds of its assessors call too old for any retry, and may retire those. It also took all the history that it fetched of its own chain for unconfirmed, until the node opened, and kept up to 68 MiB of that in each checkpoint. It now hears at once how far the tape has come.
+
+`a_catch_up_sheds_own_orders_only_if_peers_call_them_old` in `crates/store/src/tests/history.rs` and `a_new_disk_learns_before_it_has_caught_up_which_of_its_orders_it_need_not_keep` in `crates/proto/tests/venue/disks.rs` show them.
+
+The first fix also caused [90.1](90.1-catch-up-drops-orders-before-they-are-read.md).
+
+## State
+
+It is fixed. A disk must still hold the venue's last 90 s, and a new one the node's own last 160 s, by which it knows a retry.

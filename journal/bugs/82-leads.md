@@ -15,3 +15,8 @@ These leads have no script:
 - By the code, lenders are trusted by name, so a new member under a removed lender's name would become a lender.
 
 A change of signers, the package, restores from a backup and variants of typed files were not tried.
+
+## What became of them
+
+- The review of a wrong restart is [97.2](97.2-review-passes-a-wrong-restart.md).
+- The manual's repair now names archives too.

@@ -1,9 +1,37 @@
-# 83.14: Junk and replays are charged wrongly (open, no test in CI)
+# 83.14: Junk and replays are charged wrongly (open)
 
-A model that read [an earlier account](../shares-of-a-backlog.md) found that it had no number. It was not run again.
+A model that read [an earlier account](../shares-of-a-backlog.md) found that it had no number. Both parts then showed in the pure core. Neither was played on daemons.
 
-**How it shows.** Colluders can put a node 100 ms behind with junk, and whoever captures a member's datagrams can replay them to use up that member's share of a node's time.
+## Replays
 
-**Cause.** Junk in the lanes of batches is not charged, and a datagram is charged before the check for replays. The second was never reproduced.
+**How it showed.** One datagram of an honest member was replayed 5,000 times into a backlog of 5 ms. The member's next datagram was dropped.
 
-No fix has been tried since, and no test is expected to fail for it.
+**Cause.** A session knows a replay only once the first has been read. Until then each replay opened, and was charged to the member.
+
+**Fix.** The intake keeps the tags of the datagrams that wait. A second with the same tag counts as a stranger's, as a replay of one that has been read always did.
+
+## Junk in the lanes of batches
+
+**How it showed.** Thirty members sent first pieces of batches that they never finished. They kept the backlog just under the 100 ms at which sources take turns, and every datagram waited 88 ms for as long as they liked. My first test sent more, and showed nothing, because the colluders then took turns and delayed only themselves.
+
+**Cause.** Parts of batches were never charged for waiting.
+
+| Option | Verdict |
+|---|---|
+| Charge each part as it queues, and refund it with its batch | In a backlog of a second, an honest publisher would owe for a second of parts. Not built. |
+| Have such senders take turns sooner | A lender would get one turn among 600 floods. Not built. |
+| **Count a part once it has been read, and refund it with its batch** | The wait is under 5 ms, and an honest publisher loses no piece. |
+
+A member with over 128 parts that came to no batch pays for its next ones as for any other datagram. Five a second are forgiven.
+
+**Cost.** The intake hashes 16 bytes for each datagram that waits. A node that is not behind does nothing more.
+
+## Tests
+
+`replays_of_a_datagram_that_still_waits_cost_its_sender_nothing`, `pieces_that_come_to_no_batch_put_no_node_behind` and `shares_from_members_that_cannot_lend_put_no_node_behind` are in `crates/proto/tests/venue/admission.rs`. Each failed without its fix.
+
+## State
+
+Replays are fixed. Junk is fixed but for two kinds of sender, whose parts belong to others' batches: peers within about 30 ms that send relayed shards, and lenders or owners of posts that send shares.
+A shard is ciphertext and a share is random until its batch opens, and an honest spare one is never used. So when one queues, the node cannot tell it from junk, and an honest relay may rightly send thousands a second.
+A check of each against its batch after that opens could tell. It would cost an encoding of every batch, and was not tried. `shares_from_thirty_false_lenders_put_no_node_behind` is expected to fail.

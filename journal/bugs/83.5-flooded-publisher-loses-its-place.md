@@ -1,9 +1,53 @@
-# 83.5: A flooded publisher's orders lose their places (open, no test in CI)
+# 83.5: A flooded or rationed publisher's orders lose their places (open)
 
-A model that read [an earlier account](../one-hold.md) found that it had no number. It was not run again.
+A model that read [an earlier account](../one-hold.md) found that it had no number. It showed again among seven real daemons on a starved machine, where a fifth of the batches had no vote, nearly all for want of a notice.
 
 **How it shows.** A publisher that is rationed or flooded sends no notices, so its orders are placed `late`.
 
 **Cause.** A node that is short of time leaves out its notices to the clerks. Whoever can flood it can cause that.
 
-No fix has been tried since, and no test is expected to fail for it.
+## What was tried
+
+Each rule ran once through the ten tests of `testbed/sim/tests/overload.rs`, where 30 simulated slow hosts are all clerks. A notice costs such a host a third of what a small batch does. The capacity test needs 9 runs of 25 to hold.
+
+| While the node is strained | While it has a ration | Tests that fail | Runs that hold |
+|---|---|---|---|
+| No notices, as now | No notices | 0 | Enough |
+| All notices | All | 4 | 0 |
+| All | None | 3 | 5 |
+| To a quorum of the clerks | None | 1 | 7 |
+| To half of the clerks | None | 1 | Enough |
+| To half | To half | 4 | 0 |
+| All, and a batch stays open for 50 ms | The same | 4 | Enough |
+| The same for 75 or 100 ms | The same | 7 and 9 | |
+| The same, but only until a second order joins | The same | 5 and 7 | |
+| All, and open for 50 ms | All | 6 | 0 |
+| All, and open for 25, 35 or 50 ms | None | 2 to 4 | 8, or enough |
+
+I had expected longer batches to pay for the notices, and at 50 ms they do restore the capacity. But a ration outlasts an overload by seconds, and the wait then makes orders too old for the tests of recovery.
+Notices to half of the clerks came nearest. Under a third of the clerks could then make every such order late, so it would not end the attack.
+
+## Junk that is aimed at one publisher
+
+A ration takes over a third of the assessors, so junk at one node can only make that node strained. It then needs a sign of whether the whole venue is. These are simulated, and the second test needs 95%.
+
+| A strained node gives notice | Runs that hold | Busy publishers' orders that are timely |
+|---|---|---|
+| Never, as before | 17 | 95.2% |
+| Unless all its followers say that they lag | 8 | 95.8% |
+| Unless most of them said so in the last 14 s | 17 | 93.1% |
+| **If it drops more than one datagram as junk for every two batches** | Passes | Passes |
+
+Followers looked right, since they are other hosts. But each rule failed a test, and a colluder could be a node's only follower. An honest overload has hardly any junk, so the last rule leaves it alone. A flood that is smaller than that is under a tenth of the node's work.
+
+`a_strained_publisher_gives_notice_if_junk_may_be_the_cause` in `crates/proto/tests/venue/holds.rs` holds that, and failed without it.
+
+## On real daemons
+
+Twenty-eight daemons on eight virtual cores took 98% of 4,500 orders a second, and the tape marked 99.97% of them late. So a venue can lose its order of priority well before it refuses much.
+
+## State
+
+Junk that a node drops no longer costs it its notices. Junk that it [cannot tell from parts of batches](83.14-junk-is-not-charged.md) still can.
+
+For a rationed publisher, real attempts failed, and `a_rationed_publisher_gives_notice` is expected to fail. Sending every notice is right, but it takes about a quarter off an overloaded venue's capacity, and that venue then does not recover from a pause in time. It needs a cheaper notice first.

@@ -1,6 +1,6 @@
-# 86.2: A stale quote counts after most clerks restart during a lead (open)
+# 86.2: A stale quote counts after most clerks restart during a lead
 
-A tester, a model, found it on real daemons, while it tested [one time](../one-time.md). It is open, and new: at 971e8a31 the same script's quote expired.
+A tester, a model, found it on real daemons, while it tested [one time](../one-time.md). It was new: at 971e8a31 the same script's quote expired.
 
 **The promise.** An order that is held up beyond its expiry does not count. [38.1](38.1-tape-stays-ahead-of-corrected-clocks.md) makes an exception only for a restart of all clerks.
 
@@ -8,6 +8,9 @@ A tester, a model, found it on real daemons, while it tested [one time](../one-t
 
 **Cause.** This is read from the code. In `VenueTime::review`, a clerk that starts behind the tape takes the tape's end for its lead, and answers with that at once. Three such answers outvote the one clerk that has counted the stop.
 
-**Script.** `tests/open_bugs/fairness_finds/stale-quote-counts-after-most-clerks-restart.py`.
+**Fix.** A node saves the venue's time against both of its host's clocks, in the file `clock`, and goes on from that. [One time](../one-time.md#a-restart) has the reasons.
 
-**The fix to try.** Save the lead, so that a clerk that restarts goes on from it. `crates/replica/src/venue_time/tests.rs` has the expected failure.
+**Tests.** `the_time_counts_a_stop_of_any_clerks_whose_clocks_were_fast` in `crates/replica/src/venue_time/tests.rs`, which was the expected failure, and `test_a_stop_counts_while_the_time_is_ahead_of_the_clerks_clock` in `clients/python/tests/test_node_clock.py`, on a daemon.
+
+## State
+It is fixed.

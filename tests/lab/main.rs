@@ -48,6 +48,25 @@ fn a_run_delivers_every_order_and_reads_it_off_the_wire() {
 }
 
 #[test]
+fn a_checked_run_reads_the_whole_tape_though_its_first_node_will_not_give_it_at_the_end() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (nodes, out) = (scratch.path().join("nodes"), scratch.path().join("out"));
+    let mut lab =
+        evencast("lab run --nodes 4 --rate 20 --seconds 2 --colluders 0 --estimator none --check 1");
+    lab.arg("--dir").arg(&nodes).arg("--out").arg(&out).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut lab = lab.spawn().unwrap();
+    for line in BufReader::new(lab.stderr.take().unwrap()).lines() {
+        if line.unwrap().contains("orders are flowing") {
+            _ = std::fs::remove_file(nodes.join("0/api.sock"));
+        }
+    }
+    lab.wait().unwrap();
+    let report: Value = serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap();
+    let tape = &report["extra"]["tape"];
+    assert!(tape["confirmed"].as_u64() > Some(0) && tape["confirmed_but_not_taped_once"] == 0, "{tape}");
+}
+
+#[test]
 fn an_attack_gets_its_twins() {
     let arguments =
         "--nodes 8 --rate 20 --seconds 1 --colluders 0.25 --attack slow-replies --estimator direct-ping";

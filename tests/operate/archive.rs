@@ -27,8 +27,12 @@ impl Venue {
     }
 
     fn health(&self, name: &str) -> String {
+        self.page(name, "/health")
+    }
+
+    fn page(&self, name: &str, path: &str) -> String {
         let mut stream = UnixStream::connect(self.path(format!("{name}.sock"))).unwrap();
-        stream.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
         std::io::read_to_string(stream).unwrap()
     }
 
@@ -177,4 +181,72 @@ fn a_running_archive_takes_up_a_venue_file_that_names_signers() {
     wait_until(|| {
         venue.status("kept")["roster_number"] == 1 && venue.status("kept")["config_error"].is_null()
     });
+}
+
+#[test]
+fn an_archive_says_that_its_disk_is_full_until_it_has_room() {
+    let mut venue = Venue::started(&["a"]);
+    venue.shell("mkdir kept && mount -t tmpfs -o size=64k none kept");
+    venue.start_archive("kept", &["a"]);
+    venue.publish_large("a", 30);
+    wait_until(|| venue.status("kept")["behind_because"].as_str().is_some_and(|it| it.contains("No space")));
+    wait_until(|| venue.health("kept").contains(r#""disk_ok":false"#));
+    assert!(venue.page("kept", "/metrics").contains("evencast_disk_ok 0"));
+    venue.shell("mount -o remount,size=64m none kept");
+    wait_until(|| venue.health("kept").contains(r#""disk_ok":true"#));
+}
+
+/// The founder has kept a tape that has the order "forged", which the archive "false" serves. It has then begun again.
+fn beside_a_false_archive(edit: impl FnOnce(&mut Venue)) -> Venue {
+    let mut venue = Venue::started(&["a"]);
+    venue.ok("venue found");
+    venue.start_archive("false", &["a"]);
+    venue.publish("a", "forged");
+    venue.wait_for_tape(&["false"], &["forged"]);
+    edit(&mut venue);
+    ["a", "false"].iter().for_each(|name| venue.stop(name, "TERM"));
+    venue.shell("rm -rf a venue.toml.key.signed; cp founding.toml venue.toml");
+    venue.start_archive("false", &["nobody"]);
+    venue.start("a");
+    venue.wait_until_healthy("a");
+    venue.publish("a", "true");
+    venue.add("b");
+    venue.ok("venue clerks b");
+    venue.start("b");
+    wait_until(|| venue.status("b")["tape"]["clerk"]["voting"] == true);
+    let next = venue.status("b")["tape"]["next"].as_u64().unwrap();
+    wait_until(|| venue.status("b")["tape"]["next"].as_u64() > Some(next + 4));
+    venue
+}
+
+#[test]
+fn an_archive_does_not_follow_a_former_clerk_whose_tape_it_is_offered_first() {
+    let mut venue = beside_a_false_archive(|_| ());
+    venue.start_archive("kept", &["false", "b"]);
+    venue.wait_for_tape(&["kept", "b"], &["true"]);
+}
+
+fn takes_a_false_roster(sources: &[&str]) -> bool {
+    let mut venue = beside_a_false_archive(|venue| {
+        venue.add("thief");
+        wait_until(|| venue.status("false")["roster_number"] == 2);
+    });
+    venue.start_archive("kept", sources);
+    let has_taken_it = || venue.status("kept")["roster_number"] == 2;
+    wait_until(|| {
+        has_taken_it()
+            || venue.status("kept")["behind_because"].to_string().contains("has other signed rosters")
+    });
+    has_taken_it()
+}
+
+#[test]
+fn an_archive_takes_no_roster_that_another_source_contradicts() {
+    assert!(!takes_a_false_roster(&["false", "b"]));
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.16")]
+fn an_archive_takes_no_false_roster_from_its_only_source() {
+    assert!(!takes_a_false_roster(&["false"]), "open bug 83.16");
 }

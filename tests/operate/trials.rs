@@ -96,3 +96,16 @@ fn a_change_of_key_that_an_earlier_release_began_is_finished_after_the_founding(
     let roster = read_venue(&venue.path("venue.toml")).unwrap();
     assert_eq!(roster.member(NodeId(1)).unwrap().keys, [new.parse().unwrap()]);
 }
+
+#[test]
+fn an_edit_that_a_full_disk_has_failed_holds_up_no_other() {
+    let venue = Venue::new(&["ams", "fra"]);
+    venue.ok("venue found");
+    venue.shell("mkdir small && mount -t tmpfs -o size=256k none small && cp venue.toml* small");
+    let reseed = "venue --venue small/venue.toml reseed";
+    venue.ok(reseed);
+    venue.shell("! cat /dev/zero > small/other 2> /dev/null");
+    assert!(venue.fails(reseed).contains("No space left"));
+    venue.shell("rm small/other");
+    assert!(venue.ok(reseed).contains("signed roster 3"));
+}

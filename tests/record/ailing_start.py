@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bug 55.9: a node whose disk fails for the first two seconds of its start must not exit."""
+"""Bug 55.9: a node whose disk fails for the first 20 seconds of its start must not exit."""
 
 import sys
 import time
@@ -20,5 +20,5 @@ ec(
     f"unix:{Path('1.sock').resolve()}",
 )
 start(1), need(ready(1), "a cold start"), kill(1)
-start(1, **host(1, disk="unsynced")), time.sleep(2), host(1, disk="sound")
+start(1, **host(1, disk="unsynced")), time.sleep(20), host(1, disk="sound")
 leave(int(not ready(1)))

@@ -213,7 +213,7 @@ impl Peer {
                 repeat: false,
                 expired: false,
                 firm: None,
-                context: Default::default(),
+                other_firms: Default::default(),
                 conditions: Default::default(),
                 bytes,
             };

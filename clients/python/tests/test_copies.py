@@ -8,17 +8,17 @@ import pytest
 from stand_in import frame, stand_in
 from test_cursor import FIXTURES, order, reopened
 
-from evencast import Abandoned, Order, Restart, Subscriber, Superseded, Turn, _conditions
+from evencast import Abandoned, Disconnected, Order, Restart, Subscriber, Superseded, Turn, _conditions
 from evencast._cursor import Cursor
 from evencast._pending import MARKED, RENEWAL
 
 STORIES = (FIXTURES / "copies.txt").read_text().split("\n\n")[1:]
 
 
-def copy(publisher, sequence, number, mark, turn, second, confirmed_below, text, firm, *other_firms):
+def copy(publisher, sequence, number, mark, turn, second, text, firm, *other_firms):
     data = b"" if text in ("renewal", "stale") else text.encode()
     it = order(sequence, RENEWAL if text == "renewal" else turn << 64 | mark << 40 | MARKED, second, data)
-    it.publisher, it.writer, it.confirmed_below = publisher, Turn("m", number, turn), confirmed_below
+    it.publisher, it.writer = publisher, Turn("m", number, turn)
     it.firm, it.other_firms = firm, other_firms
     return it
 
@@ -47,7 +47,9 @@ class Program:
     def play(self, kind, *words):
         match kind:
             case "order":
-                return "repeat" if self.admit(copy(*words)).repeat else "new"
+                shown = self.admit(copy(*words[:6], *words[7:]))
+                self.cursor.confirm({shown.publisher: words[6]})
+                return "repeat" if shown.repeat else "new"
             case "abandoned":
                 told = self.abandon(*words)
                 return ", ".join(
@@ -92,7 +94,8 @@ def test_a_program_holds_just_the_orders_that_have_a_standing_copy_once_each(see
             mark, first = draw.choice([7, 8]), step // 4 + draw.randrange(1, 4)
             for turn in range(first, first + draw.randrange(1, 4)):
                 text = draw.choice(["buy", "buy", "stale"]) if turn % 5 else "renewal"
-                it = program.admit(copy(node, ends[node], mark, mark, turn, 0, finals[node], text, 1))
+                it = program.admit(copy(node, ends[node], mark, mark, turn, 0, text, 1))
+                program.cursor.confirm({node: finals[node]})
                 chains[node][it.sequence], ends[node] = it.id if it.data else None, it.sequence + 1
         elif chance < 0.8:
             finals[node] = draw.randint(finals[node], ends[node])
@@ -122,3 +125,17 @@ def test_a_subscriber_withdraws_a_writers_order_only_with_its_last_copy():
                 Abandoned(2, 0, 1),
                 Abandoned(1, 0, 1),
             ]
+
+
+@pytest.mark.parametrize(("confirmed", "told"), [(1, Abandoned(7, 1, 3)), (3, None)])
+def test_a_subscriber_that_has_another_version_goes_back_to_what_is_on_the_tape(confirmed, told):
+    cursor = Cursor({})
+    assert all(cursor.admit(order(it, it)) for it in range(3))
+    cursor.confirm({7: confirmed})
+    with stand_in() as node:
+        node.feed = [(99, frame(0x17, b"\7\0"))]
+        with Subscriber(node.endpoint, start=cursor.save(brief=True), silence_limit_s=60) as subscriber:
+            events = (it for it in subscriber if isinstance(it, Abandoned | Disconnected))
+            assert "diverged" in next(events).detail
+            assert next(events) == told if told else "diverged" in next(events).detail
+            assert subscriber.cursor == {7: confirmed}

@@ -58,7 +58,19 @@ def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bo
     cursor = reopened(cursor, brief)
     cursor.admit(Abandoned(7, 102, 5001))
     assert cursor.must_resubscribe
-    assert [is_new(cursor, order(100, 1)), is_new(cursor, order(101, 2))] == [True, brief]
+    assert [is_new(cursor, order(100, 1)), is_new(cursor, order(101, 2))] == [True, False]
+
+
+def test_a_brief_cursor_keeps_just_the_orders_that_can_come_again() -> None:
+    cursor = Cursor({})
+    assert all(is_new(cursor, order(n, n, n // 1000)) for n in range(10_000))
+    cursor.confirm({7: 9998})
+    assert len(json.dumps(cursor.save(brief=True))) < 400
+    cursor = reopened(cursor, brief=True)
+    cursor.admit(Abandoned(7, 9998, 10_000))
+    cursor.admit(Restart(7, 500_000))
+    retries = enumerate([9999, 9998, 77_777], 500_000)
+    assert [is_new(cursor, order(n, id, 20)) for n, id in retries] == [False, False, True]
 
 
 def test_a_retry_is_marked_after_a_minute_a_step_of_the_clock_and_two_restarts() -> None:

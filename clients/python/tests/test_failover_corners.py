@@ -2,14 +2,17 @@
 
 import ctypes
 import signal
+import subprocess
+import sys
 import time
 from contextlib import suppress
 
 import pytest
 from secure import wait_until
 from venue import PATIENCE_S, Venue, spare_address
+from ways import Mute
 
-from evencast import Block, EvencastError, Fenced, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+from evencast import Block, EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 ARCHIVE = 9
 
@@ -109,10 +112,36 @@ def test_a_reader_leaves_a_node_that_was_cut_off_before_it_came():
                 require(time.monotonic() < deadline, "it waits at the node that is cut off")
 
 
-@pytest.mark.xfail(raises=Fenced, strict=True, reason="open bug 79.7")
-def test_a_lease_outlasts_one_long_call():
-    with Venue(1) as venue, Writer("maker", venue.unix(0), lease_s=2, silence_limit_s=PATIENCE_S) as writer:
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_lease_outlasts_one_long_call(nodes):
+    with (
+        Venue(1) as venue,
+        Mute() as hung,
+        Writer(
+            "maker", [hung.address, venue.unix(0)][-nodes:], lease_s=2, silence_limit_s=PATIENCE_S
+        ) as writer,
+    ):
         # It keeps the interpreter's lock until the tape has gone on for longer than the lease.
         script = f"sleep 4; {venue.binary} publish tick --timeout 60 --api {venue.unix(0)}"
         require(ctypes.PyDLL(None).system(script.encode()) == 0, "the tape has stopped")
         writer.publish(b"after", timeout_s=60)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_it_lapses_if_the_process_dies_or_freezes_in_that_call(fault):
+    script = (
+        "import ctypes, sys, evencast; writer = evencast.Writer('maker', sys.argv[1], lease_s=2); "
+        "print(writer.number, flush=True); ctypes.PyDLL(None).sleep(600)"
+    )
+    with (
+        Venue(1) as venue,
+        subprocess.Popen([sys.executable, "-c", script, venue.unix(0)], stdout=subprocess.PIPE) as program,
+    ):
+        try:
+            number = int(program.stdout.readline())
+            time.sleep(1)
+            program.send_signal(fault)
+            with Writer("maker", venue.unix(0), lease_s=5, standby=True, timeout_s=PATIENCE_S) as standby:
+                assert standby.number > number
+        finally:
+            program.kill()

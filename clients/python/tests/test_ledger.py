@@ -101,6 +101,21 @@ def test_a_retry_that_the_node_may_have_forgotten_only_asks() -> None:
         late.confirmed()
 
 
+@pytest.mark.parametrize(("is_confirmed", "age_s"), [(True, 80), (True, 151), (False, 80), (False, 4000)])
+def test_a_publisher_knows_the_age_of_a_traders_own_id(is_confirmed: bool, age_s: int) -> None:
+    desk = Desk()
+    for id in range(2):
+        desk.add(id)
+        desk.sent()
+        if is_confirmed:
+            desk.ledger.handle(desk.now, Acknowledgement(id, id, True))
+        desk.wait(1)
+        desk.wait(0 if id else age_s)
+        desk.connect(1)
+    desk.add(0, is_retry=True)
+    assert (desk.sent(), desk.deadline_ns == 0) == ([(0, False)], age_s > 150)
+
+
 @pytest.mark.parametrize(("lead_s", "only_asks"), [(0, False), (30, True)])
 def test_a_host_whose_clock_is_ahead_only_asks_after_90_s(lead_s: int, only_asks: bool) -> None:
     ledger, wall = Desk().ledger, NODE_NS / 1e9 + lead_s

@@ -17,7 +17,7 @@ from evencast._node_clock import NodeClock
 
 MS = 1_000_000
 HOUR_MS = 3_600_000
-# The venue's time follows its only clerk's clock back by less than a second.
+# The time of a node that has no peers follows its clock back by less than a second.
 FALL_MS = -900
 SHIM = ROOT / "tests/record/shim.c"
 
@@ -172,6 +172,20 @@ def test_the_time_goes_on_when_the_only_clerks_clock_is_set_back_an_hour(step: C
         publisher.publish(b"after")
         with Subscriber(venue.unix(0), silence_limit_s=PATIENCE_S) as subscriber:
             assert next(it for it in subscriber if isinstance(it, Heartbeat)).time_ns > before_ns
+
+
+def test_a_stop_counts_while_the_time_is_ahead_of_the_clerks_clock(step: Callable[[int], None]) -> None:
+    with Venue(1) as venue:
+        with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+            publisher.publish(b"before")
+        venue.kill(0)
+        step(-HOUR_MS)
+        time.sleep(1)
+        venue.start(0)
+        venue.await_ready(0)
+        before_ns = time.time_ns()
+        with Subscriber(venue.unix(0), silence_limit_s=PATIENCE_S) as subscriber:
+            assert next(it for it in subscriber if isinstance(it, Heartbeat)).time_ns > before_ns - 500 * MS
 
 
 def test_an_order_that_waited_is_late_though_the_nodes_clock_has_just_been_set_forward(

@@ -79,6 +79,8 @@ def test_every_interface_is_refused_a_position_in_another_history(venue: Venue, 
         assert run(venue, 0, "publish", "buy")[0] == 0
         order, saved = next(subscriber.orders()), subscriber.save()
     assert order.batch and json.dumps(saved).count(order.batch.hex()) == 1
+    # As release 0.4.0 saved it. Any later cursor knows where to go back to.
+    saved["memory"][str(order.publisher)].pop("confirmed", None)
     (path := tmp_path / "cursor.json").write_text(json.dumps(saved).replace(order.batch.hex(), "0" * 32))
     with (
         Subscriber(venue.unix(1), start=json.loads(path.read_text())) as subscriber,

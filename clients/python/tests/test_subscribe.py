@@ -99,6 +99,28 @@ def test_a_backlog_is_saved_as_it_is_read(node: StandIn) -> None:
         until(lambda: position() == 1000)
 
 
+def test_a_crash_forgets_no_order_that_can_come_again_and_the_cursor_keeps_no_other(node: StandIn) -> None:
+    final = frame(0x3C, struct.pack("<HQ", 7, 1))
+    node.feed = [(99, it) for it in (order(0, 0), order(1, 1), final, LIVE)]
+    with running(command(node)) as process:
+        assert all(process.stdout.readline() for _ in range(2))
+        until(lambda: '"confirmed":1' in CURSOR.read_text())
+    assert [it["first"] for it in json.loads(CURSOR.read_text())["memory"]["7"]["recent"]] == [1]
+    node.feed = [(99, it) for it in (ABANDONED, RESTART, order(50, 1), order(51, 2), LIVE)]
+    assert [it.split()[1] for it in run(node, "--until-live").stdout.splitlines()] == [b"51"]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="open bug 83.11")
+def test_a_line_that_is_read_after_a_crash_does_not_come_again(node: StandIn) -> None:
+    with running(command(node)) as process:
+        until(lambda: unread_bytes(process.stdout))
+        process.kill()
+        process.wait()
+        assert process.stdout.readline().startswith(b"7 0 ")
+    if run(node, "--count=1").stdout.startswith(b"7 0 "):
+        pytest.fail("open bug 83.11")
+
+
 def test_a_stop_repeats_nothing_for_a_reader_that_reads_on(node: StandIn) -> None:
     with running(command(node), bufsize=-1) as process:
         assert process.stdout.readline()

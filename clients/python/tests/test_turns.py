@@ -1,12 +1,17 @@
 """A writer's turns, with no socket and no clock. The Rust library's `writer_tests.rs` has the same cases."""
 
+import multiprocessing
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from venue import PATIENCE_S
 
 from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
 from evencast._blocks import Part, Taping
+from evencast._connection import Target
 from evencast._turns import Turns
+from evencast._understudy import Understudy, _renew
 
 
 class Desk:
@@ -92,3 +97,39 @@ def test_a_backlog_gets_through_to_a_far_node(desk):
             if flying[0] + 100 >= tick + 30:
                 return
     pytest.fail("each try began with an order that came too late")
+
+
+def test_an_understudys_renewals_take_no_orders_turn(desk):
+    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
+
+    def renewed(sent):
+        desk.turns.note_awake()
+        desk.sent = []
+        _renew(link, desk.turns.understudy._board, "m", sent)
+        return desk.sent
+
+    first, [its_copy] = desk.add(), desk.sent_after(0)
+    renewals = renewed(0) + renewed(2)
+    assert [it.writer.turn for it in (its_copy, *renewals)] == [1, 2, 3]
+    desk.tape([its_copy, renewals[0]])
+    second, sent = desk.add(), desk.sent_after(0)
+    assert [(it.writer.turn, it.data) for it in sent] == [(3, b""), (4, b"buy")]
+    desk.tape([renewals[1], sent[1]])
+    assert first.done() and second.done() and first.confirmed() == second.confirmed() == 0
+
+
+def test_a_beat_is_not_spent_on_a_turn_that_the_understudy_has_sent(desk):
+    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
+    desk.turns.note_awake()
+    for sent in range(3):
+        _renew(link, desk.turns.understudy._board, "m", sent)
+    assert desk.sent_after(desk.turns.beat_s)[-1].writer.turn == 4
+
+
+def test_a_forked_worker_does_not_keep_the_understudy_alive():
+    with closing(Understudy()) as understudy:
+        understudy.start(Target("unix:unused", None, 1), "m", 1)
+        with multiprocessing.get_context("fork").Pool(1):
+            # An `exec` does just this.
+            understudy._process.stdin.close()
+            assert understudy._process.wait(PATIENCE_S) == 0

@@ -212,6 +212,7 @@ def test_a_cursor_learns_which_of_a_writers_orders_are_final_and_writers_have_ma
         publisher.publish(b"end", timeout_s=60)
     with Subscriber(venue.unix(0), start="beginning") as subscriber:
         assert any(order.data == b"end" for order in subscriber.orders())
+        assert any(isinstance(event, evencast.Live) for event in subscriber)
         saved = subscriber.save(brief=True)
     assert "unconfirmed" not in saved
     marks = [it["mark"] for it in saved["writers"][str(venue.ids[0])]]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use evencast_client::Message;
 use evencast_types::OrderId;
 
+use crate::blocks::Blocks;
 use crate::outcomes::{Outcome, Outcomes, Search, Wait};
 
 /// Every own sequence number below these is accepted, and confirmed.
@@ -40,12 +41,14 @@ pub struct Acks {
     unconfirmed: VecDeque<Awaited>,
     /// Retries and new orders, apart, so that a long search holds up no new order.
     finals: [Finals; 2],
+    /// Those whose blocks the node has leapt over, and may await for long.
+    in_holes: Finals,
 }
 
 impl Acks {
     pub fn open_orders(&self) -> usize {
         let finals: usize = self.finals.iter().map(|it| it.orders.len()).sum();
-        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + finals
+        self.unanswered + self.unaccepted.len() + self.unconfirmed.len() + finals + self.in_holes.orders.len()
     }
 
     pub fn expect(&mut self, order: Awaited) {
@@ -56,7 +59,7 @@ impl Acks {
     pub fn release(
         &mut self,
         marks: Watermarks,
-        outcomes: &mut Outcomes,
+        outcomes: &mut Outcomes<impl Blocks>,
         mut emit: impl FnMut(Message),
     ) -> bool {
         while let Some(order) = self.unaccepted.pop_front_if(|it| it.sequence < marks.accepted) {
@@ -68,12 +71,25 @@ impl Acks {
                 self.finals[usize::from(order.is_new)].orders.push_back(order);
             }
         }
-        self.finals.each_mut().map(|it| it.tell(outcomes, &mut emit)).contains(&Err(Wait::Turn))
+        let mut has_more = false;
+        for finals in &mut self.finals {
+            has_more |= loop {
+                match finals.tell(outcomes, &mut emit) {
+                    Err(Wait::Hole) => self.in_holes.orders.extend(finals.orders.pop_front()),
+                    other => break other == Err(Wait::Turn),
+                }
+            };
+        }
+        self.in_holes.tell(outcomes, emit) == Err(Wait::Turn) || has_more
     }
 }
 
 impl Finals {
-    fn tell(&mut self, outcomes: &mut Outcomes, mut emit: impl FnMut(Message)) -> Result<(), Wait> {
+    fn tell(
+        &mut self,
+        outcomes: &mut Outcomes<impl Blocks>,
+        mut emit: impl FnMut(Message),
+    ) -> Result<(), Wait> {
         while let Some(&Awaited { id, sequence, .. }) = self.orders.front() {
             emit(match outcomes.of(sequence, &mut self.search)? {
                 Outcome::Confirmed => Message::Confirmed { id, sequence },

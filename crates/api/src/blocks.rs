@@ -1,5 +1,7 @@
 //! The tape, for the parts of the server that look things up in it.
 
+use std::ops::Range;
+
 use evencast_replica::{Entry, ReadError, Reader};
 
 pub trait Blocks {
@@ -7,6 +9,8 @@ pub trait Blocks {
     /// The first block that cannot be read yet.
     fn end(&self) -> u64;
     fn entry(&self, number: u64) -> Result<Entry, ReadError>;
+    fn has_come(&self, number: u64) -> bool;
+    fn awaited(&self) -> Range<u64>;
 }
 
 impl Blocks for Reader {
@@ -20,6 +24,14 @@ impl Blocks for Reader {
 
     fn entry(&self, number: u64) -> Result<Entry, ReadError> {
         self.entry(number)
+    }
+
+    fn has_come(&self, number: u64) -> bool {
+        self.has_come(number)
+    }
+
+    fn awaited(&self) -> Range<u64> {
+        self.awaited()
     }
 }
 
@@ -39,6 +51,8 @@ pub mod stand_in {
         entries: RefCell<Vec<Entry>>,
         /// Earlier blocks are retired.
         pub first: Cell<u64>,
+        /// A block that the node has leapt over.
+        pub awaited: Cell<Option<u64>>,
     }
 
     pub fn roster() -> Roster {
@@ -72,6 +86,14 @@ pub mod stand_in {
     }
 
     impl Blocks for &Tape {
+        fn has_come(&self, number: u64) -> bool {
+            !matches!(self.entry(number), Err(ReadError::NotYet))
+        }
+
+        fn awaited(&self) -> Range<u64> {
+            self.awaited.get().map_or(0..0, |it| it..it + 1)
+        }
+
         fn start(&self) -> u64 {
             self.first.get()
         }
@@ -83,6 +105,7 @@ pub mod stand_in {
         fn entry(&self, number: u64) -> Result<Entry, ReadError> {
             match self.first.get() {
                 first if number < first => Err(ReadError::TooOld { first }),
+                _ if self.awaited.get() == Some(number) => Err(ReadError::NotYet),
                 _ => self.entries.borrow().get(number as usize).cloned().ok_or(ReadError::NotYet),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use evencast_client::{Health, Welcome};
@@ -14,6 +14,7 @@ use crate::access::Gate;
 use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
+use crate::finality::FinalEnds;
 use crate::mail::{Question, Submission};
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
@@ -39,6 +40,7 @@ pub struct Context {
     /// Since the node started. Until then, neither its newest roster nor the end of its tape need be the venue's.
     pub has_caught_up: bool,
     pub writer_facts: Arc<WriterFacts>,
+    pub final_ends: Arc<FinalEnds>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,
     pub welcome: Welcome,
@@ -55,6 +57,8 @@ pub struct Context {
     pub unanswered: usize,
     /// Connections that have been welcomed, and have not begun to close.
     pub streams: usize,
+    /// What this turn has left for TLS handshakes.
+    pub handshake_time: Duration,
     pub subscribers_changed: bool,
     pub scratch: Box<[u8]>,
 }

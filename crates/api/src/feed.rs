@@ -5,7 +5,7 @@ use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Refused};
+use evencast_proto::store::{Record, Refused, Unreadable};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -42,6 +42,10 @@ impl Feed {
 
     pub fn positions(&self) -> Positions {
         self.next.iter().map(|(&publisher, &next)| (publisher, next)).collect()
+    }
+
+    pub(crate) fn publishers(&self) -> Vec<NodeId> {
+        self.next.keys().copied().collect()
     }
 
     /// A record that was appended while the subscriber was there.
@@ -116,19 +120,41 @@ impl Feed {
     pub fn replay(
         &mut self,
         record: &Record,
-        batch_after: impl FnOnce(NodeId, Sequence) -> Option<Batch>,
+        mut batch_after: impl FnMut(NodeId, Sequence) -> Option<Batch>,
         emit: impl FnMut(Event),
     ) {
-        if let Record::Batch { batch, .. } = record
-            && let header = batch.header()
-            && (self.astray.remove(&header.publisher) || header.is_opening())
-            && batch_after(header.publisher, header.end() - 1).is_none_or(|it| {
-                it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
-            })
+        if self
+            .sift(std::slice::from_ref(record), |publisher, end| Ok(batch_after(publisher, end)))
+            .is_ok_and(|it| it[0])
         {
-            self.astray.insert(header.publisher);
-            return;
+            self.replay_sifted(record, emit);
         }
+    }
+
+    /// Which of these records a replay shows. It does all the reading, and changes nothing if that fails.
+    pub(crate) fn sift(
+        &mut self,
+        records: &[Record],
+        mut batch_after: impl FnMut(NodeId, Sequence) -> Result<Option<Batch>, Unreadable>,
+    ) -> Result<Vec<bool>, Unreadable> {
+        let (mut astray, mut are_shown) = (self.astray.clone(), vec![true; records.len()]);
+        for (record, is_shown) in records.iter().zip(&mut are_shown) {
+            if let Record::Batch { batch, .. } = record
+                && let header = batch.header()
+                && (astray.remove(&header.publisher) || header.is_opening())
+                && batch_after(header.publisher, header.end() - 1)?.is_none_or(|it| {
+                    it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
+                })
+            {
+                astray.insert(header.publisher);
+                *is_shown = false;
+            }
+        }
+        self.astray = astray;
+        Ok(are_shown)
+    }
+
+    pub(crate) fn replay_sifted(&mut self, record: &Record, emit: impl FnMut(Event)) {
         self.read(record, Some(Arrival::Replayed), emit);
     }
 
@@ -237,7 +263,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         repeat: false,
         expired: order.conditions.has_expired(judged_at),
         firm: None,
-        context: Default::default(),
+        other_firms: Vec::new(),
         conditions: order.conditions,
         bytes: batch.bytes().slice_ref(order.bytes),
     })

@@ -31,6 +31,11 @@ impl Checks {
         !self.unread.is_empty()
     }
 
+    /// Whether the subscriber may have read another version of the publisher's orders than this node's.
+    pub fn is_open(&self, publisher: NodeId) -> bool {
+        self.has_unread() || self.awaited.contains_key(&publisher)
+    }
+
     /// For a new tail, which lacks what has been appended since the looks.
     pub fn look_again(&mut self) {
         self.unread.extend(self.awaited.drain());

@@ -202,7 +202,7 @@ impl Link {
 
     /// Call it after the core has had the news.
     pub fn handle_final(&self, news: &evencast_proto::Final) {
-        self.shared.writer_facts.handle_final(news);
+        self.shared.final_ends.handle_final(news);
     }
 
     pub fn set_health(&mut self, health: Health) {

@@ -22,6 +22,8 @@ const MAX_RETRIES: usize = 1 << 17;
 const BYTES_PER_TURN: usize = 64 * 1024;
 /// The libraries see to a client's clock that is further ahead than this.
 const CLOCK_LEAD: Duration = Duration::from_secs(1);
+/// An id that tells no time may be this old: a retry begins within 90 s, and goes on for 60 s at most.
+const OLDEST_TIMELY_RETRY: Duration = Duration::from_secs(150);
 
 /// What the log says of an order that the core does not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +87,8 @@ impl OldOrders {
         let bytes = blake3::hash(order);
         // As it opened, the core learnt the ids in the log, which may have had no more than its least.
         let memory = RETRY_MEMORY.min(ID_MEMORY + (now - opened));
-        let made = made_at(id).map(|it| it - CLOCK_LEAD).filter(|&it| it + memory < wall);
+        let made = made_at(id).map_or(wall - OLDEST_TIMELY_RETRY, |it| it - CLOCK_LEAD);
+        let made = (made + memory < wall).then_some(made);
         match self.retries.get(&id) {
             Some(retry) if retry.bytes == bytes => return retry.finding,
             None if self.retries.len() >= MAX_RETRIES => {}
@@ -176,45 +179,52 @@ mod tests {
 
     use super::*;
 
+    /// Of a batch every 10 s, the first attempt is as old as number 5. It takes the batches that are kept, that
+    /// attempt's age as the node opens, and its age at the retry.
+    fn finding(id: OrderId, kept: &[u64], at_opening: u64, at_retry: u64) -> Finding {
+        let (me, opened, seconds) = (NodeId(0), Instant::now(), Duration::from_secs);
+        let made = made_at(id).unwrap_or(WallTime::ZERO + seconds(1000));
+        let dir = tempfile::tempdir().unwrap();
+        let options =
+            Options { dir: dir.path().into(), venue: "venue".into(), node: me, retention_bytes: 1 << 30 };
+        let mut log = Log::open(options, |_| ()).unwrap();
+        for &number in kept {
+            let (mut draft, first) = (Draft::default(), Sequence(number));
+            draft.push(OrderId(number.into()), b"other");
+            let (previous, instant) = (Place { end: first, ..Place::default() }, made + seconds(10 * number));
+            let header = Header { publisher: me, previous, first, count: 0, instant: instant - seconds(50) };
+            let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "venue");
+            log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
+        }
+        let (mut old, now) = (OldOrders::new(log.reader(), me), opened + seconds(at_retry - at_opening));
+        old.handle_open(opened);
+        old.look_up(now, made + seconds(at_retry), id, b"buy");
+        old.is_search_wanted = true;
+        while old.take_turn(now) {}
+        old.look_up(now, made + seconds(at_retry), id, b"buy")
+    }
+
     #[test]
     fn a_retry_is_absent_only_if_the_log_or_the_core_covers_all_the_time_since_its_id_was_made() {
-        let (me, opened, seconds) = (NodeId(0), Instant::now(), Duration::from_secs);
         let id = evencast_client::Submission::new("").id();
-        let made = made_at(id).unwrap();
-        // Of a batch every 10 s, the id is as old as number 5. A case has the batches that are kept, the id's age as
-        // the node opens, and its age at the retry.
-        for (kept, at_opening, at_retry, expected) in [
-            (&[8, 9][..], 115, 116, Finding::Unsure),
-            (&[0, 1, 8, 9], 115, 116, Finding::Unsure),
-            (&[4, 5, 6, 7, 8, 9], 115, 116, Finding::Absent),
-            (&[8, 9], 80, 140, Finding::Absent),
-            (&[8, 9], 0, 170, Finding::Unsure),
-        ] {
-            let dir = tempfile::tempdir().unwrap();
-            let options =
-                Options { dir: dir.path().into(), venue: "venue".into(), node: me, retention_bytes: 1 << 30 };
-            let mut log = Log::open(options, |_| ()).unwrap();
-            for &number in kept {
-                let (mut draft, first) = (Draft::default(), Sequence(number));
-                draft.push(OrderId(number.into()), b"other");
-                let (previous, instant) =
-                    (Place { end: first, ..Place::default() }, made + seconds(10 * number));
-                let header =
-                    Header { publisher: me, previous, first, count: 0, instant: instant - seconds(50) };
-                let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "venue");
-                log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
-            }
-            let (mut old, now) = (OldOrders::new(log.reader(), me), opened + seconds(at_retry - at_opening));
-            old.handle_open(opened);
-            old.look_up(now, made + seconds(at_retry), id, b"buy");
-            old.is_search_wanted = true;
-            while old.take_turn(now) {}
-            assert_eq!(
-                old.look_up(now, made + seconds(at_retry), id, b"buy"),
-                expected,
-                "{kept:?} {at_retry}"
-            );
-        }
+        assert_eq!(finding(id, &[8, 9], 115, 116), Finding::Unsure);
+        assert_eq!(finding(id, &[0, 1, 8, 9], 115, 116), Finding::Unsure);
+        assert_eq!(finding(id, &[4, 5, 6, 7, 8, 9], 115, 116), Finding::Absent);
+        assert_eq!(finding(id, &[8, 9], 80, 140), Finding::Absent);
+        assert_eq!(finding(id, &[8, 9], 0, 170), Finding::Unsure);
+    }
+
+    #[test]
+    fn a_traders_own_id_is_taken_to_be_as_old_as_a_timely_retry_can_be() {
+        assert_eq!(finding(OrderId(99), &[8, 9], 115, 116), Finding::Unsure);
+        assert_eq!(finding(OrderId(99), &[1, 2, 3, 4, 5, 6, 7, 8, 9], 115, 116), Finding::Absent);
+        assert_eq!(finding(OrderId(99), &[8, 9], 80, 140), Finding::Absent);
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug 3.5")]
+    fn a_late_retry_under_a_traders_own_id_is_not_published_again_once_the_first_is_past_retention() {
+        assert_ne!(finding(OrderId(99), &[8, 9], 0, 170), Finding::Absent, "open bug 3.5");
     }
 
     #[test]

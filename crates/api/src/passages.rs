@@ -52,7 +52,7 @@ struct Loaded {
 }
 
 pub struct Passages {
-    tape: Reader,
+    pub tape: Reader,
     most_bytes: usize,
     /// The last was used last.
     shared: Mutex<Vec<Loaded>>,
@@ -209,7 +209,7 @@ fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use evencast_proto::batch::{Batch, Draft, Header};
     use evencast_proto::{Production, SecretKey, Suite};
     use evencast_replica::{Entry, Vault};
@@ -231,7 +231,7 @@ mod tests {
     }
 
     /// A lone clerk's tape of four blocks, each of 1.1 MB.
-    fn tape(dir: &std::path::Path) -> Vault {
+    pub fn tape(dir: &std::path::Path) -> Vault {
         let (publisher, key) = (NodeId(0), SecretKey::from_bytes([1; 32]));
         let (keys, address) = (vec![key.public()], "127.0.0.1:7400".parse().unwrap());
         let member = Member { id: publisher, name: "m".into(), keys, address, gateway: None };

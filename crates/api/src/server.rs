@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
 use crate::holders::is_roster_behind_log;
+use crate::kept_outcomes::{self, Kept};
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
@@ -26,6 +28,8 @@ use crate::socket::Listener;
 use crate::steps::Steps;
 
 pub const TICK: Duration = Duration::from_millis(500);
+/// A turn begins no more TLS handshakes once they have taken this long, so strangers cannot hold up those who are in.
+const HANDSHAKE_TIME: Duration = Duration::from_micros(250);
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 /// Keys are never used again, so that a late answer cannot reach another client.
@@ -45,6 +49,7 @@ pub struct Server {
     tape_end: u64,
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
+    outcomes_writer: Option<SyncSender<Kept>>,
     wake_core: Box<dyn Fn() + Send>,
     shared: Arc<Shared>,
     context: Context,
@@ -67,12 +72,14 @@ impl Server {
         }
         let shared =
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
+        let outcomes_file = settings.tape.data_dir().filter(|_| !is_archive).map(|it| it.join("outcomes"));
+        let kept = outcomes_file.as_deref().and_then(Kept::read).unwrap_or_default();
         let context = Context {
             gate: settings.access.gate(),
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             old_orders: OldOrders::new(log.clone(), settings.node),
-            outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone()),
+            outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone(), kept),
             silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
             passages: crate::passages::Passages::new(settings.tape.reader.clone()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
@@ -83,6 +90,7 @@ impl Server {
             rosters_file: settings.tape.rosters_file,
             venue_clock: Arc::clone(&settings.tape.clock),
             writer_facts: Arc::clone(&shared.writer_facts),
+            final_ends: Arc::clone(&shared.final_ends),
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
@@ -99,6 +107,7 @@ impl Server {
             questions: Vec::new(),
             unanswered: 0,
             streams: 0,
+            handshake_time: HANDSHAKE_TIME,
             subscribers_changed: false,
             scratch: vec![0; 32 * 1024].into(),
         };
@@ -113,6 +122,7 @@ impl Server {
             next_tick: context.now,
             tape_end: 0,
             asked: Vec::new(),
+            outcomes_writer: outcomes_file.map(kept_outcomes::start_writer).transpose()?,
             wake_core,
             shared,
             context,
@@ -177,11 +187,15 @@ impl Server {
             let restart =
                 context.roster.load().committees().iter().rfind(|it| it.restart.is_some()).map(|it| it.from);
             context.outcomes.follow_restarts(restart);
+            if let Some(writer) = &self.outcomes_writer {
+                context.outcomes.keep(context.now, |kept| writer.try_send(kept).is_ok());
+            }
         }
         if std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end {
             context.writer_facts.follow(&context.tape);
         }
         is_busy |= context.outcomes.take_turn(context.marks.confirmed);
+        context.handshake_time = HANDSHAKE_TIME;
         let mut streams = 0;
         self.connections.retain(|_, connection| {
             let mut connection = lock(connection);

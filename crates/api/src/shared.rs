@@ -11,6 +11,7 @@ use evencast_types::Roster;
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::counters::Tally;
+use crate::finality::FinalEnds;
 use crate::mail::{Answer, Question, Submission};
 use crate::writer_facts::WriterFacts;
 
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub tally: Arc<Tally>,
     pub roster: Arc<ArcSwap<Roster>>,
     pub writer_facts: Arc<WriterFacts>,
+    pub final_ends: Arc<FinalEnds>,
     pub is_stopping: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
@@ -58,6 +60,7 @@ impl Shared {
             tally: Arc::default(),
             writer_facts: Arc::new(WriterFacts::new(Arc::clone(&roster))),
             roster,
+            final_ends: Arc::default(),
             is_stopping: AtomicBool::default(),
             is_woken: AtomicBool::default(),
             waker,

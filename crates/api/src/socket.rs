@@ -28,6 +28,11 @@ pub trait Stream: Read + Write + AsRawFd + Send {
         false
     }
 
+    /// Whether a read may take a key exchange and a signature.
+    fn is_handshaking(&self) -> bool {
+        false
+    }
+
     /// Whether it has bytes of its own for the socket. Any write, even of nothing, sends them.
     fn holds_output(&self) -> bool {
         false

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::feed::Feed;
+use crate::finality::Finality;
 use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
@@ -26,6 +27,9 @@ pub struct Subscription {
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
+    /// Which of those a replay shows.
+    are_shown: Vec<bool>,
+    finality: Finality,
     silences: Told,
     checks: Checks,
     /// The subscriber has read another version of this publisher's orders, so it gets no more.
@@ -54,7 +58,13 @@ impl Subscription {
         };
         let mut feed = Feed::new(cursor.clone());
         feed.recall_restarts(&context.silences.restarts);
-        let mut holders = Holders::at(&cursor, context);
+        let remembers = wire.takes_hashes;
+        // A position that was reached by a gap does not show what the subscriber was told.
+        let holders_at = |mut positions: Positions| {
+            positions.retain(|it, _| is_from_now || !remembers || history.last.contains_key(it));
+            Holders::at(&positions, remembers, context)
+        };
+        let mut holders = holders_at(cursor.clone());
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it. Nor can it
         // say so of an opening that would withdraw the subscriber's last orders, or of a branch that it may have read.
@@ -77,9 +87,11 @@ impl Subscription {
         }
         if is_behind {
             tail = log.replay(|publisher| Sequence(feed.position(publisher))).asking_peers();
-            holders = Holders::at(&feed.positions(), context);
+            holders = holders_at(feed.positions());
         }
+        let mut finality = Finality::new(Arc::clone(&context.final_ends));
         if is_from_now {
+            finality.news(cursor.clone().into_iter(), log).iter().for_each(|it| wire.send(it));
             holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
             wire.send(&Message::Event(Event::Live));
         }
@@ -98,6 +110,8 @@ impl Subscription {
             tail,
             feed,
             records: Vec::new(),
+            are_shown: Vec::new(),
+            finality,
             silences: Told::default(),
             checks: Checks::new(if is_from_now { Default::default() } else { history.last }),
             diverged: None,
@@ -154,7 +168,7 @@ impl Subscription {
         self.checks.look_again();
     }
 
-    /// Gets the next records, and tries what a replay must read besides to tell of them.
+    /// Gets the next records, and all that a replay must read besides to tell of them.
     fn read(&mut self) -> Result<(), Halt> {
         if self.records.is_empty() {
             self.tail.read(&mut self.records)?;
@@ -163,14 +177,19 @@ impl Subscription {
             return Ok(());
         }
         self.holders.read_cursor(&self.log)?;
-        for record in &self.records {
-            if let Record::Batch { batch, .. } = record
-                && batch.header().is_opening()
-            {
-                self.log.batch_after(batch.header().publisher, batch.header().end() - 1)?;
-            }
-        }
+        self.are_shown = self.feed.sift(&self.records, |publisher, end| {
+            // The log still shows what lay before a gap as if it were in the chain.
+            let is_passed_over = self.log.jump_over(publisher, end + 1).is_some();
+            if is_passed_over { Ok(None) } else { self.log.batch_after(publisher, end) }
+        })?;
         Ok(())
+    }
+
+    fn tell_finality(&mut self, publishers: Vec<NodeId>, wire: &mut Wire) {
+        let checked =
+            publishers.into_iter().filter(|&it| !self.checks.is_open(it) && self.diverged.is_none());
+        let news = self.finality.news(checked.map(|it| (it, self.feed.position(it))), &self.log);
+        news.iter().for_each(|it| wire.send(it));
     }
 
     /// Encodes one read's worth of the log.
@@ -195,12 +214,13 @@ impl Subscription {
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
-            wire.send(&Message::Event(self.writer_facts.complete(event, &self.log)));
+            wire.send(&Message::Event(self.writer_facts.complete(event)));
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
         let clocks = (self.clock)();
         wire.send_skew(clocks, false);
+        let mut replayed = Vec::new();
         let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {
             if let Record::Batch { batch, .. } = &record
@@ -216,6 +236,7 @@ impl Subscription {
                 |event| emit(wire, event),
             );
             if let Record::Batch { batch, arrived, arrival } = &mut record {
+                replayed.extend(is_replay.then_some(batch.header().publisher));
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
                 *arrival = arrival.when_had(clocks.wall, batch.header().instant, *arrived);
                 if let Some(it) = announcements.pop_if(|it| it.index == index) {
@@ -228,24 +249,11 @@ impl Subscription {
                 _ => None,
             };
             match record {
-                _ if is_replay => {
-                    let mut read = Ok(None);
-                    let batch_after = |publisher, end: Sequence| {
-                        // The log still shows what lay before a gap as if it were in the chain.
-                        if self.log.jump_over(publisher, end + 1).is_some() {
-                            return None;
-                        }
-                        read = self.log.batch_after(publisher, end);
-                        read.clone().ok().flatten()
-                    };
-                    self.feed.replay(&record, batch_after, |event| emit(wire, event));
-                    // The record has been left out, so the subscriber must come again for it.
-                    read.map_err(|_| CloseReason::SlowReader)?;
-                }
+                _ if is_replay && !self.are_shown[index] => {}
+                _ if is_replay => self.feed.replay_sifted(&record, |event| emit(wire, event)),
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
-                    self.encoded
-                        .send(wire, batch, arrived, arrival, |it| self.writer_facts.complete(it, &self.log));
+                    self.encoded.send(wire, batch, arrived, arrival, |it| self.writer_facts.complete(it));
                 }
                 _ => self.feed.step(&record, |event| emit(wire, event)),
             }
@@ -253,16 +261,18 @@ impl Subscription {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }
         }
-        if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {
-            emit(wire, Event::Live);
-        }
         tally.orders_handed_over.add(orders + shared_orders);
+        self.tell_finality(replayed, wire);
+        if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {
+            wire.send(&Message::Event(Event::Live));
+        }
         Ok(())
     }
 
-    /// Tells of silent publishers. Returns since when a live subscriber has been behind, if it is.
+    /// Tells of final orders and silent publishers. Returns since when a live subscriber has been behind, if it is.
     pub fn handle_tick(&mut self, wire: &mut Wire, context: &Context) -> Option<Instant> {
         self.is_held = false;
+        self.tell_finality(self.feed.publishers(), wire);
         if self.is_caught_up() {
             self.level_at = Some(context.now);
             context

@@ -1,7 +1,7 @@
 //! One client's way through the tape, and the proof of a block.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use evencast_types::{Instant, NodeId, Now, WriterName};
 use crate::context::Context;
 use crate::http;
 use crate::passages::{Form, Passage, Passages, pieces};
+use crate::stall::Stall;
 use crate::wire::Wire;
 
 /// The node's tape, and the venue's time. That dates the orders, so it is the only time that clients are told.
@@ -28,6 +29,12 @@ pub struct TapeView {
 }
 
 pub type VenueClock = Arc<dyn Fn() -> Now + Send + Sync>;
+
+impl TapeView {
+    pub(crate) fn data_dir(&self) -> Option<&Path> {
+        self.rosters_file.parent()
+    }
+}
 
 impl Default for TapeView {
     /// A tape that never opens, and the host's clock.
@@ -56,14 +63,17 @@ pub struct Reading {
     is_copying: bool,
     /// Nothing follows the parts.
     has_ended: bool,
+    /// A writer's next block cannot be read. It is tried again at the next tick.
+    is_held: bool,
+    stall: Stall,
     began: Instant,
 }
 
 impl Reading {
-    pub fn new(context: &Context, from: Option<u64>) -> Self {
+    pub fn new(passages: &Arc<Passages>, from: Option<u64>) -> Self {
         Self {
-            tape: context.tape.clone(),
-            passages: Arc::clone(&context.passages),
+            tape: passages.tape.clone(),
+            passages: Arc::clone(passages),
             passage: None,
             next: None,
             from,
@@ -71,12 +81,14 @@ impl Reading {
             parts: VecDeque::new(),
             is_copying: false,
             has_ended: false,
+            is_held: false,
+            stall: Stall::default(),
             began: clock::mono(),
         }
     }
 
     pub fn copying(wanted: Wanted, context: &Context) -> Self {
-        let mut reading = Self { is_copying: true, ..Self::new(context, None) };
+        let mut reading = Self { is_copying: true, ..Self::new(&context.passages, None) };
         let (number, bytes) = match wanted {
             Wanted::Entries { from } => return Self { next: Some(from), ..reading },
             Wanted::Checkpoint { after } => {
@@ -108,7 +120,10 @@ impl Reading {
     pub fn can_be_fed(&self) -> bool {
         !self.parts.is_empty()
             || self.passage.is_some()
-            || !self.has_ended && self.tape.is_open() && self.next.is_none_or(|next| self.tape.has_come(next))
+            || !self.has_ended
+                && !self.is_held
+                && self.tape.is_open()
+                && self.next.is_none_or(|next| self.tape.has_come(next))
     }
 
     /// Reads one entry at most, and sends one part's worth of it.
@@ -124,8 +139,8 @@ impl Reading {
     fn take_part(&mut self) -> Option<TapeMessage> {
         let (mut passage, mut number) = self.passage.take()?;
         let Some(mut part) = passage.take_part() else {
-            self.has_ended = true;
-            return Some(TapeMessage::Unreadable { number });
+            self.fail_at(number);
+            return None;
         };
         let mut is_empty = false;
         if let TapeMessage::Block(block) = &mut part {
@@ -157,27 +172,39 @@ impl Reading {
         match self.passages.open(form, next) {
             Ok(passage) => (self.next, self.passage) = (Some(passage.numbers().end), Some((passage, next))),
             Err(ReadError::NotYet) => {}
-            Err(error) => {
-                self.has_ended = true;
-                self.parts.push_back(match error {
-                    ReadError::TooOld { first } => TapeMessage::TooOld { first },
-                    // An archive is told where to go on, so that it gets the blocks after a hole too.
-                    _ if self.is_copying && self.tape.next_held(next) > next => {
-                        TapeMessage::TooOld { first: self.tape.next_held(next) }
-                    }
-                    _ => TapeMessage::Unreadable { number: next },
-                });
+            Err(ReadError::TooOld { first }) => self.end_with(TapeMessage::TooOld { first }),
+            // An archive is told where to go on, so that it gets the blocks after a hole too.
+            Err(_) if self.is_copying && self.tape.next_held(next) > next => {
+                self.end_with(TapeMessage::TooOld { first: self.tape.next_held(next) })
             }
+            Err(_) => self.fail_at(next),
         }
     }
 
+    /// A writer's connection goes on taking orders, and only blocks give their outcomes.
+    fn fail_at(&mut self, number: u64) {
+        match self.writer {
+            Some(_) => (self.next, self.is_held) = (Some(number), true),
+            None => self.end_with(TapeMessage::Unreadable { number }),
+        }
+    }
+
+    fn end_with(&mut self, last: TapeMessage) {
+        self.has_ended = true;
+        self.parts.push_back(last);
+    }
+
     pub fn handle_tick(&mut self, wire: &mut Wire) {
+        if let Some(next) = self.next.filter(|_| self.writer.is_some() && !self.has_ended)
+            && self.stall.handle_tick(next, std::mem::take(&mut self.is_held), &self.tape)
+        {
+            self.end_with(TapeMessage::TooOld { first: self.tape.next_held(next + 1) });
+        }
         let lag = self.tape.lag(clock::mono());
         // A writer has read the block before its next. If this tape has come past that time without it, it is another.
         let is_short = self.writer.is_some() && self.next > Some(self.tape.numbers().end);
         if is_short && !self.has_ended && lag + STOPPED_AFTER < clock::mono() - self.began {
-            self.has_ended = true;
-            self.parts.push_back(TapeMessage::TooOld { first: self.tape.numbers().start });
+            self.end_with(TapeMessage::TooOld { first: self.tape.numbers().start });
         }
         if lag > STOPPED_AFTER && self.tape.is_still(clock::mono()) && !self.has_ended && !self.can_be_fed() {
             wire.send(&Message::Tape(TapeMessage::TapeStopped { lag_ms: lag.as_millis() as u64 }));
@@ -230,6 +257,55 @@ pub fn no_proof_page(tape: &Reader, number: u64, error: ReadError) -> (&'static 
         }
         ReadError::Unreadable(_) => {
             (http::UNAVAILABLE, "This node cannot read that block from its disk. Ask another node.\n".into())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_client::binary;
+
+    use super::*;
+    use crate::stall::MOST_STUCK_TICKS;
+
+    /// What a writer is told in so many ticks. Of a block, that is its number.
+    fn told(reading: &mut Reading, ticks: u32) -> Vec<Result<u64, TapeMessage>> {
+        let mut wire = Wire::default();
+        for _ in 0..ticks {
+            reading.handle_tick(&mut wire);
+            while reading.can_be_fed() {
+                reading.feed(&mut wire);
+            }
+        }
+        let mut output = bytes::BytesMut::from(&wire.buffers.output[..]);
+        let frames = std::iter::from_fn(|| binary::split_frame(&mut output).unwrap());
+        let news = frames.filter_map(|it| match binary::decode_message(it).unwrap() {
+            Message::Tape(TapeMessage::Block(block)) => Some(Ok(block.number)),
+            Message::Tape(end @ (TapeMessage::TooOld { .. } | TapeMessage::Unreadable { .. })) => {
+                Some(Err(end))
+            }
+            _ => None,
+        });
+        news.collect()
+    }
+
+    fn writer(tape: Reader) -> Reading {
+        Reading::new(&Passages::new(tape), Some(0)).of_writer(NodeId(0), "m".parse().unwrap())
+    }
+
+    #[test]
+    fn a_writer_reads_on_after_a_short_failure_of_the_disk_and_ends_in_a_long_one() {
+        let lapse = Err(TapeMessage::TooOld { first: 1 });
+        for (ticks, expected) in [(3, Vec::from_iter((0..4).map(Ok))), (MOST_STUCK_TICKS + 2, vec![lapse])] {
+            let dir = tempfile::tempdir().unwrap();
+            let vault = crate::passages::tests::tape(dir.path());
+            let paths = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
+            let files = Vec::from_iter(paths.map(|it| (std::fs::read(&it).unwrap(), it)));
+            let mut reading = writer(vault.reader().clone());
+            files.iter().for_each(|(_, path)| std::fs::write(path, []).unwrap());
+            let meanwhile = told(&mut reading, ticks);
+            files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+            assert_eq!([meanwhile, told(&mut reading, 1)].concat(), expected);
         }
     }
 }

@@ -103,6 +103,10 @@ impl Stream for TlsStream {
         self.socket.has_vanished()
     }
 
+    fn is_handshaking(&self) -> bool {
+        self.session.is_handshaking()
+    }
+
     fn holds_output(&self) -> bool {
         self.session.wants_write()
     }

@@ -1,15 +1,12 @@
 //! What a subscriber is told with a writer's order, so that it knows the order's other copies: the publisher's firm at
-//! the time, and how far the publisher's orders are final. See `journal/copies-of-an-order.md`.
+//! the time. See `journal/copies-of-an-order.md`.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
-use evencast_client::{Event, Order, writers_mark};
-use evencast_proto::Final;
+use evencast_client::{Event, writers_mark};
 use evencast_replica::ReadError;
-use evencast_store::Reader;
-use evencast_types::{Act, Firms, NodeId, Roster, Sequence, WallTime};
+use evencast_types::{Act, Firms, NodeId, Roster, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::blocks::Blocks;
@@ -33,18 +30,11 @@ pub struct WriterFacts {
     /// In order of block. Wherever a firm changed, it has the blocks on both sides, if the tape had them.
     samples: ArcSwap<Vec<Sample>>,
     aliases: Mutex<FxHashMap<Span, Vec<NodeId>>>,
-    /// By publisher, where its chain ends on the tape.
-    final_ends: Box<[AtomicU64]>,
 }
 
 impl WriterFacts {
     pub fn new(roster: Arc<ArcSwap<Roster>>) -> Self {
-        let final_ends = (0..=u16::MAX).map(|_| AtomicU64::new(0)).collect();
-        Self { roster, samples: ArcSwap::default(), aliases: Mutex::default(), final_ends }
-    }
-
-    pub fn handle_final(&self, news: &Final) {
-        news.links.iter().for_each(|it| self.final_ends[it.publisher.index()].store(it.place.end.0, SeqCst));
+        Self { roster, samples: ArcSwap::default(), aliases: Mutex::default() }
     }
 
     /// Finds the blocks at which firms changed, by halving. While no change is unplaced, it reads nothing.
@@ -67,7 +57,7 @@ impl WriterFacts {
     }
 
     /// Fills in a writer's order.
-    pub fn complete(&self, mut event: Event, log: &Reader) -> Event {
+    pub fn complete(&self, mut event: Event) -> Event {
         let Event::Order(order) = &mut event else { return event };
         let Some(tag) = order.conditions.writer else { return event };
         let (roster, samples) = (self.roster.load(), self.samples.load());
@@ -85,26 +75,10 @@ impl WriterFacts {
                 }
                 let find = || roster.firms().aliases(order.publisher, first, last);
                 let all = aliases.entry((order.publisher, first, last)).or_insert_with(find);
-                order.context.other_firms.extend(all.iter().filter(|&&it| it != firm));
+                order.other_firms.extend(all.iter().filter(|&&it| it != firm));
             }
-            order.context.confirmed_below = self.confirmed_below(order, log);
         }
         event
-    }
-
-    /// It speaks only of this order and those that lead to it. The tape's chain may have passed over them.
-    fn confirmed_below(&self, &Order { publisher, sequence, .. }: &Order, log: &Reader) -> u64 {
-        let (end, next) = (self.final_ends[publisher.index()].load(SeqCst), Sequence(sequence) + 1);
-        let stands = || {
-            log.last(publisher).is_some_and(|it| it.header().end().0 >= end)
-                && log.jump_over(publisher, next).is_none()
-                && log.refused(publisher).is_none_or(|(it, _)| !(it.first..=it.end).contains(&next))
-        };
-        match end {
-            _ if end <= sequence => end,
-            _ if stands() => next.0,
-            _ => 0,
-        }
     }
 }
 
@@ -139,31 +113,28 @@ fn refined(mut samples: Vec<Sample>, firms: &Firms, tape: &impl Blocks) -> Vec<S
 
 #[cfg(test)]
 mod tests {
+    use evencast_client::Order;
     use evencast_proto::batch::{Batch, Draft, Header, Place};
-    use evencast_proto::{Link, Production, Record, SecretKey, Store};
-    use evencast_store::{Log, Options};
-    use evencast_types::{Arrival, Conditions, OrderId, WriterTag};
+    use evencast_proto::{Production, SecretKey};
+    use evencast_types::{Arrival, Conditions, OrderId, Sequence, WriterTag};
 
     use super::*;
     use crate::blocks::stand_in::{Tape, roster};
 
     const MARKED: u128 = 7 << 40 | 0x13_ec1d_7412;
 
-    fn batch(publisher: u16, (after, first): (u64, u64), id: Option<u128>, number: u64, at: u64) -> Batch {
+    fn batch(publisher: u16, id: u128, number: u64, at: u64) -> Batch {
         let (mut draft, act) = (Draft::default(), Act::Write { number, turn: 1 });
         let writer = Some(WriterTag { name: "m".parse().unwrap(), act });
-        id.into_iter()
-            .for_each(|id| draft.push_with(OrderId(id), b"buy", &Conditions { expires: None, writer }));
-        let (previous, instant) =
-            (Place { end: Sequence(after), ..Place::default() }, WallTime::from_nanos(at));
-        let header =
-            Header { publisher: NodeId(publisher), previous, first: Sequence(first), count: 0, instant };
+        draft.push_with(OrderId(id), b"buy", &Conditions { expires: None, writer });
+        let (publisher, previous, instant) = (NodeId(publisher), Place::default(), WallTime::from_nanos(at));
+        let header = Header { publisher, previous, first: Sequence::ZERO, count: 0, instant };
         draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test")
     }
 
-    fn shown(facts: &WriterFacts, batch: &Batch, log: &Reader) -> Order {
+    fn shown(facts: &WriterFacts, batch: &Batch) -> Order {
         let order = crate::feed::orders(batch, WallTime::ZERO, Arrival::Replayed).next().unwrap();
-        let Event::Order(order) = facts.complete(Event::Order(order), log) else { unreachable!() };
+        let Event::Order(order) = facts.complete(Event::Order(order)) else { unreachable!() };
         order
     }
 
@@ -187,37 +158,9 @@ mod tests {
             (1, 150, 200, 2, &[1]),
             (MARKED, 200, 250, 2, &[]),
         ] {
-            let order = shown(&facts, &batch(2, (0, 0), Some(id), opened, at), &Reader::empty(NodeId(0)));
+            let order = shown(&facts, &batch(2, id, opened, at));
             assert_eq!(order.firm, Some(NodeId(firm)), "{at}");
-            assert_eq!(Vec::from_iter(order.context.other_firms.iter().map(|it| it.0)), others, "{at}");
+            assert_eq!(Vec::from_iter(order.other_firms.iter().map(|it| it.0)), others, "{at}");
         }
-    }
-
-    #[test]
-    fn an_order_that_the_tape_has_passed_over_is_not_called_confirmed() {
-        let (dir, publisher) = (tempfile::tempdir().unwrap(), NodeId(1));
-        let options = Options {
-            dir: dir.path().into(),
-            venue: "test".into(),
-            node: NodeId(0),
-            retention_bytes: 1 << 30,
-        };
-        let mut log = Log::open(options, |_| ()).unwrap();
-        let facts = WriterFacts::new(Arc::new(ArcSwap::from_pointee(roster())));
-        let [stands, stray, opening] = [((0, 0), Some(1)), ((1, 1), Some(2)), ((1, 1 << 20), None)]
-            .map(|(numbers, id)| batch(1, numbers, id, 0, 0));
-        let reader = log.reader();
-        let told = |last: &Batch| {
-            let links = vec![Link { publisher, place: last.receipt().place(), batch: None }];
-            facts.handle_final(&Final { links, ..Final::default() });
-            [&stands, &stray].map(|it| shown(&facts, it, &reader).context.confirmed_below)
-        };
-        let mut append =
-            |batch| log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
-        append(stands.clone());
-        append(stray.clone());
-        assert_eq!((told(&stands), told(&opening)), ([1, 1], [0, 0]));
-        append(opening.clone());
-        assert_eq!(told(&opening), [1, 0]);
     }
 }

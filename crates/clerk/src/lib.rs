@@ -34,6 +34,8 @@ pub struct Setup {
     pub ledger: Ledger,
     /// As in [`Input::Inheritance`]. The first report must have it.
     pub inheritance: Vec<Row>,
+    /// How far its file may grow beyond what it must hold. More room means fewer rewrites.
+    pub spare_bytes: u64,
     /// It must be drawn afresh at every start.
     pub seed: [u8; 32],
 }

@@ -6,7 +6,7 @@ use evencast_types::{Arrival, Conditions, NodeId, OrderId, Refusal, WallTime, Wr
 use crate::tape::message as tape;
 use crate::{
     BatchHash, CloseReason, Event, Fairness, Health, History, LastOrder, MAX_FRAME_BYTES, Meant, Message,
-    Order, Positions, Request, Terms, TurnContext, Welcome,
+    Order, Positions, Request, Terms, Welcome,
 };
 
 /// A client's first bytes. No HTTP request starts so, which lets both share a port and keeps web pages out.
@@ -53,6 +53,7 @@ mod kind {
     pub const AHEAD: u8 = 0x3a;
     /// Those of the next frame's order. A client that does not know them skips them.
     pub const CONDITIONS: u8 = 0x3b;
+    pub const FINAL: u8 = 0x3c;
 }
 
 // A value's code is its place in its table, so these only ever grow at the end.
@@ -87,9 +88,16 @@ const CLOSE_REASONS: [CloseReason; 8] = [
     CloseReason::TapeOnly,
 ];
 
+fn explain_length(length: usize) -> String {
+    if length == u32::from_le_bytes(*b"HTTP") as usize {
+        return "an HTTP server answered; a proxy before a node must pass TCP on as it is".into();
+    }
+    format!("a frame of {length} bytes is over the limit of {MAX_FRAME_BYTES}")
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    #[error("a frame of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    #[error("{}", explain_length(*.0))]
     Oversized(usize),
     /// A client skips such a frame, so that a later node can say more.
     #[error("no frame has the type {0:#04x}")]
@@ -224,8 +232,8 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         Message::Confirmed { id, sequence } => acknowledgement(out, kind::CONFIRMED, id, sequence),
         Message::Expired { id, sequence } => acknowledgement(out, kind::EXPIRED, id, sequence),
         Message::Unknown { id, sequence } => acknowledgement(out, kind::UNKNOWN, id, sequence),
-        Message::Conditions { expired, firm, context, conditions } => {
-            encode_conditions(*expired, *firm, context, conditions, out)
+        Message::Conditions { expired, firm, other_firms, conditions } => {
+            encode_conditions(*expired, *firm, other_firms, conditions, out)
         }
         Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
             out.put_u128(id.0);
@@ -236,6 +244,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u16_le(*auction_ms);
         }),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
+        Message::Final { cursor } => frame(out, kind::FINAL, |out| put_positions(out, cursor)),
         Message::Time { asked, time } => frame(out, kind::TIME, |out| {
             out.put_u64_le(asked.as_nanos());
             out.put_u64_le(time.as_nanos());
@@ -295,7 +304,7 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
 fn encode_conditions(
     expired: bool,
     firm: Option<NodeId>,
-    context: &TurnContext,
+    other_firms: &[NodeId],
     conditions: &Conditions,
     out: &mut Vec<u8>,
 ) {
@@ -304,9 +313,8 @@ fn encode_conditions(
         conditions.encode(out);
         if let Some(firm) = firm {
             out.put_u16_le(firm.0);
-            out.put_u64_le(context.confirmed_below);
-            out.put_u32_le(context.other_firms.len() as u32);
-            context.other_firms.iter().for_each(|it| out.put_u16_le(it.0));
+            out.put_u32_le(other_firms.len() as u32);
+            other_firms.iter().for_each(|it| out.put_u16_le(it.0));
         }
     });
 }
@@ -314,7 +322,7 @@ fn encode_conditions(
 /// A client that has sent no [`History`] may not know the frame that has a `batch`.
 pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
     if !order.conditions.is_none() {
-        encode_conditions(order.expired, order.firm, &order.context, &order.conditions, out);
+        encode_conditions(order.expired, order.firm, &order.other_firms, &order.conditions, out);
     }
     frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
         out.put_u16_le(order.publisher.0);
@@ -345,13 +353,9 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::CONDITIONS => {
             let (expired, conditions) = (get_code(body, &FLAGS)?, get_conditions(body)?);
             let firm = conditions.writer.map(|_| get_node(body)).transpose()?;
-            let mut context = TurnContext::default();
-            if firm.is_some() && !body.is_empty() {
-                context.confirmed_below = body.try_get_u64_le()?;
-                context.other_firms =
-                    (0..body.try_get_u32_le()?).map(|_| get_node(body)).collect::<Result<_, _>>()?;
-            }
-            Message::Conditions { expired, firm, context, conditions }
+            let count = if firm.is_some() && !body.is_empty() { body.try_get_u32_le()? } else { 0 };
+            let other_firms = (0..count).map(|_| get_node(body)).collect::<Result<_, _>>()?;
+            Message::Conditions { expired, firm, other_firms, conditions }
         }
         kind::REFUSED => Message::Refused {
             id: get_id(body)?,
@@ -359,6 +363,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         },
         kind::FIRM => Message::Firm { firm: get_node(body)?, auction_ms: body.try_get_u16_le()? },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
+        kind::FINAL => Message::Final { cursor: get_positions(body)? },
         kind::TIME => Message::Time {
             asked: WallTime::from_nanos(body.try_get_u64_le()?),
             time: WallTime::from_nanos(body.try_get_u64_le()?),
@@ -386,7 +391,7 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             repeat: false,
             expired: false,
             firm: None,
-            context: Default::default(),
+            other_firms: Vec::new(),
             conditions: Conditions::NONE,
             bytes: std::mem::take(body),
         }),

@@ -91,7 +91,7 @@ pub struct Connection {
     is_flushed: bool,
     frame: Vec<u8>,
     /// Whether the next order has expired, its firm and its conditions.
-    conditions: Option<(bool, Option<NodeId>, crate::TurnContext, Conditions)>,
+    conditions: Option<(bool, Option<NodeId>, Vec<NodeId>, Conditions)>,
     /// The message after the welcome, which the greeting has looked at.
     unread: Option<Message>,
     health: Health,
@@ -206,11 +206,11 @@ impl Connection {
         while let Some(frame) = binary::split_frame(&mut self.input)? {
             match binary::decode_message(frame) {
                 Ok(Message::Closed { reason }) => return Err(Error::Closed(reason)),
-                Ok(Message::Conditions { expired, firm, context, conditions }) => {
-                    self.conditions = Some((expired, firm, context, conditions))
+                Ok(Message::Conditions { expired, firm, other_firms, conditions }) => {
+                    self.conditions = Some((expired, firm, other_firms, conditions))
                 }
                 Ok(Message::Event(Event::Order(mut order))) if self.conditions.is_some() => {
-                    (order.expired, order.firm, order.context, order.conditions) =
+                    (order.expired, order.firm, order.other_firms, order.conditions) =
                         self.conditions.take().unwrap_or_default();
                     return Ok(Some(Message::Event(Event::Order(order))));
                 }

@@ -12,6 +12,7 @@ use crate::{Endpoint, Target, Trust, tls};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESPONSE_BYTES: u64 = 1 << 30;
+const MAX_HEADERS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
@@ -24,7 +25,13 @@ pub fn get(target: &Target, path: &str) -> io::Result<Response> {
         .credential
         .as_ref()
         .map(|credential| format!("Authorization: Bearer {}\r\n", credential.trim()));
-    let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n{}\r\n", header.unwrap_or_default());
+    // A proxy may pick the node by it.
+    let host = match &target.endpoint {
+        Endpoint::Unix(_) => "localhost".into(),
+        Endpoint::Tcp(address) => address.to_string(),
+        secure => secure.to_string().replacen("tls:", "", 1),
+    };
+    let request = format!("GET {path} HTTP/1.0\r\nHost: {host}\r\n{}\r\n", header.unwrap_or_default());
     match &target.endpoint {
         Endpoint::Tcp(address) => exchange(connect(address)?, &request),
         Endpoint::Tls { host, port } => connect_tls(host, *port, &target.trust)
@@ -59,7 +66,7 @@ fn connect_tls(host: &str, port: u16, trust: &Trust) -> io::Result<StreamOwned<C
 fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<Response> {
     stream.write_all(request.as_bytes())?;
     let mut text = io::read_to_string(stream.take(MAX_RESPONSE_BYTES))?;
-    let mut headers = [httparse::EMPTY_HEADER; 16];
+    let mut headers = vec![httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut head = httparse::Response::new(&mut headers);
     match (head.parse(text.as_bytes()), head.code) {
         (Ok(httparse::Status::Complete(head_bytes)), Some(status)) => {
@@ -81,6 +88,22 @@ mod tests {
     use std::net::Shutdown;
 
     use super::*;
+
+    #[test]
+    fn a_proxy_is_told_the_host_and_may_add_headers() {
+        let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = proxy.local_addr().unwrap();
+        std::thread::spawn(move || {
+            let (mut stream, _) = proxy.accept().unwrap();
+            let lines = io::BufRead::lines(io::BufReader::new(&stream)).map(Result::unwrap);
+            let host = lines.take_while(|it| !it.is_empty()).last().unwrap();
+            write!(stream, "HTTP/1.1 200 OK\r\n{}\r\n{host}", "Via: proxy\r\n".repeat(40)).unwrap();
+        });
+        assert_eq!(
+            get(&Target::new(Endpoint::Tcp(address)), "/status").unwrap().body,
+            format!("Host: {address}")
+        );
+    }
 
     #[test]
     fn an_answer_that_is_cut_short_is_an_error() {

@@ -234,8 +234,8 @@ enum Move {
         arrival: Arrival,
         batch: Option<BatchHash>,
         firm: Option<NodeId>,
-        #[serde(flatten)]
-        context: crate::TurnContext,
+        #[serde(default)]
+        other_firms: Vec<NodeId>,
         writer: Option<Box<Tag>>,
         text: Option<String>,
         #[serde(default)]
@@ -281,7 +281,7 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
             arrival,
             batch,
             firm,
-            context,
+            other_firms,
             writer,
             text,
             base64,
@@ -299,7 +299,7 @@ pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
                 repeat: false,
                 expired: false,
                 firm,
-                context,
+                other_firms,
                 conditions: Conditions { expires: None, writer: writer.map(|it| it.checked()).transpose()? },
                 bytes,
             })

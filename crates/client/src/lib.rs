@@ -51,7 +51,7 @@ pub use evidence::{SignedOrder, Verified};
 pub use history::{BatchHash, History, LastOrder};
 pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
-    TurnContext, VERSION, Welcome,
+    VERSION, Welcome,
 };
 pub use publisher::{
     Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, is_a_writers,

@@ -118,7 +118,7 @@ pub enum Message {
     Conditions {
         expired: bool,
         firm: Option<NodeId>,
-        context: TurnContext,
+        other_firms: Vec<NodeId>,
         conditions: Conditions,
     },
     /// Answers [`Request::Writer`] with the node's own firm, and the step of the venue's auctions.
@@ -128,6 +128,10 @@ pub enum Message {
     },
     /// Where the subscription starts.
     Subscribed {
+        cursor: Positions,
+    },
+    /// Of the orders that the subscriber has been shown, those before these positions are on the tape.
+    Final {
         cursor: Positions,
     },
     /// The node's clock showed `time` at some moment after the client's showed `asked`.
@@ -258,28 +262,13 @@ pub struct Order {
     /// For a writer's order, its publisher's firm at its instant.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub firm: Option<NodeId>,
-    #[serde(flatten)]
-    pub context: TurnContext,
+    /// The roster has changed since the writer opened, so its other orders may have come under these firms.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_firms: Vec<NodeId>,
     #[serde(flatten)]
     pub conditions: Conditions,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
-}
-
-/// What a node says with a writer's order, for a [`Cursor`](crate::Cursor) to follow the order's copies by.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct TurnContext {
-    /// The publisher's orders below this number are on the tape.
-    #[serde(skip_serializing_if = "is_zero")]
-    pub confirmed_below: u64,
-    /// The roster has changed since the writer opened, so its other orders may have come under these firms.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub other_firms: Vec<NodeId>,
-}
-
-fn is_zero(number: &u64) -> bool {
-    *number == 0
 }
 
 impl Order {

@@ -135,7 +135,7 @@ mod tests {
             repeat: false,
             expired: false,
             firm: None,
-            context: Default::default(),
+            other_firms: Vec::new(),
             conditions: Default::default(),
             bytes,
         });

@@ -1,10 +1,13 @@
 //! Reads every order in the venue once, across lost connections.
 
+use std::ops::Range;
 use std::time::Instant;
+
+use evencast_types::NodeId;
 
 use crate::endpoints::{Endpoints, Fitness, Found, Need};
 use crate::node_clock::{NodeClock, SteadyClock};
-use crate::{Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
+use crate::{CloseReason, Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
 
 #[derive(Clone, Debug)]
 pub enum Start {
@@ -96,9 +99,7 @@ impl Subscriber {
             };
             match heard {
                 Ok(Message::Event(Event::Abandoned { publisher, from, to })) => {
-                    self.queued = self.cursor.divide(publisher, from, to).into_iter();
-                    self.may_have_orphans = true;
-                    return Ok(self.next_queued().expect("an abandonment has at least one part"));
+                    return Ok(self.withdraw(publisher, from..to));
                 }
                 Ok(Message::Event(mut event)) => {
                     if matches!(event, Event::Live) {
@@ -123,13 +124,32 @@ impl Subscriber {
                     }
                 }
                 Ok(Message::Skew { skew_ns }) => self.clock.skew_ns = skew_ns,
+                Ok(Message::Final { cursor }) => self.cursor.confirm(&cursor),
                 Ok(_) => {}
+                // The publisher has signed two versions. They can differ only past what is on the tape.
+                Err(error @ Error::Closed(CloseReason::Diverged { publisher })) => {
+                    let Some(numbers) = self.cursor.in_doubt(publisher) else { break error };
+                    self.connection = None;
+                    if !numbers.is_empty() {
+                        return Ok(self.withdraw(publisher, numbers));
+                    }
+                    // The node has the false one, until it reads that block.
+                    self.endpoints.distrust();
+                    let detail = error.to_string();
+                    return self.endpoints.leave(Error::Ended).map(|()| Event::Disconnected { detail });
+                }
                 Err(error) => break error,
             }
         };
         self.connection = None;
         let detail = error.to_string();
         self.endpoints.leave(error).map(|()| Event::Disconnected { detail })
+    }
+
+    fn withdraw(&mut self, publisher: NodeId, numbers: Range<u64>) -> Event {
+        self.queued = self.cursor.divide(publisher, numbers.start, numbers.end).into_iter();
+        self.may_have_orphans = true;
+        self.next_queued().expect("an abandonment has at least one part")
     }
 
     fn next_queued(&mut self) -> Option<Event> {
@@ -197,6 +217,13 @@ async fn begin(
 
 /// With no cursor, from now.
 fn subscribe(connection: &mut Connection, welcome: &Welcome, cursor: Option<&Cursor>) {
-    connection.send(&Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())));
-    connection.send(&Request::Subscribe { from: cursor.map(Cursor::positions) });
+    let mut requests = [
+        Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())),
+        Request::Subscribe { from: cursor.map(Cursor::positions) },
+    ];
+    // Bare positions do not know which holders were announced, and a node takes a history to say that they do.
+    if cursor.is_some_and(|it| it.venue.is_none() && !it.positions().is_empty()) {
+        requests.reverse();
+    }
+    requests.iter().for_each(|it| connection.send(it));
 }

@@ -118,3 +118,9 @@ fn a_misspelt_or_contradictory_request_is_not_guessed_at() {
         assert!(json::decode_request(bad).is_err(), "{bad}");
     }
 }
+
+#[test]
+fn an_http_answer_is_not_taken_for_a_huge_frame() {
+    let error = evencast_client::binary::split_frame(&mut "HTTP/1.1 400 Bad Request".into()).unwrap_err();
+    assert!(error.to_string().contains("proxy"), "{error}");
+}

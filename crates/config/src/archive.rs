@@ -39,7 +39,7 @@ pub struct SourceConfig {
 struct Written {
     version: Spanned<u32>,
     venue_file: PathBuf,
-    data_dir: PathBuf,
+    data_dir: Spanned<PathBuf>,
     source: Spanned<Vec<SourceConfig>>,
     #[serde(default)]
     api: WrittenApi,
@@ -71,7 +71,7 @@ impl ArchiveConfig {
         };
         Ok(Self {
             venue_file: file.beside(written.venue_file),
-            data_dir: file.beside(written.data_dir),
+            data_dir: file.data_dir(written.data_dir)?,
             sources: written.source.into_inner().into_iter().map(place).collect(),
             api: written.api.check(file, Endpoint::Tcp((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into()))?,
         })

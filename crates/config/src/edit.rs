@@ -114,6 +114,7 @@ impl VenueEdit {
         self.members().retain(|table| !has_id(table, id));
         let retired = self.document.entry("retired_ids").or_insert(Array::new().into());
         retired.as_array_mut().expect("the file was valid").push(i64::from(id.0));
+        self.note_ended_keys(id, None);
         self.save()
     }
 
@@ -121,7 +122,25 @@ impl VenueEdit {
         for table in self.members().iter_mut().filter(|table| has_id(table, id)) {
             set(&mut table["keys"], [key.to_string()].into_iter().collect());
         }
+        self.note_ended_keys(id, Some(key));
         self.save()
+    }
+
+    /// So that no signed roster brings them back.
+    fn note_ended_keys(&mut self, id: NodeId, kept: Option<PublicKey>) {
+        let keys = self.roster.member(id).into_iter().flat_map(|it| &it.keys);
+        for key in keys.filter(|&&it| Some(it) != kept) {
+            let id = Value::from(i64::from(id.0));
+            let departure = InlineTable::from_iter([
+                ("id", id.clone()),
+                ("last_id", id),
+                ("key", key.to_string().into()),
+            ]);
+            match self.document.entry("departures").or_insert(Array::new().into()) {
+                Item::ArrayOfTables(tables) => tables.push(departure.into_table()),
+                list => list.as_array_mut().expect("the file was valid").push(departure),
+            }
+        }
     }
 
     pub fn set_clerks(mut self, ids: &[NodeId]) -> Result<(), FileError> {

@@ -61,6 +61,18 @@ impl Source<'_> {
         self.path.parent().unwrap_or(Path::new("")).join(path)
     }
 
+    /// A slip would put the data on another disk than was meant. Data that is there already stays in use.
+    pub fn data_dir(&self, typed: Spanned<PathBuf>) -> Result<PathBuf, FileError> {
+        let is_slip = typed.get_ref().to_string_lossy().chars().next().is_none_or(|it| it == '~');
+        let dir = self.beside(typed.get_ref().clone());
+        if is_slip && !crate::has_run(&dir) {
+            return Err(
+                self.error(typed.span(), "data_dir cannot be empty or begin with ~; write the path in full")
+            );
+        }
+        Ok(dir)
+    }
+
     pub fn endpoint_beside(&self, endpoint: Endpoint) -> Endpoint {
         match endpoint {
             Endpoint::Unix(path) => Endpoint::Unix(self.beside(path)),

@@ -8,7 +8,7 @@ use evencast_roster::{Chain, Founding, History, Refusal, differing_member, diffe
 use evencast_types::Roster;
 
 use crate::file::{self, FileError, beside};
-use crate::node::log_dir_in;
+use crate::node::{log_dir_in, tape_dir_in};
 use crate::old_members;
 use crate::signed::write_bare_chain;
 use crate::venue::{Venue, check_first_sight, fingerprint, parse_file, read_venue_file, write_venue};
@@ -21,6 +21,27 @@ pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
 pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
     write_bare_chain(&kept_venue_file(data_dir), chain)
         .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
+}
+
+/// It lies among the blocks, so that it is given up only with them.
+fn tape_venue_file(data_dir: &Path) -> PathBuf {
+    tape_dir_in(data_dir).join("rosters.toml")
+}
+
+/// Keeps the rosters that prove the tape's blocks, which are those up to the one that named their `committee`.
+pub fn keep_chain_of_tape(data_dir: &Path, chain: &Chain, committee: u32) -> Result<(), FileError> {
+    let (path, mut proof) = (tape_venue_file(data_dir), Chain::found(chain.founding().clone()));
+    let rosters = &chain.amendments()[..committee.min(chain.number()) as usize];
+    proof.extend(rosters).map_err(|cause| FileError::new(&path, cause))?;
+    write_bare_chain(&path, &proof)
+}
+
+/// The tape's own rosters, if `venue` lacks clerks that have made its blocks. A damaged copy is passed over.
+fn rosters_that_the_tape_needs(data_dir: &Path, venue: &Venue) -> Option<Chain> {
+    let Venue { roster, chain } = read_venue_file(&tape_venue_file(data_dir)).ok()?;
+    let (chain, founding) = (chain?, venue.chain.as_ref()?.founding_digest());
+    let has_the_clerks = venue.roster.committees().contains(roster.committees().last()?);
+    (chain.founding_digest() == founding && !has_the_clerks).then_some(chain)
 }
 
 /// As `keep_chain`, in a venue that has named no signers.
@@ -87,6 +108,15 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 /// The venue as a node would find it at its start. The inner error says why the node would pass over its venue
 /// file, and run on the signed rosters that it has kept.
 pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
+    let (venue, passed_over) = read_with_kept(path, data_dir)?;
+    let Some(mut chain) = rosters_that_the_tape_needs(data_dir, &venue) else {
+        return Ok((venue, passed_over));
+    };
+    let merged = history_for(&chain, &venue, path).and_then(|history| take_in(&mut chain, &history, path));
+    Ok((chain.into(), merged.err().or(passed_over)))
+}
+
+fn read_with_kept(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
     let offered = read_venue_file(path)?;
     let kept_file = kept_venue_file(data_dir);
     let Some(kept) = read_kept(&kept_file)? else {

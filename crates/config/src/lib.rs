@@ -27,8 +27,8 @@ pub use edit::VenueEdit;
 pub use file::{FileError, beside, replace};
 pub use fleet::{NewPosts, read_fleet, write_fleet_entry};
 pub use in_force::{
-    check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_founding,
-    kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
+    check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_chain_of_tape,
+    keep_founding, kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
     with_offered_rosters,
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};

@@ -76,6 +76,10 @@ pub(crate) fn log_dir_in(data_dir: &Path) -> PathBuf {
     data_dir.join("log")
 }
 
+pub(crate) fn tape_dir_in(data_dir: &Path) -> PathBuf {
+    data_dir.join("tape")
+}
+
 impl NodeConfig {
     /// A config with every default.
     pub fn new(
@@ -122,6 +126,10 @@ impl NodeConfig {
         log_dir_in(&self.data_dir)
     }
 
+    pub fn tape_dir(&self) -> PathBuf {
+        tape_dir_in(&self.data_dir)
+    }
+
     /// Relative paths in the file are taken from the file's own directory.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         Self::parse(path, &file::read_text(path)?)
@@ -154,7 +162,7 @@ struct Written {
     version: Spanned<u32>,
     key_file: PathBuf,
     venue_file: PathBuf,
-    data_dir: PathBuf,
+    data_dir: Spanned<PathBuf>,
     posts_file: Option<PathBuf>,
     bind: Option<SocketAddrV4>,
     #[serde(default)]
@@ -201,7 +209,8 @@ impl Written {
         let sender = self.sender.check(source)?;
 
         let beside = |path| source.beside(path);
-        let default = NodeConfig::new(beside(self.key_file), beside(self.venue_file), beside(self.data_dir));
+        let default =
+            NodeConfig::new(beside(self.key_file), beside(self.venue_file), source.data_dir(self.data_dir)?);
         Ok(NodeConfig {
             posts_file: self.posts_file.map(beside),
             bind: self.bind,

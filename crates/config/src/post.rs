@@ -39,7 +39,7 @@ struct Written {
     owners: Spanned<Vec<String>>,
     key_file: PathBuf,
     venue_file: PathBuf,
-    data_dir: PathBuf,
+    data_dir: Spanned<PathBuf>,
     bind: Option<SocketAddrV4>,
     listen: Option<Spanned<SocketAddr>>,
     credential_file: Option<PathBuf>,
@@ -85,7 +85,7 @@ impl PostConfig {
         Ok(Self {
             key_file: beside(written.key_file),
             venue_file: beside(written.venue_file),
-            data_dir: beside(written.data_dir),
+            data_dir: source.data_dir(written.data_dir)?,
             bind: written.bind,
             listen: written.listen.map_or(default.listen, Spanned::into_inner),
             credential_file: written.credential_file.map(beside),

@@ -274,6 +274,22 @@ fn edits_made_at_once_all_count() {
 }
 
 #[test]
+fn a_key_that_ends_before_the_founding_is_noted_so_that_no_roster_brings_it_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("venue.toml");
+    fs::write(&path, venue()).unwrap();
+    let (edit, read) = (|| VenueEdit::open(&path).unwrap(), || read_venue(&path).unwrap());
+    let ended = [2, 1].map(|id| (NodeId(id), Some(read().member(NodeId(id)).unwrap().keys[0])));
+    edit().remove(NodeId(2)).unwrap();
+    // That writes the list in TOML's other form.
+    evencast_config::write_venue(&path, &read()).unwrap();
+    (0..2).for_each(|_| edit().set_key(NodeId(1), key(4)).unwrap());
+    let noted = Vec::from_iter(read().departures().iter().map(|it| (it.id, it.key)));
+    assert!(ended.iter().all(|it| noted.contains(it)), "{noted:?}");
+    assert!(noted.iter().all(|it| it.1 != Some(key(4))));
+}
+
+#[test]
 fn edits_keep_comments_and_never_use_an_id_again() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("venue.toml");
@@ -371,4 +387,16 @@ fn no_first_part_of_a_venue_file_passes_for_the_whole() {
     assert!((0..whole.trim_end().len()).all(|length| parse_venue(&path, &whole[..length]).is_err()));
     let resaved = format!("\u{feff}{}", whole.replace('\n', "\r\n"));
     assert!(parse_venue(&path, &resaved).unwrap() == read_venue(&path).unwrap());
+}
+
+#[test]
+fn a_data_dir_that_is_empty_or_needs_a_shell_is_refused_unless_a_node_has_run_there() {
+    for typed in ["", "~/data", "~ams/data"] {
+        let dir = tempfile::tempdir().unwrap();
+        let text = format!("version = 1\nkey_file = 'k'\nvenue_file = 'v'\ndata_dir = '{typed}'\n");
+        let parse = || NodeConfig::parse(&dir.path().join("node.toml"), &text);
+        assert_eq!(parse().unwrap_err().line, Some(4));
+        fs::create_dir_all(dir.path().join(typed).join("log")).unwrap();
+        assert_eq!(parse().unwrap().data_dir, dir.path().join(typed));
+    }
 }

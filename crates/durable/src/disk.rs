@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 /// What one read error is taken to cover, and the most that one torn write spoils.
 pub const SECTOR_BYTES: usize = 4096;
@@ -15,6 +16,12 @@ pub trait Disk: Send + Sync + 'static {
 
     fn sync(&self, file: &File) -> io::Result<()> {
         file.sync_data()
+    }
+
+    /// The bytes that are free on the disk which has this folder, and its size.
+    fn space(&self, folder: &Path) -> io::Result<(u64, u64)> {
+        let space = nix::sys::statvfs::statvfs(folder)?;
+        Ok((space.blocks_available() * space.fragment_size(), space.blocks() * space.fragment_size()))
     }
 }
 

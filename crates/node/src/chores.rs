@@ -11,10 +11,10 @@ use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_re
 use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
-use crate::estimates::EstimatesFile;
 use crate::horizon::Horizon;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
+use crate::saved::SavedFile;
 use crate::shared::Shared;
 use crate::uplinks::UplinkWatch;
 use crate::venue_watch::VenueWatch;
@@ -37,8 +37,8 @@ pub struct Chores {
 }
 
 pub struct NodeChores {
-    pub estimates: EstimatesFile,
-    pub post_estimates: EstimatesFile,
+    pub estimates: SavedFile,
+    pub post_estimates: SavedFile,
     /// This node's entry in the roster with which it started.
     pub member: Member,
     pub horizon: Horizon,
@@ -92,6 +92,7 @@ impl Chores {
                 next_round = clock::mono() + ROUND;
             }
         }
+        self.follow_chain();
         Ok(())
     }
 
@@ -139,14 +140,12 @@ impl Chores {
             return;
         };
         match &self.node {
-            Some(NodeChores { fleet, .. }) => {
+            Some(NodeChores { fleet, member, .. }) => {
+                succession.set_member(member.id);
                 let posts = fleet.plan().posts.iter().map(|it| Contact { key: it.key, address: it.address });
                 self.letters.posts = posts.collect();
             }
             None => succession.trust_peers(),
-        }
-        if let Some(&(age, roster)) = self.shared.last_block.load().as_deref() {
-            succession.handle_block(age, roster);
         }
         succession.read_letters(now, &mut self.letters, &letters);
         self.shared.signed_roster.store(self.letters.signed(), Ordering::Relaxed);
@@ -161,7 +160,7 @@ impl Chores {
 
     /// Once a round, however many changes members make.
     fn follow_chain(&mut self) {
-        let has_news = self.venue.follow_chain();
+        let (has_news, roster) = (self.venue.follow_chain(), Arc::clone(self.venue.roster()));
         let Some(succession) = &mut self.venue.succession else {
             // Members offer rosters to each other, but a post must ask. An id that is no owner's reaches them all.
             let mut question = self.node.is_none().then(|| (NodeId(u16::MAX), has_rosters_question()));
@@ -170,13 +169,19 @@ impl Chores {
             }
             return;
         };
-        let unkept = succession.keep().err().map(|error| format!("{error:#}"));
+        let committee = self.shared.tape_committee.load().as_deref().copied();
+        let in_office = roster.committees().iter().filter(|it| Some(it.from) == committee);
+        succession.set_clerks_in_office(in_office.flat_map(|it| &it.clerks).map(|it| it.id).collect());
+        let unkept = succession.keep(committee.unwrap_or(0)).err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));
         self.shared.roster_number.store(Some(Arc::new(succession.number())));
         self.shared.roster_passed_on.store(Some(Arc::new(succession.passed_on())));
         if has_news {
             self.adopt_roster();
+        }
+        if self.node.is_some() {
+            self.venue.update_file();
         }
     }
 

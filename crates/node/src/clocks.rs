@@ -43,8 +43,12 @@ impl Clocks {
         reading.shifted(self.step_ns.as_ref().map_or(0, |step_ns| step_ns.load(Ordering::Relaxed)))
     }
 
+    pub fn setting(&self) -> Option<ClockSetting> {
+        self.setting.load().as_deref().copied()
+    }
+
     pub fn venue_offset_ns(&self) -> i64 {
-        self.setting.load().as_ref().map_or(0, |it| it.offset_ns)
+        self.setting().map_or(0, |it| it.offset_ns)
     }
 
     /// Returns the last offset.

@@ -2,14 +2,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use evencast_api::TapeView;
 use evencast_config::NodeConfig;
 use evencast_proto::{Core, Setup};
 use evencast_roster::Letters;
-use evencast_store::Log;
-use evencast_sys::host::{Signals, clock};
+use evencast_store::{Log, OpenError};
+use evencast_sys::host::{Request, Signals, clock};
 use evencast_types::NodeId;
 
 use crate::checkers::Checkers;
@@ -18,12 +19,12 @@ use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces};
-use crate::estimates::EstimatesFile;
 use crate::horizon::Horizon;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
 use crate::post::time_source::TimeSource;
+use crate::saved::SavedFile;
 use crate::shared::Shared;
 use crate::tape::{self, Tape};
 use crate::tuning;
@@ -31,8 +32,7 @@ use crate::venue_watch::VenueWatch;
 
 /// The tape keeps one byte for this many of the log's retention.
 const TAPE_SHARE: u64 = 4;
-/// A running node outlasts a disk that fails for a moment, and so does one that is starting.
-const DISK_TRIES: u32 = 10;
+const OPEN_AGAIN: Duration = Duration::from_secs(1);
 const EIO: i32 = 5;
 
 pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
@@ -41,7 +41,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let config = &NodeConfig::read(config_file)?;
     let secret = config.secret()?;
     let config_watch = ConfigWatch::open(config_file, Reading::of_node)?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
+    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
@@ -59,12 +59,12 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let shared = Arc::new(Shared::new(wire)?);
     let dispatch =
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
-    let log = open_log(config, roster.name(), me, &dispatch)?;
+    let log = open_log(config, roster.name(), me, &dispatch, &signals)?;
     venue.remember();
-    venue.update_own_entry(&member);
+    venue.update_file();
     let clocks = Clocks::new(parts.wall_step_ns);
     let (for_clients, for_deadlines) = (clocks.clone(), clocks.clone());
-    let (tape_dir, log_reader) = (config.data_dir.join("tape"), log.reader());
+    let (tape_dir, log_reader) = (config.tape_dir(), log.reader());
     let (tape_reader, log_ends) =
         (evencast_replica::Reader::new(&tape_dir, clock::mono()), log_reader.tail().0);
     let horizon = Horizon::new(Some(log.reader()), tape_reader.clone());
@@ -84,7 +84,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
 
     let Parts { estimator, route, .. } = parts;
-    let estimates = EstimatesFile::in_dir(&config.data_dir);
+    let estimates = SavedFile::estimates(&config.data_dir);
     let (saved, now) = (estimates.load(), clocks.read());
     let estimator = estimator(EstimatorSetup {
         me,
@@ -101,6 +101,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         roster: Arc::clone(&roster),
         dir: tape_dir,
         clerk_dir: config.data_dir.join("clerk"),
+        clock_file: SavedFile::clock(&config.data_dir),
         retention_bytes: config.log.retention_bytes() / TAPE_SHARE,
         reader: tape_reader,
         log: log_reader,
@@ -111,7 +112,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let mut core = Core::new(setup, now);
     core.set_fleet(now, fleet.plan().clone());
-    let post_estimates = EstimatesFile::of_posts(&config.data_dir);
+    let post_estimates = SavedFile::post_estimates(&config.data_dir);
     post_estimates.load().into_iter().for_each(|saved| core.recall_fleet(&saved));
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
@@ -148,7 +149,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     Ok((Driver::new(pieces), chores))
 }
 
-fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch) -> anyhow::Result<Log> {
+fn open_log(
+    config: &NodeConfig,
+    venue: &str,
+    node: NodeId,
+    dispatch: &Dispatch,
+    signals: &Signals,
+) -> anyhow::Result<Log> {
     let dir = config.log_dir();
     let options = evencast_store::Options {
         dir,
@@ -156,14 +163,50 @@ fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch)
         node,
         retention_bytes: config.log.retention_bytes(),
     };
-    for _ in 0..DISK_TRIES {
-        match Log::open(options.clone(), dispatch.on_durable()) {
-            Err(evencast_store::OpenError::Io { cause, .. }) if cause.raw_os_error() == Some(EIO) => {
-                tracing::warn!("the log cannot be opened yet: {cause}");
-                std::thread::sleep(std::time::Duration::from_secs(1));
+    let pause = || {
+        std::thread::sleep(OPEN_AGAIN);
+        !matches!(signals.take(), Some(Request::Stop))
+    };
+    Ok(outlast_the_disk(|| Log::open(options.clone(), dispatch.on_durable()), pause)?)
+}
+
+/// A running node waits for a failing disk for as long as that takes, and so does one that is starting. `pause` returns
+/// false once the node is told to stop.
+fn outlast_the_disk<T>(
+    mut open: impl FnMut() -> Result<T, OpenError>,
+    mut pause: impl FnMut() -> bool,
+) -> Result<T, OpenError> {
+    let mut failures = 0u64;
+    loop {
+        let opened = open();
+        match &opened {
+            Err(OpenError::Io { cause, .. }) if cause.raw_os_error() == Some(EIO) => {
+                failures += 1;
+                if failures.is_power_of_two() {
+                    tracing::warn!(failures, "the log cannot be opened yet: {cause}");
+                }
             }
-            opened => return Ok(opened?),
+            _ => return opened,
+        }
+        if !pause() {
+            return opened;
         }
     }
-    Ok(Log::open(options, dispatch.on_durable())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_waits_for_a_failing_disk_until_it_is_told_to_stop() {
+        let opens = |code, stop_after| {
+            let (mut failures, mut pauses) = (0..3600, 0..stop_after);
+            let error =
+                |_| Err(OpenError::Io { dir: "log".into(), cause: std::io::Error::from_raw_os_error(code) });
+            outlast_the_disk(|| failures.next().map_or(Ok(()), error), || pauses.next().is_some()).is_ok()
+        };
+        const EACCES: i32 = 13;
+        assert_eq!([opens(EIO, 3600), opens(EIO, 100), opens(EACCES, 3600)], [true, false, false]);
+    }
 }

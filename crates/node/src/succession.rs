@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_config::{Venue, history_for, keep_chain};
+use evencast_config::{Venue, history_for, keep_chain, keep_chain_of_tape};
 use evencast_roster::{Chain, Change, Gossip, Letters, Refusal};
 use evencast_types::{Instant, NodeId, Roster};
 
@@ -19,6 +19,8 @@ pub struct Succession {
     /// How much of the chain has been kept and logged.
     number: u32,
     is_kept: bool,
+    /// How much of it has been kept with the tape.
+    kept_with_tape: u32,
     has_told_unbacked: bool,
     farewell_until: Option<Instant>,
     /// The last proof that signers signed two rosters of one number. The next roster settles it.
@@ -31,6 +33,7 @@ impl Succession {
             data_dir: data_dir.to_owned(),
             number: chain.number(),
             is_kept: false,
+            kept_with_tape: 0,
             has_told_unbacked: false,
             farewell_until: None,
             alarm: None,
@@ -43,9 +46,14 @@ impl Succession {
         self.gossip.trust_peers();
     }
 
-    /// See [`Gossip::handle_block`].
-    pub fn handle_block(&mut self, age: Duration, roster: u32) {
-        self.gossip.handle_block(age, roster);
+    /// See [`Gossip::set_member`].
+    pub fn set_member(&mut self, me: NodeId) {
+        self.gossip.set_member(me);
+    }
+
+    /// See [`Gossip::set_clerks_in_office`].
+    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
+        self.gossip.set_clerks_in_office(clerks);
     }
 
     pub fn chain(&self) -> &Chain {
@@ -146,10 +154,16 @@ impl Succession {
     }
 
     /// Writes the chain to disk, unless it is there. A node that loses it walks the chain again from its peers.
-    pub fn keep(&mut self) -> anyhow::Result<()> {
+    /// The clerks of the roster `committee` have made the tape's last block.
+    pub fn keep(&mut self, committee: u32) -> anyhow::Result<()> {
         if !self.is_kept {
             keep_chain(&self.data_dir, self.gossip.chain()).context("cannot keep the roster")?;
             self.is_kept = true;
+        }
+        if committee > self.kept_with_tape {
+            keep_chain_of_tape(&self.data_dir, self.gossip.chain(), committee)
+                .context("cannot keep the roster")?;
+            self.kept_with_tape = committee;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use evencast_config::{
     FileError, check_only_names_signers, keep_founding, mark_as_run, read_venue_at_start, read_venue_file,
@@ -10,9 +11,11 @@ use evencast_config::{
 };
 use evencast_roster::Chain;
 use evencast_sys::host::clock;
-use evencast_types::{Member, Roster};
+use evencast_types::{Instant, Roster};
 
 use crate::succession::Succession;
+
+const FILE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Inode, length and time of last change: any way of saving a file alters one of them.
 type Stamp = Option<(u64, u64, i64, i64)>;
@@ -29,6 +32,9 @@ pub struct VenueWatch {
     pub succession: Option<Succession>,
     read: Stamp,
     seen: Stamp,
+    /// The last roster that the file is known to have had.
+    filed: u32,
+    file_again_at: Instant,
 }
 
 impl VenueWatch {
@@ -44,6 +50,8 @@ impl VenueWatch {
             // A file that was passed over is read again, which reports why.
             read: seen.filter(|_| passed_over.is_none()),
             seen,
+            filed: 0,
+            file_again_at: Instant::ZERO,
         })
     }
 
@@ -58,20 +66,26 @@ impl VenueWatch {
         }
     }
 
-    /// A node with a new disk has only its venue file, and cannot ask any peer unless that file has its own key and
-    /// address. The shipped unit keeps the node from writing there, and does this for it.
-    pub fn update_own_entry(&self, me: &Member) {
+    /// A node with a new disk has only its venue file, and would believe the members and signers of an old one. The
+    /// shipped unit keeps the node from writing there, and another unit does this for it.
+    pub fn update_file(&mut self) {
         let Some(chain) = self.succession.as_ref().map(Succession::chain) else { return };
-        let is_stale = || {
-            let file = read_venue_file(&self.path)?;
-            Ok(file.chain.is_some_and(|it| chain.extends(&it)) && file.roster.member(me.id) != Some(me))
-        };
+        if self.filed == chain.number() || clock::mono() < self.file_again_at {
+            return;
+        }
+        let is_stale = || Ok(read_venue_file(&self.path)?.chain.is_some_and(|it| chain.extends(&it)));
         let update = || -> Result<(), FileError> {
             let lock = is_stale()?.then(|| try_lock_directory_of(&self.path)).transpose()?;
             if lock.is_some() && is_stale()? { write_chain(&self.path, chain) } else { Ok(()) }
         };
-        if let Err(error) = update() {
-            tracing::warn!("cannot put this node's present key and address in {error}");
+        match update() {
+            Ok(()) => self.filed = chain.number(),
+            Err(error) => {
+                if self.file_again_at == Instant::ZERO {
+                    tracing::info!("cannot put the newest roster in {error}");
+                }
+                self.file_again_at = clock::mono() + FILE_AGAIN_AFTER;
+            }
         }
     }
 
@@ -114,7 +128,7 @@ mod tests {
     use evencast_config::write_venue;
     use evencast_proto::SecretKey;
     use evencast_roster::{Founding, Signers, Terms};
-    use evencast_types::{NodeId, Rules};
+    use evencast_types::{Member, NodeId, Rules};
 
     use super::*;
 

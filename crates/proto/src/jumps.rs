@@ -11,8 +11,9 @@ use crate::wire::batch::Receipt;
 
 /// For each publisher. Each of its starts makes one.
 pub(crate) const JUMPS_KEPT: usize = 64;
-/// Each takes ten times the room of a jump, in every checkpoint.
-const OPENINGS_KEPT: usize = 8;
+/// The publishers share this many equally, which adds 5 MB to a checkpoint. The tape's cut has fewer jumps, so a node
+/// that learns of one from there can have its proof.
+const OPENINGS_IN_ALL: usize = 32_768;
 
 impl Jump {
     /// Whether whoever has read up to `position` has read orders that were given up.
@@ -64,10 +65,11 @@ impl Jumps {
     }
 
     pub fn add_opening(&mut self, opening: Receipt) {
+        let kept = (OPENINGS_IN_ALL / (self.openings.len() + 1)).clamp(1, JUMPS_KEPT);
         let openings = self.openings.entry(opening.header.publisher).or_default();
         openings.retain(|earlier| earlier.header.end() <= opening.header.previous.end);
         openings.push_back(opening);
-        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT));
+        openings.drain(..openings.len().saturating_sub(kept));
     }
 
     fn add(&mut self, publisher: NodeId, jump: Jump) {

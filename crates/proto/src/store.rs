@@ -145,6 +145,9 @@ pub trait Store: Send {
     /// The batches of `publisher`'s chain up to this end are known to be over [`crate::RETRY_MEMORY`] old.
     fn aged(&self, publisher: NodeId) -> Sequence;
 
+    /// Most peers say the same of this node's own chain, so a log that is short of room need not keep those batches.
+    fn note_aged_at_peers(&mut self, _end: Sequence) {}
+
     /// This node's own orders below `end` are confirmed.
     fn confirm(&mut self, end: Sequence);
 

@@ -1,4 +1,5 @@
-//! A replica that starts among clerks whom the roster has replaced first asks the present ones where the tape ends.
+//! A replica that starts or wakes among clerks whom the roster has replaced first asks where the tape ends. It asks
+//! the present clerks, and then a few other members.
 //!
 //! Former clerks can sign any blocks, so it would otherwise follow whoever answered first. But nobody can forge a later
 //! committee's checkpoint, so one true answer is enough. The replica leaps there, and proves the rest from that.
@@ -19,6 +20,7 @@ const NEXT_AFTER: Duration = Duration::from_millis(30);
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The clerks that the roster names may never have run, so it cannot wait for them.
 const PATIENCE: Duration = Duration::from_millis(1500);
+const OTHERS_ASKED: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Bearings {
@@ -31,8 +33,18 @@ pub(crate) struct Bearings {
 }
 
 impl Bearings {
-    pub fn are_lacking(&self, ledger: &Ledger, roster: &Roster) -> bool {
+    /// A replica that `is_caught_up` among the roster's clerks will see them hand over, and needs none.
+    pub fn are_lacking(&mut self, ledger: &Ledger, roster: &Roster, is_caught_up: bool) -> bool {
+        self.are_taken |= is_caught_up && !is_replaced(ledger, roster);
         !self.are_taken && is_replaced(ledger, roster)
+    }
+
+    pub fn taken_at(&self) -> Instant {
+        self.next_at
+    }
+
+    pub fn lose(&mut self, now: Instant) {
+        *self = Self { next_at: now, ..Self::default() };
     }
 
     pub fn handle_piece(&mut self, from: NodeId, piece: Piece<'_>) {
@@ -46,11 +58,13 @@ impl Bearings {
         &mut self,
         now: Instant,
         (ledger, roster): (&Ledger, &Roster),
-        clerks: Vec<Peer>,
+        peers: Vec<Peer>,
         out: &mut Outbox,
     ) -> Option<Ledger> {
-        let unasked =
-            clerks.iter().find(|it| roster.clerks().contains(&it.id) && !self.asked.contains(&it.id));
+        let others = self.asked.iter().filter(|id| !roster.clerks().contains(id)).count();
+        let unasked = || peers.iter().filter(|it| !self.asked.contains(&it.id));
+        let clerk = unasked().find(|it| roster.clerks().contains(&it.id));
+        let unasked = clerk.or_else(|| unasked().next().filter(|_| others < OTHERS_ASKED));
         if let Some(peer) = unasked.filter(|_| now >= self.next_at) {
             self.asked.push(peer.id);
             self.transfers
@@ -72,7 +86,9 @@ impl Bearings {
         }
         let is_done = unasked.is_none() && self.transfers.is_empty()
             || self.latest.as_ref().is_some_and(|it| !is_replaced(it, roster));
-        is_done.then(|| std::mem::replace(self, Self { are_taken: true, ..Self::default() }))?.latest
+        is_done
+            .then(|| std::mem::replace(self, Self { are_taken: true, next_at: now, ..Self::default() }))?
+            .latest
     }
 }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use evencast_tape::Ledger;
 use evencast_types::{Instant, NodeId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::Outbox;
@@ -26,7 +28,9 @@ const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Feeder {
-    followers: BTreeMap<NodeId, Instant>,
+    /// By lot, so that colluders who come first get no more than their share of the places.
+    followers: BTreeMap<(u64, NodeId), Instant>,
+    seed: [u8; 32],
     /// When each peer that has asked lately will have paid for its answers, and the same for the pool.
     paid_at: FxHashMap<NodeId, Instant>,
     pool_paid_at: Instant,
@@ -61,6 +65,24 @@ pub(crate) struct Ask {
 }
 
 impl Feeder {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { seed, ..Self::default() }
+    }
+
+    fn lot_of(&self, id: NodeId) -> u64 {
+        let mut rng = ChaCha8Rng::from_seed(self.seed);
+        rng.set_stream(1 + u64::from(id.0));
+        rng.random()
+    }
+
+    fn has_place_for(&mut self, now: Instant, id: NodeId) -> bool {
+        if self.followers.len() >= MOST_FOLLOWERS {
+            self.followers.retain(|_, until| now < *until);
+        }
+        self.followers.len() < MOST_FOLLOWERS
+            || self.followers.range((self.lot_of(id), id)..).next().is_some()
+    }
+
     pub fn handle_ask(
         &mut self,
         now: Instant,
@@ -94,14 +116,13 @@ impl Feeder {
         if !is_sound {
             return;
         }
-        if self.followers.len() >= MOST_FOLLOWERS {
-            self.followers.retain(|_, until| now < *until);
-        }
-        let will_feed =
-            ask.follow && (self.followers.len() < MOST_FOLLOWERS || self.followers.contains_key(&from));
+        let will_feed = ask.follow && self.has_place_for(now, from);
         // One that is far behind would only throw new entries away.
         if will_feed && out.len() - before < WINDOW_PIECES {
-            self.followers.insert(from, now + LEASE);
+            self.followers.insert((self.lot_of(from), from), now + LEASE);
+            if self.followers.len() > MOST_FOLLOWERS {
+                self.followers.pop_last();
+            }
         }
         out.push((from, Note::End { next, will_feed }.encode().into()));
     }
@@ -113,7 +134,7 @@ impl Feeder {
         let rest = (window.len() < bare.len())
             .then(|| Note::End { next: numbers.end, will_feed: true }.encode().into());
         for note in pieces(numbers, Form::Bare, bare.len() as u32, 0, window).chain(rest) {
-            out.extend(self.followers.keys().map(|&to| (to, note.clone())));
+            out.extend(self.followers.keys().map(|&(_, to)| (to, note.clone())));
         }
     }
 }

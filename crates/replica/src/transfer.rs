@@ -74,13 +74,11 @@ impl Transfer {
 
     /// `wanted` is the next block that this node needs.
     pub fn handle_piece(&mut self, wanted: u64, Piece { numbers, form, total, offset, bytes }: Piece<'_>) {
-        let is_needed = self.parts.range(..numbers.start).next().is_none() && numbers.start <= wanted;
+        let is_needed = numbers.start <= wanted
+            && self.parts.range(..=wanted).next().is_none_or(|it| *it.0 == numbers.start);
         let is_stale = numbers.end <= wanted && form != Form::Start;
         let has_room = self.parts.len() < MOST_ENTRIES_AHEAD && self.held_bytes < MOST_BYTES_AHEAD;
-        if is_stale
-            || total > LARGEST_ENTRY_BYTES
-            || !(is_needed && self.parts.contains_key(&numbers.start) || has_room)
-        {
+        if is_stale || total > LARGEST_ENTRY_BYTES || !(is_needed || has_room) {
             return;
         }
         self.claimed = self.claimed.max(numbers.end);

@@ -38,6 +38,8 @@ pub struct Vault {
     roster_number: u32,
     /// How many blocks it had at its start, or when a certificate was last conclusive.
     proven: u64,
+    /// Readers wait from this block on, since its sources may still give them all.
+    awaited_from: u64,
 }
 
 impl Vault {
@@ -49,7 +51,13 @@ impl Vault {
         let mut archive = Archive::open_for_good(reader, Arc::new(roster.clone()))?;
         let ledger = archive.resume(roster)?.ledger;
         keep_unfinished(&mut Tape { archive: &mut archive, ledger: &ledger, roster });
-        let mut vault = Self { archive, proven: ledger.blocks(), ledger, roster_number: roster.number() };
+        let mut vault = Self {
+            archive,
+            proven: ledger.blocks(),
+            ledger,
+            roster_number: roster.number(),
+            awaited_from: u64::MAX,
+        };
         vault.show(roster);
         Ok(vault)
     }
@@ -99,7 +107,7 @@ impl Vault {
             true => self.proven = self.ledger.blocks(),
             false => withheld = self.proven.min(self.ledger.tip().disputed_from(roster).unwrap_or(u64::MAX)),
         }
-        self.reader().withhold(withheld);
+        self.reader().withhold(withheld.min(self.awaited_from));
     }
 
     pub fn believes(&self, checkpoint: &Ledger, roster: &Roster) -> bool {
@@ -111,6 +119,22 @@ impl Vault {
         self.archive.leap(&checkpoint)?;
         self.ledger = checkpoint;
         Ok(())
+    }
+
+    /// The same, but readers wait for those blocks until [`Self::stop_awaiting`].
+    pub fn leap_and_await(&mut self, checkpoint: Ledger, roster: &Roster) -> Result<(), VaultError> {
+        self.awaited_from = self.awaited_from.min(self.ledger.blocks());
+        self.show(roster);
+        self.leap(checkpoint)
+    }
+
+    pub fn is_awaiting(&self) -> bool {
+        self.awaited_from < u64::MAX
+    }
+
+    pub fn stop_awaiting(&mut self, roster: &Roster) {
+        self.awaited_from = u64::MAX;
+        self.show(roster);
     }
 
     /// Call it after each [`Reader::sync`]. It writes again what a failed one may have dropped, and goes on through the

@@ -16,6 +16,7 @@ const SAMPLES: u32 = 160;
 const FILE_BYTES: usize = 4096;
 
 /// The records before `position` were on disk, and `age` old, at `taken`.
+#[derive(Clone)]
 struct Sample {
     position: u64,
     age: Duration,
@@ -37,8 +38,11 @@ pub struct Progress {
     pub start: u64,
     /// No own batch that is unconfirmed lies before this position.
     pub own_from: u64,
+    /// The process that wrote this kept the mirror. Release 0.4.0 does not, and leaves an older one in place.
+    pub is_mirrored: bool,
 }
 
+#[derive(Clone)]
 pub struct Ages {
     /// The greatest age that matters.
     span: Duration,
@@ -79,7 +83,8 @@ impl Ages {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
         }
-        out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>(), 0);
+        out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>() - 1, 0);
+        out.put_u8(progress.is_mirrored.into());
         out.put_u64_le(progress.own_from);
         out.put_u32_le(salt.checksum(0, &out));
         out
@@ -87,9 +92,9 @@ impl Ages {
 
     pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
         let (mut bytes, own_from) = salt.checked(bytes)?.split_last_chunk()?;
-        let own_from = u64::from_le_bytes(*own_from);
+        let (own_from, is_mirrored) = (u64::from_le_bytes(*own_from), bytes.last() == Some(&1));
         let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
-        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from };
+        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from, is_mirrored };
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })

@@ -287,8 +287,9 @@ impl Shared {
         let mut state = self.state.lock();
         let chain = &state.index.chains[&publisher];
         // The core may have closed this very hole during the read.
-        let is_mended = chain.mends.get(&last.end).is_some_and(|&position| position >= state.recent_start());
-        if is_mended || hole.is_damage && state.damage.is_lost(publisher, last.end) {
+        if state.is_newly_mended(publisher, last.end)
+            || hole.is_damage && state.damage.is_lost(publisher, last.end)
+        {
             return Unreadable;
         }
         // The batches between a waypoint and the damage have lost their link, so they are fetched too.

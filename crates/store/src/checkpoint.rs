@@ -113,19 +113,11 @@ impl Checkpoint {
         Some(Self { position, index: Index { jumps, ..index } })
     }
 
-    /// Stands in for one whose `copies` are all damaged, in a log whose segments begin at `start`. Each frame has its own
-    /// checksum, so an earlier record is lost only if it is damaged in every copy. `index` is empty.
-    pub fn salvage(salt: Salt, copies: impl Iterator<Item = Vec<u8>>, start: u64, mut index: Index) -> Self {
-        let mut entries = BTreeMap::new();
-        for copy in copies {
-            let mut rest = &copy[..];
-            while let Some((position, mut frame)) = rest.split_first_chunk() {
-                let position = Some(u64::from_le_bytes(*position)).filter(|&position| position < start);
-                let entry = position.and_then(|position| Entry::decode(salt, position, &mut frame));
-                rest = if entry.is_some() { frame } else { &rest[1..] };
-                entries.extend(entry.map(|entry| (entry.position, entry)));
-            }
-        }
+    /// Stands in for one whose copies are all damaged, in a log whose segments begin at `start`. Each frame has its own
+    /// checksum, so an earlier record is lost only if it is `sound` in no file. `index` is empty.
+    pub fn salvage(sound: impl Iterator<Item = Entry>, start: u64, mut index: Index) -> Self {
+        let entries: BTreeMap<_, _> =
+            sound.filter(|it| it.position < start).map(|it| (it.position, it)).collect();
         entries.into_values().for_each(|entry| index.apply(entry));
         index.chains.values_mut().for_each(|chain| chain.forget_before(start));
         Self { position: 0, index }

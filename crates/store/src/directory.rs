@@ -23,6 +23,7 @@ const IDENTITY: &str = "identity";
 const CHECKPOINT: &str = "checkpoint";
 /// The same bytes again. No peer can give back this node's unconfirmed orders.
 const SPARE_CHECKPOINT: &str = "checkpoint-spare";
+const MIRROR: &str = "unconfirmed";
 const AGES: &str = "ages";
 const GAPS: &str = "gaps";
 const HISTORY: &str = "history";
@@ -200,6 +201,10 @@ impl Directory {
             drop(fs::remove_file(self.path.join(SPARE_CHECKPOINT)));
         }
         Ok(())
+    }
+
+    pub fn mirror_path(&self) -> PathBuf {
+        self.path.join(MIRROR)
     }
 
     pub fn read_ages(&self) -> io::Result<Vec<u8>> {

@@ -175,6 +175,17 @@ impl Entry {
         (PREFIX_BYTES..=MAX_FRAME_BYTES).contains(&length).then_some(length)
     }
 
+    /// The sound frames of a file in which each follows its position.
+    pub fn salvage(salt: Salt, mut bytes: &[u8]) -> Vec<Self> {
+        let mut entries = Vec::new();
+        while let Some((position, mut frame)) = bytes.split_first_chunk() {
+            let entry = Self::decode(salt, u64::from_le_bytes(*position), &mut frame);
+            bytes = if entry.is_some() { frame } else { &bytes[1..] };
+            entries.extend(entry);
+        }
+        entries
+    }
+
     /// Takes one whole, valid frame from the front of `bytes`.
     pub fn decode(salt: Salt, position: u64, bytes: &mut &[u8]) -> Option<Self> {
         let (mut frame, rest) = bytes.split_at_checked(Self::claimed_bytes(bytes)?)?;

@@ -42,6 +42,10 @@ impl Gaps {
         self.all.get(&publisher)?.iter().copied().find(|gap| gap.holds(end))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Gap)> {
+        self.all.iter().flat_map(|(&publisher, gaps)| gaps.iter().map(move |gap| (publisher, gap)))
+    }
+
     pub fn add(&mut self, publisher: NodeId, new: Gap) {
         let gaps = self.all.entry(publisher).or_default();
         let join = |a: Gap, b: Gap| {

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
 use evencast_proto::ID_MEMORY;
 use evencast_proto::store::{Record, Unreadable};
 use evencast_types::{Arrival, NodeId, Sequence};
 
+use crate::ages::Ages;
 use crate::directory::Directory;
 use crate::entry::{Entry, Salt};
 use crate::segment::Segment;
@@ -68,8 +70,44 @@ impl Tally {
     }
 }
 
-/// The segments that start before each of these positions may go.
+/// What may keep a segment that this disk has had for less than the least age.
 #[derive(Clone, Copy)]
+struct Youth {
+    /// Most of it was at least so old when it was fetched, by its publishers' clocks. No more than [`ID_MEMORY`] counts.
+    came_at: Duration,
+    /// The same for all of it.
+    all_came_at: Duration,
+    /// The end of the node's own batches in it.
+    own_end: Sequence,
+}
+
+impl Youth {
+    fn of(segment: &Segment, span: Range<u64>, me: NodeId) -> Self {
+        let (mut fetched, mut own_end) = (Vec::new(), Sequence::ZERO);
+        let mut all_came_at = ID_MEMORY;
+        for entry in entries(segment, span.clone()) {
+            let Record::Batch { ref batch, arrived, arrival } = entry.record else { continue };
+            let is_fetched = matches!(arrival, Arrival::Repaired | Arrival::Replayed);
+            let age =
+                if is_fetched { (arrived - batch.header().instant).min(ID_MEMORY) } else { Duration::ZERO };
+            all_came_at = all_came_at.min(age);
+            // A subscriber reads what was fetched for it only once all of that has come.
+            fetched.extend((!entry.is_mend).then(|| (age, entry.frame_bytes() as u64)));
+            if entry.publisher() == me {
+                own_end = own_end.max(batch.header().end());
+            }
+        }
+        fetched.sort_unstable();
+        let mut old_bytes = 0;
+        let median = fetched.into_iter().rfind(|(_, bytes)| {
+            old_bytes += bytes;
+            2 * old_bytes > span.end - span.start
+        });
+        Self { came_at: median.map_or(Duration::ZERO, |(age, _)| age), all_came_at, own_end }
+    }
+}
+
+/// The segments that start before each of these positions may go.
 pub struct Limits {
     /// If the log were in the order of the venue's history.
     pub usual: u64,
@@ -79,6 +117,12 @@ pub struct Limits {
     pub young: u64,
     /// The size of a segment, which is as exact as retention is.
     pub slack_bytes: u64,
+    pub ages: Ages,
+    pub least_age: Duration,
+    /// How long even those stay, so that subscribers can read them.
+    pub least_stay: Duration,
+    /// Otherwise a few young orders do not keep a segment of old ones.
+    pub is_roomy: bool,
 }
 
 #[derive(Default)]
@@ -87,13 +131,13 @@ pub struct History {
     tallies: BTreeMap<(u64, u64), Tally>,
     /// The start of the segment whose young batches were last copied, and where the copies end.
     carried: Option<(u64, u64)>,
-    /// The start of the last young segment that was read, and whether most of it was old when it came.
-    judged: Option<(u64, bool)>,
+    /// The start of the last young segment that was read.
+    judged: Option<(u64, Youth)>,
 }
 
 impl History {
     /// Returns the position before which segments may go, which is at most `until`. It reads the disk.
-    pub fn release(&mut self, shared: &Shared, directory: &Directory, limits: Limits, until: u64) -> u64 {
+    pub fn release(&mut self, shared: &Shared, directory: &Directory, limits: &Limits, until: u64) -> u64 {
         let segments = shared.state.lock().segments.clone();
         let closed: Vec<_> = segments.windows(2).map(|it| (&it[0], (it[0].start, it[1].start))).collect();
         self.tallies.retain(|span, _| closed.binary_search_by_key(span, |it| it.1).is_ok());
@@ -106,18 +150,22 @@ impl History {
         let me = shared.state.lock().index.own.me;
         for &(segment, (start, end)) in closed.iter().take_while(|(segment, _)| segment.start < until) {
             let (mut young, is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
-            // A retry is known by the node's own orders, so no clock may say that those are old.
+            // A retry is known by the node's own orders, so only its peers may say that those are old, and no clock.
             let mut needed = None;
             if start >= limits.young {
                 let Some(own) = self.tallies.get(&(start, end)).map(|it| it.shares.get(&me).copied()) else {
                     return start;
                 };
-                if !self.came_old(segment, start..end) {
+                let Youth { came_at, all_came_at, own_end } = self.youth_of(segment, start..end, me);
+                let came_at = if limits.is_roomy { came_at.min(all_came_at) } else { came_at };
+                let owed = limits.least_age.mul_f64((ID_MEMORY - came_at).div_duration_f64(ID_MEMORY));
+                let owed = owed.max(limits.least_stay);
+                if !owed.is_zero() && limits.ages.older_than(Instant::now(), owed) < end {
                     return start;
                 }
                 young.retain(|it| it.1 != me);
                 young.extend(own.map(|it| (it.bytes.into(), me)));
-                needed = own.map(|_| me);
+                needed = (own_end > shared.state.lock().aged_at_peers).then_some(me);
             }
             if young.is_empty() {
                 continue;
@@ -139,18 +187,13 @@ impl History {
         until
     }
 
-    fn came_old(&mut self, segment: &Segment, span: Range<u64>) -> bool {
-        if self.judged.is_none_or(|(start, _)| start != span.start) {
-            let is_old = |entry: &Entry| matches!(&entry.record, Record::Batch { batch, arrived, .. } if *arrived - batch.header().instant >= ID_MEMORY);
-            let old_bytes: usize =
-                entries(segment, span.clone()).filter(is_old).map(|it| it.frame_bytes()).sum();
-            self.judged = Some((span.start, 2 * old_bytes as u64 > span.end - span.start));
-        }
-        self.judged.is_some_and(|(_, is_old)| is_old)
+    fn youth_of(&mut self, segment: &Segment, span: Range<u64>, me: NodeId) -> Youth {
+        self.judged.take_if(|(start, _)| *start != span.start);
+        self.judged.get_or_insert_with(|| (span.start, Youth::of(segment, span, me))).1
     }
 
     /// The chains whose batches in `segment` have too little after them that is known to be younger, each with their size.
-    fn young_chains(&self, segment: Range<u64>, limits: Limits) -> Vec<(u64, NodeId)> {
+    fn young_chains(&self, segment: Range<u64>, limits: &Limits) -> Vec<(u64, NodeId)> {
         let Some(tally) = self.tallies.get(&(segment.start, segment.end)) else { return Vec::new() };
         let later = || self.tallies.range((segment.end, 0)..).map(|(_, tally)| tally);
         let fetched_bytes: u64 = later().map(|it| it.fetched_bytes).sum();

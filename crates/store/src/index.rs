@@ -224,6 +224,11 @@ impl Index {
         self.jumps.over(publisher, end).filter(|jump| jump.to <= word.whole_from)
     }
 
+    /// This node's batches that may be on no other disk.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Entry> {
+        self.own.after(self.own.me, self.own.confirmed).chain(&self.unsent)
+    }
+
     pub fn unconfirmed_bytes(&self) -> u64 {
         self.own.unconfirmed_bytes() + self.unsent.iter().map(|entry| entry.frame_bytes() as u64).sum::<u64>()
     }

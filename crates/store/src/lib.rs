@@ -1,7 +1,7 @@
 //! A node's log: checksummed records in segments, with group commit and bounded retention.
 //!
 //! Five kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
-//! records to disk. A short-lived thread retires old segments and looks into damage. Another reads a slow disk for peers.
+//! records to disk, and has a helper for the second of two syncs. A short-lived thread retires old segments and looks into damage. Another reads a slow disk for peers.
 //! Subscribers follow through [`Reader`].
 //! They share one lock, which nobody holds across a system call.
 //!
@@ -19,6 +19,7 @@ mod gaps;
 mod history;
 mod index;
 mod log;
+mod mirror;
 mod own;
 mod reader;
 mod recover;

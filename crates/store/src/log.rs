@@ -14,7 +14,6 @@ use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{NodeId, Sequence, WallTime};
-use parking_lot::MutexGuard;
 
 use crate::ahead::{Ahead, Start, Way};
 use crate::directory::{Directory, OpenError};
@@ -22,7 +21,7 @@ use crate::entry::Entry;
 use crate::reader::Reader;
 use crate::recover::{Recovered, recover};
 use crate::retention::Retention;
-use crate::shared::{Shared, State};
+use crate::shared::Shared;
 use crate::writer::{LAZY_COMMIT_BYTES, Writer};
 
 #[derive(Clone, Debug)]
@@ -40,6 +39,8 @@ pub struct Options {
 pub(crate) struct Patience {
     /// No record goes before it is this old.
     pub least_age: Duration,
+    /// Orders that were older when they were fetched stay for this long, if the disk has room to spare.
+    pub least_stay: Duration,
     /// Whether a record stays until what follows it is known to be younger.
     pub heeds_history: bool,
     /// No retry needs the id of an order that is this old.
@@ -53,6 +54,7 @@ pub(crate) struct Patience {
 impl Patience {
     pub const USUAL: Self = Self {
         least_age: ID_MEMORY,
+        least_stay: Duration::from_secs(20),
         heeds_history: true,
         ids: RETRY_MEMORY,
         reading: Duration::from_secs(3),
@@ -141,12 +143,6 @@ impl Log {
     fn wake_writer(&self) {
         self.writer.iter().for_each(|writer| writer.thread().unpark());
     }
-
-    fn push(&self, state: MutexGuard<'_, State>, entry: Entry) {
-        if self.shared().push(state, entry) >= LAZY_COMMIT_BYTES {
-            self.wake_writer();
-        }
-    }
 }
 
 impl Store for Log {
@@ -156,7 +152,9 @@ impl Store for Log {
         state.appended.0 += 1;
         state.words += u64::from(matches!(entry.record, Record::Word(_)));
         let is_own = entry.publisher() == self.me;
-        self.push(state, entry);
+        if self.shared().push(state, entry) >= LAZY_COMMIT_BYTES {
+            self.wake_writer();
+        }
         if is_own {
             self.unconfirmed_bytes = self.reader.shared.state.lock().index.unconfirmed_bytes();
         }
@@ -205,6 +203,10 @@ impl Store for Log {
         }
     }
 
+    fn note_aged_at_peers(&mut self, end: Sequence) {
+        self.shared().state.lock().aged_at_peers = end;
+    }
+
     fn confirm(&mut self, end: Sequence) {
         let state = &mut *self.reader.shared.state.lock();
         state.index.own.confirm(end, state.overdue_before);
@@ -238,13 +240,8 @@ impl Store for Log {
     }
 
     fn fill(&mut self, batch: Batch, now: WallTime) {
-        let mut state = self.shared().state.lock();
-        let (mut entry, start) = (Entry::mend(state.end, batch, now), state.start());
-        entry.back = self.shared().change_damage(&mut state, |damage| damage.fill(&entry, start));
-        self.shared().change_asks(&mut state, |asks| asks.fill(&entry));
-        // The chain may have gone back since the hole was opened.
-        if !entry.is_refill() || state.index.jumps.over(entry.publisher(), entry.header().end()).is_none() {
-            self.push(state, entry);
+        if self.shared().fill(self.shared().state.lock(), batch, now) >= LAZY_COMMIT_BYTES {
+            self.wake_writer();
         }
     }
 

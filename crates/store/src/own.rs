@@ -82,6 +82,13 @@ impl Own {
         }
     }
 
+    /// Whether `entry` is of this node's chain, and may be on no other disk.
+    pub fn may_be_sole_copy(&self, entry: &Entry) -> bool {
+        entry.publisher() == self.me
+            && !entry.is_mend
+            && entry.batch().is_none_or(|batch| batch.header().end() > self.confirmed)
+    }
+
     pub fn unconfirmed_bytes(&self) -> u64 {
         self.unconfirmed.bytes
     }

@@ -1,5 +1,7 @@
 //! The subscribers' end of the log.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -15,6 +17,7 @@ use crate::entry::Entry;
 use crate::index::{Chain, Index};
 use crate::shared::Shared;
 use crate::tail::Tail;
+use crate::writer::MAX_COMMIT_BYTES;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
@@ -101,6 +104,31 @@ impl Reader {
         };
         let chain = index.chains.get(&publisher)?;
         (refused != Refused::default()).then(|| (refused, chain.standing_end()))
+    }
+
+    /// For each chain, the numbers of the batches that damage or a gap has taken. It reads nothing.
+    pub fn lacking(&self) -> BTreeMap<NodeId, Vec<Range<Sequence>>> {
+        let (state, mut lacking) = (self.shared.state.lock(), BTreeMap::<_, Vec<_>>::new());
+        let gaps = state.damage.gaps.iter().filter(|(_, gap)| gap.noted_at >= state.start());
+        let holes = state.damage.lasting_holes().map(|hole| (hole.publisher, hole.after..hole.last.end));
+        let all: Vec<_> =
+            gaps.map(|(publisher, gap)| (publisher, gap.before.end..gap.end)).chain(holes).collect();
+        drop(state);
+        all.into_iter().for_each(|(publisher, range)| lacking.entry(publisher).or_default().push(range));
+        lacking
+    }
+
+    /// Takes one of those batches, which must be final. False if the log has no room now.
+    pub fn restore(&self, batch: &Batch, now: WallTime) -> bool {
+        let (header, state) = (batch.header(), self.shared.state.lock());
+        let has_room =
+            self.shared.has_room.load(Ordering::Relaxed) && state.pending_bytes() < MAX_COMMIT_BYTES;
+        let is_lacking = state.damage.check(header.publisher, header.end() - 1).is_err()
+            || state.damage.is_lost(header.publisher, header.end());
+        if has_room && is_lacking {
+            self.shared.fill(state, batch.clone(), now);
+        }
+        has_room
     }
 
     /// The last fork recorded for each publisher.

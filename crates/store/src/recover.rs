@@ -13,9 +13,10 @@ use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::directory::Directory;
-use crate::entry::MAX_FRAME_BYTES;
+use crate::entry::{Entry, MAX_FRAME_BYTES};
 use crate::index::Index;
 use crate::log::Patience;
+use crate::mirror::Mirrored;
 use crate::segment::{self, Fault, Segment, Skip};
 use crate::writer::MAX_COMMIT_BYTES;
 
@@ -96,12 +97,16 @@ fn refusal(file: impl Display, error: &io::Error) -> io::Error {
 }
 
 /// No sound record is cut off, since it may be the only copy of an accepted order. Bad frames with none after them are
-/// taken for a torn write, if they may be of the last commit. Any others are damage, and peers give back their batches.
+/// taken for a torn write, if they may be of the last commit. Any others are damage, and so is what cannot be read.
+/// The mirror gives back the node's own unconfirmed batches, and peers the rest.
 pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
     let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
     let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
     let mut ages = ages.unwrap_or(Ages::new(patience));
     let Progress { confirmed, own_from, .. } = progress.clone().unwrap_or_default();
+    let mirrored = Mirrored::read(&directory.mirror_path(), directory.salt);
+    let is_current = progress.as_ref().is_none_or(|it| it.is_mirrored);
+    let sole_from = if mirrored.is_whole && is_current { u64::MAX } else { own_from };
     let mut segments = directory.segments()?;
     let first_start = segments.first().map_or(0, |first| first.start);
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
@@ -123,7 +128,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         match directory.read_checkpoint(Index::new(me, confirmed)) {
             Ok(checkpoint) => break checkpoint,
             Err(_) if retries.allow_another(true)? => {}
-            Err(error) if own_from < first_start => return Err(refusal("the checkpoint", &error)),
+            Err(error) if sole_from < first_start => return Err(refusal("the checkpoint", &error)),
             Err(error) => {
                 tracing::warn!(%error, "the log's checkpoint cannot be read, and will be made again");
                 break None;
@@ -131,8 +136,12 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         }
     };
     let mut state = checkpoint.unwrap_or_else(|| {
-        let copies = directory.checkpoint_copies();
-        Checkpoint::salvage(directory.salt, copies, first_start, Index::new(me, confirmed))
+        let sound = directory.checkpoint_copies().flat_map(|copy| Entry::salvage(directory.salt, &copy));
+        Checkpoint::salvage(
+            sound.chain(mirrored.entries.values().cloned()),
+            first_start,
+            Index::new(me, confirmed),
+        )
     });
     if segments.is_empty() || file_end < state.position {
         segments.push(directory.closed_segment(state.position));
@@ -143,24 +152,29 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
 
     let last = &segments[segments.len() - 1];
     let torn_from = file_end.saturating_sub(LAST_COMMIT_BYTES).max(last.start).max(state.position);
-    let (mut damaged, mut unreadable_to) = (Vec::<Range<u64>>::new(), 0);
-    while let Err(Skip { to, fault }) = advance(&mut state, &segments, file_end) {
+    let end = mirrored.entries.values().next_back().map_or(0, Entry::after).max(file_end);
+    let (mut damaged, mut uncut_to) = (Vec::<Range<u64>>::new(), 0);
+    while let Err(Skip { mut to, fault }) = advance(&mut state, &segments, end) {
         let from = state.position;
         match fault {
-            Fault::Failed(_) if retries.allow_another(to > own_from)? => continue,
-            Fault::Failed(error) if to > own_from => {
+            Fault::Failed(_) if retries.allow_another(to > sole_from)? => continue,
+            Fault::Failed(error) if to > sole_from => {
                 let (segment, _) = segment::locate(&segments, from).expect("it has just been read");
                 return Err(refusal(segment.path.display(), &error));
             }
-            Fault::Failed(_) => unreadable_to = to,
+            Fault::Failed(_) => uncut_to = to,
             Fault::Damaged => {}
+        }
+        for (_, entry) in mirrored.entries.range(from..to) {
+            (to, uncut_to) = (to.max(entry.after()), uncut_to.max(entry.after()));
+            state.index.apply(entry.clone());
         }
         let start = damaged.pop_if(|last| last.end == from).map_or(from, |last| last.start);
         damaged.push(start..to);
         state.position = to;
     }
     let may_be_torn =
-        |it: &mut Range<u64>| it.end == file_end && it.start >= torn_from.max(ages.end()).max(unreadable_to);
+        |it: &mut Range<u64>| it.end == end && it.start >= torn_from.max(ages.end()).max(uncut_to);
     state.position = damaged.pop_if(may_be_torn).map_or(state.position, |torn| torn.start);
     let damaged_to = damaged.last().map(|last| last.end);
     skipped.extend(damaged);

@@ -24,6 +24,8 @@ use crate::shared::{RECORDS_PER_HOLD, Shared, State};
 const ASSURED_BYTES: u64 = 1 << 30;
 /// A log grows to so many times its retention while its order is not known to be that of the venue's history.
 const MOST_RETENTIONS: u64 = 2;
+/// A disk has room to spare while the log takes under one part in this many of what it could.
+const ROOMY_PARTS: u64 = 4;
 const LEAST_UNCONFIRMED_BYTES: u64 = 64 << 10;
 /// An own batch is confirmed late if that takes one part in this many of the least age.
 const OVERDUE_PARTS: u32 = 9;
@@ -195,7 +197,17 @@ impl Retention {
         let [usual, forced] = [limit, most.max(limit)].map(|it| (active + needed).saturating_sub(it));
         let young =
             segment::locate(&state.segments, state.young_from).map_or(start, |(young, _)| young.start);
-        let limits = Limits { usual, forced, young, slack_bytes: self.segment_bytes };
+        let is_roomy = room_bytes.is_none_or(|room| room / ROOMY_PARTS > state.durable_end - start);
+        let limits = Limits {
+            usual,
+            forced,
+            young,
+            slack_bytes: self.segment_bytes,
+            ages: self.ages.clone(),
+            least_age: self.patience.least_age,
+            is_roomy,
+            least_stay: if is_roomy { self.patience.least_stay } else { Duration::ZERO },
+        };
         let keep_from =
             usual.min(active).min(if self.patience.heeds_history { young.max(forced) } else { young });
         let snapshot = self.snapshot.take_if(|snapshot| snapshot.position <= state.durable_end);
@@ -227,7 +239,7 @@ fn progress(state: &State) -> Progress {
     let own = &state.index.own;
     let firsts = own.after(own.me, own.confirmed).take(1).chain(state.index.unsent.first());
     let own_from = firsts.map(|entry| entry.position).fold(state.durable_end, u64::min);
-    Progress { confirmed: own.confirmed, start: state.start(), own_from }
+    Progress { confirmed: own.confirmed, start: state.start(), own_from, is_mirrored: state.is_mirrored }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.
@@ -239,11 +251,11 @@ fn usable_bytes(room_bytes: u64) -> u64 {
     room_bytes / 9 * 8
 }
 
-/// A disk must hold them in two checkpoints, and still have room for the segments that the older does not cover.
+/// A disk must hold them in two checkpoints and twice in the mirror, and still have room for the segments that the older does not cover.
 /// Otherwise a long partition could fill every disk with what can neither be retired nor confirmed.
 pub fn most_unconfirmed_bytes(room_bytes: Option<u64>) -> u64 {
     room_bytes.map_or(MAX_UNCONFIRMED_BYTES, |room| {
-        (room / 4).clamp(LEAST_UNCONFIRMED_BYTES, MAX_UNCONFIRMED_BYTES)
+        (room / 8).clamp(LEAST_UNCONFIRMED_BYTES, MAX_UNCONFIRMED_BYTES)
     })
 }
 
@@ -266,7 +278,7 @@ impl Job {
     /// Only damage calls for such a copy, since the disk then lacks records that must be kept.
     fn run(mut self) -> Outcome {
         if let Some((history, limits)) = &self.history {
-            self.keep_from = history.lock().release(&self.shared, &self.directory, *limits, self.keep_from);
+            self.keep_from = history.lock().release(&self.shared, &self.directory, limits, self.keep_from);
         }
         let start = self.shared.state.lock().start();
         let mut checkpoint = match self.snapshot.take() {

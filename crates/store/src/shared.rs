@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use evencast_proto::batch::Batch;
 use evencast_proto::store::{MAX_UNCONFIRMED_BYTES, Mark};
+use evencast_types::{NodeId, Sequence, WallTime};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::asks::Asks;
@@ -51,6 +53,8 @@ pub struct State {
     pub young_from: u64,
     /// No retry needs the ids before this position.
     pub aged_before: u64,
+    /// Nor those of this node's orders below this number, wherever they lie.
+    pub aged_at_peers: Sequence,
     /// An own batch before this position has waited long for its confirmation.
     pub overdue_before: u64,
     pub appended: Mark,
@@ -59,6 +63,8 @@ pub struct State {
     pub durable: Mark,
     /// The core is waiting for the records up to here.
     pub wanted: Mark,
+    /// This process has written the mirror.
+    pub is_mirrored: bool,
     pub closing: bool,
     /// Why the last commit failed, until one succeeds.
     pub failure: Option<String>,
@@ -80,6 +86,12 @@ impl State {
     /// Records from here on are in memory.
     pub fn recent_start(&self) -> u64 {
         self.recent.front().map_or(self.end, |entry| entry.position)
+    }
+
+    /// Whether the batch with this end has come again so lately that it is in memory.
+    pub fn is_newly_mended(&self, publisher: NodeId, end: Sequence) -> bool {
+        let position = self.index.chains.get(&publisher).and_then(|chain| chain.mends.get(&end));
+        position.is_some_and(|&position| position >= self.recent_start().max(self.start()))
     }
 
     /// The first records in `range`, which starts in memory.
@@ -116,11 +128,13 @@ impl Shared {
             durable_end: end,
             young_from: 0,
             aged_before: 0,
+            aged_at_peers: Sequence::ZERO,
             overdue_before: 0,
             appended: Mark(0),
             words: 0,
             durable: Mark(0),
             wanted: Mark(0),
+            is_mirrored: false,
             closing: false,
             failure: None,
             commits: 0,
@@ -152,6 +166,18 @@ impl Shared {
             self.has_room.store(false, Ordering::Relaxed);
         }
         state.pending_bytes()
+    }
+
+    /// As `push`, for a batch that belongs earlier in its chain.
+    pub fn fill(&self, mut state: MutexGuard<'_, State>, batch: Batch, now: WallTime) -> u64 {
+        let (publisher, end) = (batch.header().publisher, batch.header().end());
+        let (mut entry, start) = (Entry::mend(state.end, batch, now), state.start());
+        entry.back = self.change_damage(&mut state, |damage| damage.fill(&entry, start));
+        self.change_asks(&mut state, |asks| asks.fill(&entry));
+        // Since the hole was opened, the chain may have gone back, or the tape and a peer may both have given the batch.
+        let is_needless =
+            state.index.jumps.over(publisher, end).is_some() || state.is_newly_mended(publisher, end);
+        if entry.is_refill() && is_needless { state.pending_bytes() } else { self.push(state, entry) }
     }
 
     /// Does the writer's `work`, and counts the disk as hung once that has taken `limit`.

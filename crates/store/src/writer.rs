@@ -12,6 +12,7 @@ use evencast_proto::store::Mark;
 use crate::directory::Directory;
 use crate::entry::Entry;
 use crate::log::Patience;
+use crate::mirror::Mirror;
 use crate::recover::Ending;
 use crate::retention::Retention;
 use crate::segment::{OPEN_SEGMENTS, Segment};
@@ -43,7 +44,10 @@ pub struct Writer {
     segment: Option<(Segment, DurableFile)>,
     /// Somebody has deleted or replaced the log. Nothing more is written.
     is_gone: bool,
+    mirror: Mirror,
     frames: Vec<u8>,
+    /// Those of the commit's records that go to the mirror too.
+    sole_copies: Vec<Entry>,
     entries: Vec<Entry>,
 }
 
@@ -58,6 +62,7 @@ impl Writer {
         patience: Patience,
     ) -> io::Result<Self> {
         let mut writer = Self {
+            mirror: Mirror::start(shared.clone(), disk.clone(), directory.mirror_path(), directory.salt)?,
             shared,
             retention,
             directory,
@@ -67,6 +72,7 @@ impl Writer {
             segment: None,
             is_gone: false,
             frames: Vec::new(),
+            sole_copies: Vec::new(),
             entries: Vec::new(),
         };
         match writer.take_over() {
@@ -111,6 +117,7 @@ impl Writer {
                     Ok(durable) => {
                         on_change(durable);
                         self.evict();
+                        shared.watch(limit, || self.mirror.tidy(self.retention.segment_bytes()));
                     }
                     Err(error) => {
                         self.note_failure(&error).into_iter().for_each(&on_change);
@@ -129,6 +136,7 @@ impl Writer {
         self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(|it| it.0.is_gone(end));
         if !self.is_gone {
             self.retention.tidy();
+            self.mirror.tidy(self.retention.segment_bytes());
         }
     }
 
@@ -137,7 +145,8 @@ impl Writer {
         let Some(ending) = &self.ending else { return Ok(()) };
         self.directory.claim()?;
         let open = ending.settle(&self.disk)?;
-        self.directory.sync()?;
+        // That syncs the folder too, and so the last segment's name.
+        self.mirror.renew()?;
         let end = self.shared.state.lock().durable_end;
         self.segment = Some(open.map_or_else(|| self.roll(end), Ok)?);
         self.ending = None;
@@ -165,7 +174,8 @@ impl Writer {
         if self.is_gone {
             return Err(gone());
         }
-        if let Err(error) = file.append(&self.frames).and_then(|_| file.sync()) {
+        let written = file.append(&self.frames);
+        if let Err(error) = written.and_then(|_| self.mirror.sync_beside(&self.sole_copies, &file)) {
             // Otherwise a restart could find these frames in the page cache, and take them for durable.
             drop(file.file().set_len(offset));
             return Err(error);
@@ -197,8 +207,13 @@ impl Writer {
         let end = self.shared.end.load(Ordering::Acquire).min(from + limit_bytes);
         let mut records = 0;
         self.frames.clear();
+        self.sole_copies.clear();
         while from + (self.frames.len() as u64) < end {
-            self.entries.extend(self.shared.state.lock().recent_run(from + self.frames.len() as u64..end));
+            let state = self.shared.state.lock();
+            self.entries.extend(state.recent_run(from + self.frames.len() as u64..end));
+            self.sole_copies
+                .extend(self.entries.iter().filter(|it| state.index.own.may_be_sole_copy(it)).cloned());
+            drop(state);
             records += self.entries.iter().filter(|entry| !entry.is_mend).count() as u64;
             self.entries.drain(..).for_each(|entry| entry.encode(self.directory.salt, &mut self.frames));
         }

@@ -23,6 +23,10 @@ impl Seat {
     pub fn has_left(&self) -> bool {
         self.left_at.is_some()
     }
+
+    fn has_left_by(&self, roster: u32) -> bool {
+        self.left_at.is_some_and(|it| it <= roster)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +34,9 @@ pub struct Bench {
     committee: u32,
     venue: Hash,
     seats: Vec<Seat>,
+    /// The fewest that may go on once the others have left. They share an honest clerk with every other quorum.
+    least_quorum: usize,
+    is_short_handed: bool,
 }
 
 /// Binds every hash and signature of the tape to one venue.
@@ -66,7 +73,44 @@ impl Bench {
             // The key that is most likely in use comes first.
             Seat { id: clerk.id, keys: clerk.keys.iter().chain(later).rev().copied().collect(), left_at }
         });
-        Self { committee: committee.from, venue: venue_of(roster), seats: seats.collect() }
+        let least_quorum = 2 * third_of(committee.clerks.len()) - 1;
+        Self {
+            committee: committee.from,
+            venue: venue_of(roster),
+            seats: seats.collect(),
+            least_quorum,
+            is_short_handed: false,
+        }
+    }
+
+    /// The same, in an epoch that began under that roster or a later one. No clerk enters an epoch without its roster, so
+    /// whoever signs for a seat that had left by then is false, and leaves one false clerk fewer among the rest.
+    #[must_use]
+    pub fn since_roster(self, number: u32) -> Self {
+        let gone = self.seats.iter().filter(|it| it.has_left_by(number)).count();
+        let least = (2 * self.third() - 1).saturating_sub(gone.saturating_sub(self.spare_seats()));
+        self.with_least_quorum(least)
+    }
+
+    /// The same, but the rest go on without as many of their own as may be false, if they are then still enough. Release
+    /// 0.4.0 refuses such blocks, so this is only for a tape that has stopped.
+    #[must_use]
+    pub fn short_handed(self) -> Self {
+        Self { is_short_handed: true, ..self }
+    }
+
+    /// Those beyond the fewest that bear as many false clerks, such as one of five.
+    fn spare_seats(&self) -> usize {
+        self.seats.len() + 2 - 3 * self.third()
+    }
+
+    /// The fewest of so many `staying` that share a third of the seats with any quorum under the same or an earlier roster.
+    fn enough_of(&self, staying: usize) -> usize {
+        (staying + 1).saturating_sub(self.third()).max(2 * self.third() - 1)
+    }
+
+    pub(crate) fn with_least_quorum(self, least: usize) -> Self {
+        Self { least_quorum: least.clamp(self.third(), self.least_quorum), ..self }
     }
 
     pub fn committee(&self) -> u32 {
@@ -105,44 +149,50 @@ impl Bench {
         quorum_of(self.seats.len())
     }
 
-    /// The fewest that share a third of the seats with every full quorum.
-    fn least_quorum(&self) -> usize {
-        2 * self.third() - 1
-    }
-
     /// How many of [`Self::ids`] must sign.
     pub fn quorum(&self) -> usize {
-        self.staying().clamp(self.least_quorum(), self.full_quorum())
+        let most = if self.is_short_handed { self.enough_of(self.staying()) } else { self.full_quorum() };
+        self.staying().clamp(self.least_quorum, most)
     }
 
     /// The clerks that have left could have made a block with no honest one of the rest, so the rest cannot tell where
     /// the tape ends.
     pub fn is_stranded(&self) -> bool {
-        self.staying() < self.least_quorum()
+        self.staying() < self.least_quorum
     }
 
-    /// Whether these seats, which must be in rising order, are a full quorum, or all that some roster left if that did not
-    /// strand them. Any two such sets share a third of the seats, whichever rosters their clerks have heard of.
+    /// Whether these seats, which must be in rising order, are enough of those that some roster left, or all of them
+    /// if that did not strand them. Any two such sets share an honest clerk, whichever rosters their clerks have heard of.
     pub fn is_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
-        self.is_full_or_rest(seats, self.least_quorum())
+        self.is_full_or_rest(seats, self.least_quorum)
     }
 
-    /// Whether release 0.4.0 took them for a quorum. Its tapes have such certificates, but a false clerk can make one too.
+    /// Whether they include all that this roster left in their seats.
+    pub(crate) fn are_all_under(&self, roster: u32, seats: impl Iterator<Item = usize>) -> bool {
+        let is_seated = |seat: &&Seat| !seat.has_left_by(roster);
+        seats.filter_map(|at| self.seats.get(at)).filter(is_seated).count()
+            == self.seats.iter().filter(is_seated).count()
+    }
+
+    /// Whether they are a quorum in any epoch. A false clerk can also make such a certificate for an epoch in which they are not.
     pub(crate) fn was_quorum(&self, seats: impl Iterator<Item = usize>) -> bool {
         self.is_full_or_rest(seats, self.third())
     }
 
     fn is_full_or_rest(&self, seats: impl Iterator<Item = usize>, least: usize) -> bool {
-        let (mut seats, mut present, mut last_left_at) = (seats.peekable(), 0, 0);
-        let left_at = |seat: &Seat| seat.left_at.unwrap_or(u32::MAX);
-        for (at, seat) in self.seats.iter().enumerate() {
-            match seats.next_if_eq(&at) {
-                Some(_) => present += 1,
-                None => last_left_at = last_left_at.max(left_at(seat)),
-            }
-        }
-        let staying_then = self.seats.iter().filter(|it| left_at(it) > last_left_at).count();
-        seats.next().is_none() && (present >= self.full_quorum() || staying_then >= least)
+        let seats = Vec::from_iter(seats);
+        let suffices = |roster: u32| {
+            let stays = |seat: &Seat| !seat.has_left_by(roster);
+            let (present, staying) = (
+                seats.iter().filter(|&&at| stays(&self.seats[at])).count(),
+                self.seats.iter().filter(|it| stays(it)).count(),
+            );
+            present >= self.enough_of(staying) || present == staying && present >= least
+        };
+        let mut rosters = [self.committee].into_iter().chain(self.seats.iter().filter_map(|it| it.left_at));
+        seats.is_sorted_by(|a, b| a < b)
+            && seats.last().is_some_and(|&it| it < self.seats.len())
+            && rosters.any(suffices)
     }
 
     /// Whether a quorum has signed the digest.

@@ -2,7 +2,7 @@
 
 use evencast_proto::Suite;
 use evencast_proto::crypto::Hash;
-use evencast_types::{Committee, Roster, TapeEnd, WallTime};
+use evencast_types::{Committee, Member, NodeId, Roster, TapeEnd, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode, hash_of};
@@ -157,25 +157,39 @@ impl Certificate {
     pub fn is_conclusive(&self, roster: &Roster) -> bool {
         let tip = self.tip();
         let is_full = |it: &Committee| self.signatures.len() >= quorum_of(it.clerks.len());
+        // One of the rest has put the roster in the block, and has then voted, so it knew that they were enough.
+        let is_rest =
+            |it: Bench| it.is_quorum(self.seats()) || it.are_all_under(tip.roster.number, self.seats());
         tip.disputed_from(roster).is_none()
             && (roster.committee_of(tip.committee).is_some_and(is_full)
-                || Bench::of(roster, tip.committee).is_some_and(|it| it.is_quorum(self.seats()))
+                || Bench::of(roster, tip.committee).is_some_and(is_rest)
                 || tip.is_named(roster))
     }
 
-    fn seats(&self) -> impl Iterator<Item = usize> {
+    pub fn seats(&self) -> impl Iterator<Item = usize> {
         self.signatures.iter().map(|it| it.0.into())
     }
 
-    /// Whether a third of its committee signed it with keys that `roster` still lists.
-    pub(crate) fn is_signed_by_present_keys<S: Suite>(&self, roster: &Roster) -> bool {
+    /// Whether a third of its committee, or of the next, stand by it with keys that `roster` still lists. Each has signed it
+    /// with such a key, or is among the `holders`.
+    pub(crate) fn is_upheld<S: Suite>(&self, roster: &Roster, holders: &[NodeId]) -> bool {
         let Some(bench) = Bench::of(roster, self.tip().committee) else { return false };
         let digest = self.digest(&bench);
-        let holds = |&&(seat, signature): &&(u8, Signature)| {
-            let member = bench.seats().get(usize::from(seat)).and_then(|it| roster.member(it.id));
-            member.is_some_and(|it| it.keys.iter().any(|key| S::verify(key, &digest, &signature.into())))
+        let has_signed = |member: &Member| {
+            let signed = self.signatures.iter().find(|it| Some(it.0.into()) == bench.seat_of(member.id));
+            signed.is_some_and(|it| member.keys.iter().any(|key| S::verify(key, &digest, &it.1.into())))
         };
-        self.signatures.iter().filter(holds).count() >= bench.third()
+        let upholds = |bench: &Bench| {
+            let members = bench.seats().iter().filter_map(|it| roster.member(it.id));
+            members.filter(|it| holders.contains(&it.id) || has_signed(it)).count() >= bench.third()
+        };
+        upholds(&bench)
+            || self
+                .tip()
+                .next
+                .as_ref()
+                .and_then(|it| Bench::of(roster, it.committee))
+                .is_some_and(|it| upholds(&it))
     }
 
     fn digest(&self, bench: &Bench) -> Hash {

@@ -1,7 +1,7 @@
 //! How far one node's tape has got. Every certificate commits to the cut, so every ledger is also a checkpoint.
 
 use evencast_proto::{Final, Link, Suite};
-use evencast_types::{Roster, WallTime};
+use evencast_types::{NodeId, Roster, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::venue_of;
@@ -37,6 +37,8 @@ pub enum Evidence<'a> {
     Blocks(&'a Certified),
     /// A later ledger, without the blocks that lead to it.
     Checkpoint(&'a Ledger),
+    /// The same, with the members who have said, under their present keys, that it is of their own tapes.
+    Held(&'a Ledger, &'a [NodeId]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +104,13 @@ impl Ledger {
     pub fn bench(&self, roster: &Roster) -> Option<Bench> {
         match restarts(roster, self.tip.committee).next() {
             Some((committee, end)) => Bench::of(roster, committee).filter(|_| end == self.tip.place()),
-            None => Bench::of(roster, self.tip.term().1),
+            None => Bench::of(roster, self.tip.term().1).map(|bench| {
+                // Those who were enough for the last block are enough for the next.
+                let last = self
+                    .certificate()
+                    .filter(|it| bench.committee() == self.tip.committee && it.is_conclusive(roster));
+                bench.with_least_quorum(last.map_or(usize::MAX, |it| it.signatures.len()))
+            }),
         }
     }
 
@@ -110,7 +118,7 @@ impl Ledger {
     pub fn admit<S: Suite>(&self, evidence: Evidence<'_>, roster: &Roster) -> Result<(), Rejection> {
         let certificate = match evidence {
             Evidence::Blocks(it) => it.check::<S>(roster).map(|()| &it.certificate),
-            Evidence::Checkpoint(it) => it.check::<S>(roster),
+            Evidence::Checkpoint(it) | Evidence::Held(it, _) => it.check::<S>(roster),
         }?;
         let (own, tip) = (&self.tip, certificate.tip());
         if own.is_given_up(roster) {
@@ -122,21 +130,24 @@ impl Ledger {
         }
         let is_restart = restarts(roster, own.committee).any(|it| it == (tip.committee, own.place()));
         let may_be_astray = tip.committee > own.committee && own.disputed_from(roster).is_some();
+        let holders = if let Evidence::Held(_, holders) = evidence { holders } else { &[] };
         let (follows, is_proven) = match evidence {
             Evidence::Blocks(it) => (
                 self.unseen(it)?[0].parent == own.hash,
                 (tip.committee == own.term().1 || is_restart) && tip.epoch == own.epoch_of(tip.committee),
             ),
             // Keys that have ended may be in anybody's hands.
-            Evidence::Checkpoint(it) => (
+            Evidence::Checkpoint(it) | Evidence::Held(it, _) => (
                 !may_be_astray && self.cut.may_lead_to(&it.cut),
                 certificate.is_conclusive(roster)
-                    && (tip.is_named(roster) || certificate.is_signed_by_present_keys::<S>(roster)),
+                    && (tip.is_named(roster) || certificate.is_upheld::<S>(roster, holders)),
             ),
         };
         match (follows, is_proven, evidence) {
             (true, true, _) => Ok(()),
-            (true, false, _) | (_, false, Evidence::Checkpoint(_)) => Err(Rejection::Unproven),
+            (true, false, _) | (_, false, Evidence::Checkpoint(_) | Evidence::Held(..)) => {
+                Err(Rejection::Unproven)
+            }
             _ => Err(if may_be_astray { Rejection::Astray } else { Rejection::Fork }),
         }
     }

@@ -89,12 +89,15 @@ impl Tray {
         self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
     }
 
-    /// How many more reports `slot` needs before any row can be on time, if some call one so. Clerks that were away cover
-    /// a backlog with one empty report each, and so make a quorum before the others' reports have come.
+    /// The fewest further reports that could make one more row of `slot` on time, if any is short of a third. A row that
+    /// no report of a quorum names cannot get that many from the rest.
     pub fn lacking_reports(&self, bench: &Bench, own: &Series, slot: Slot) -> Option<usize> {
         let all = bench.ids().filter_map(|id| self.0.get(&id)).chain([own]);
-        let vouching = all.filter_map(|it| it.reports.get(&slot)?.sighting.on_time.first()).count();
-        (1..bench.third()).contains(&vouching).then(|| bench.third() - vouching)
+        let mut named =
+            Vec::from_iter(all.filter_map(|it| it.reports.get(&slot)).flat_map(|it| &it.sighting.on_time));
+        named.sort();
+        let votes = named.chunk_by(|a, b| a == b).map(<[_]>::len);
+        votes.filter(|&it| it < bench.third()).max().map(|it| bench.third() - it)
     }
 
     /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report of over twice the

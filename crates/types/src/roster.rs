@@ -66,14 +66,13 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
-/// A member or a key that left before roster 0, as release 0.3.0 noted it in a venue with no signers.
-/// Nothing makes a new one.
+/// A member or a key that left before roster 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure {
     pub id: NodeId,
     /// It means nothing now, but a founding's digest covers it.
     pub last_id: NodeId,
-    /// The key that ended, if the member stayed.
+    /// The key that ended. Release 0.3.0 noted none for a member that left.
     pub key: Option<PublicKey>,
 }
 

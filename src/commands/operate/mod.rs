@@ -14,6 +14,7 @@ pub mod setup;
 mod signing;
 pub mod status;
 mod suggest;
+mod tape_restart;
 pub mod text;
 mod token;
 mod trial;

@@ -196,7 +196,7 @@ pub fn remember_signing(
     chain: &Chain,
     amendment: &Amendment,
     instead: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Remembered> {
     let path = key_file.canonicalize()?.with_added_extension("signed");
     let context = || path.display().to_string();
     // Whoever could read it could hold its lock.
@@ -213,13 +213,29 @@ pub fn remember_signing(
         instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
         "this key has signed another roster {number}; only if that one can never be submitted, pass --instead"
     );
+    let length_before = file.metadata().with_context(context)?.len();
     let mut append = || {
         let opening = if signed.is_empty() || signed.ends_with('\n') { "" } else { "\n" };
         file.write_all(format!("{opening}{line}\n").as_bytes())?;
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()
     };
-    append().with_context(context)
+    let (appended, remembered) = (append(), Remembered { file, length_before });
+    appended.inspect_err(|_| remembered.take_back()).with_context(context)?;
+    Ok(remembered)
+}
+
+/// The last entry in a key's list, which stays locked meanwhile.
+pub struct Remembered {
+    file: File,
+    length_before: u64,
+}
+
+impl Remembered {
+    /// Only for a signature that has never left this process.
+    pub fn take_back(&self) {
+        drop(self.file.set_len(self.length_before).and_then(|()| self.file.sync_all()));
+    }
 }
 
 pub fn describe(chain: &Chain, amendment: &Amendment) -> String {

@@ -102,14 +102,24 @@ impl VenueFiles {
         }
         let (changes, done) = make(&chain)?;
         let before = chain.terms().roster();
+        let mut remembered = None;
         if !changes.is_empty() {
             let amendment = enact(&mut chain, changes)?;
             super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
-            remember_signing(&file, &chain, &amendment, false).with_context(|| {
-                format!("{path} may be out of date; `evencast venue export` beside a node writes the newest")
-            })?;
+            remembered = Some(remember_signing(&file, &chain, &amendment, false).with_context(|| {
+                format!(
+                    "{path} may be out of date; `evencast venue export` beside a node writes the newest. If it is not, \
+                     make this change with `venue propose`, `venue sign --key {}` and `venue submit`",
+                    file.display()
+                )
+            })?);
         }
-        write_chain(&self.venue, &chain)?;
+        write_chain(&self.venue, &chain).inspect_err(|_| {
+            // The failure may have come after the file was replaced.
+            let is_unwritten =
+                read_venue_file(&self.venue).is_ok_and(|it| it.roster.number() < chain.number());
+            remembered.iter().filter(|_| is_unwritten).for_each(|it| it.take_back());
+        })?;
         strands(&before, &chain.terms().roster()).inspect(|it| eprintln!("note: {it}"));
         let next = if is_founding {
             "give this file once to every node and post that does not read it"

@@ -205,6 +205,7 @@ fn review(signed: &VenueFiles, file: &Path, probes: bool, json: bool) -> anyhow:
     }
     review::conclude(&sites)?;
     super::wire_switch::check(signed.node.as_ref(), &chain.terms().roster(), &terms.roster())?;
+    super::tape_restart::check(signed.node.as_ref(), &terms.roster())?;
     let is_plain = chain.suspicions(&proposal.amendment).is_empty();
     ensure!(is_plain, "do not sign this proposal until each WARNING above has been explained");
     Ok(())

@@ -161,6 +161,7 @@ impl Args {
                 .iter()
                 .all(|it| it.standing == Fitness::Fit && it.queue_us == 0 && !it.is_set_aside)
             && fleet.lenders.iter().all(|it| it.state != Lending::Withholds)
+            && !fleet.peers_open_late
             && (fleet.lenders.is_empty() || fleet.is_borrowing || fleet.lenders_stand_by);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -239,6 +240,12 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
             "cannot borrow, so it halves its round trips"
         };
         lines.push(format!("\nThis node {state}. Its clock: {}.", fleet.clock));
+        if fleet.peers_open_late {
+            lines.push(
+                "Late: many peers say that its batches, or the shares that open them, do not come in time."
+                    .into(),
+            );
+        }
     } else if fleet.posts.is_empty() {
         lines.push("This node has no posts, so it halves its round trips.".into());
     }

@@ -63,6 +63,7 @@ pub struct Venue {
     pub tape_sync_ms: u64,
     /// How long a clerk takes to check a signature. Each input and output takes half of that.
     pub check_us: u64,
+    pub spare_bytes: u64,
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
@@ -94,6 +95,7 @@ impl Venue {
             publishers_skew: Duration::ZERO,
             tape_sync_ms: 0,
             check_us: 0,
+            spare_bytes: u64::MAX,
             owed: 0.0,
             backdaters: Vec::new(),
             withholders: Vec::new(),
@@ -162,6 +164,7 @@ impl Venue {
             roster,
             ledger: host.ledger.clone(),
             inheritance: Vec::new(),
+            spare_bytes: self.spare_bytes,
             seed: self.rng.random(),
         };
         host.inbox.clear();

@@ -14,6 +14,7 @@ use evencast_durable::{Disk, SECTOR_BYTES};
 use rand::Rng;
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+const SIZE: u64 = 1 << 40;
 
 /// What the disk holds of some sectors, by their offsets.
 type Sectors = BTreeMap<u64, Vec<u8>>;
@@ -40,6 +41,7 @@ impl Cached {
 struct State {
     files: Vec<Cached>,
     syncs_to_fail: u32,
+    taken: u64,
 }
 
 /// Clones are the same disk.
@@ -50,6 +52,11 @@ impl FaultyDisk {
     /// Of the next syncs that have anything to write, so many fail.
     pub fn fail_syncs(&self, count: u32) {
         self.state().syncs_to_fail = count;
+    }
+
+    /// As when another program has taken the rest. Writes fail only if nothing is free.
+    pub fn set_free(&self, bytes: u64) {
+        self.state().taken = SIZE.saturating_sub(bytes);
     }
 
     pub fn has_syncs_to_fail(&self) -> bool {
@@ -81,6 +88,11 @@ impl FaultyDisk {
 
 impl Disk for FaultyDisk {
     fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.state().taken == SIZE
+            && offset + bytes.len() as u64 > file.metadata()?.len().next_multiple_of(SECTOR)
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (inode, files) = (file.metadata()?.ino(), &mut self.state().files);
         if files.iter().all(|it| it.inode != inode) {
             files.push(Cached {
@@ -97,6 +109,10 @@ impl Disk for FaultyDisk {
             cached.dirty.entry(start).or_insert(cached.dropped.remove(&start).unwrap_or(old));
         }
         file.write_all_at(bytes, offset)
+    }
+
+    fn space(&self, _: &Path) -> io::Result<(u64, u64)> {
+        Ok((SIZE - self.state().taken, SIZE))
     }
 
     fn sync(&self, file: &File) -> io::Result<()> {

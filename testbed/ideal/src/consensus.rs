@@ -87,6 +87,7 @@ impl Consensus {
         }
         let Some(&leader) = voters.choose(&mut self.rng) else { return Vec::new() };
         voters.retain(|&id| reaches(venue, leader, id));
+        let bench = if voters.len() < bench.quorum() { bench.short_handed() } else { bench };
         self.decide(now, (&bench, venue.roster()), &voters, reel).map_or_else(Vec::new, |()| voters)
     }
 

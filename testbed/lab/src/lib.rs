@@ -24,6 +24,7 @@ mod machines;
 mod member;
 mod nodes;
 mod posts;
+mod reading;
 mod reckon;
 mod run;
 mod script;

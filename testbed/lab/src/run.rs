@@ -18,6 +18,7 @@ use crate::findings::{ClientRecord, Ending, Findings};
 use crate::lab::{Entered, Lab, Setup};
 use crate::machines::Underway;
 use crate::nodes::{self, Costs};
+use crate::reading::{Follower, Reading};
 use crate::script::Script;
 use crate::state::State;
 use crate::taps::{Readings, Taps};
@@ -191,13 +192,20 @@ impl Run {
             origin_ns: lab.clock().origin_ns(),
             start_ns,
         }));
+        let unread = || Reading::from_block(first_block);
+        let follow = || {
+            let targets = nodes::honest(&lab, usize::MAX).map(|node| lab.target(node)).collect();
+            Follower::start(unread(), targets, traders.book.orders.clone())
+        };
+        let follower = (reads_tape && lab.machines.place() == 0).then(follow).transpose()?;
         let actions = trade(&mut lab, &traders, start_ns, progress)?;
         lab.machines.set_underway(None);
         let (load, clock) =
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
         await_deliveries(&mut lab, &traders.book, reads_tape)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
-        let finality = reads_tape.then(|| Finality::read(&lab, first_block)).transpose()?;
+        let reading = follower.map_or_else(unread, Follower::stop);
+        let finality = reads_tape.then(|| Finality::read(&lab, reading)).transpose()?;
         Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started, finality })
     }
 }

@@ -98,8 +98,11 @@ def get_page(
     path: str, endpoint: Endpoints, credential: str | None, ca_file: _tls.CaFile = None
 ) -> tuple[int, str]:
     """The HTTP status and the body."""
-    connection = http.client.HTTPConnection("localhost")
-    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S, ca_file).dial()
+    target = Target(endpoint, credential, _PAGE_TIMEOUT_S, ca_file)
+    # A proxy may pick the node by the host.
+    place = ("localhost", None) if (first := target.endpoints()[0]).startswith("unix:") else _address(first)
+    connection = http.client.HTTPConnection(*place)
+    connection.sock = target.dial()
     try:
         connection.request(
             "GET", path, headers={"Authorization": f"Bearer {credential.strip()}"} if credential else {}

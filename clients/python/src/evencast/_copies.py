@@ -77,12 +77,11 @@ class Copies:
             min(order.instant_ns, order.arrived_ns) // 10**9,
         )
         is_level = self.is_node_level and order.arrival is not Arrival.REPLAYED
-        confirmed_below = max(order.confirmed_below, sequence - MAX_UNCONFIRMED)
 
         def change(it: Copies) -> None:
             if writer:
                 it._note(publisher, _Piece(sequence, sequence + 1, turn, writer), second, is_level)
-            it.confirm(publisher, confirmed_below)
+            it.confirm(publisher, sequence - MAX_UNCONFIRMED)
 
         return bool(order.data and writer and self._shown.has(writer, turn, second)), change
 

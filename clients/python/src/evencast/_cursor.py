@@ -27,6 +27,8 @@ class Cursor:
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
         # The number and batch of each publisher's last order, by which a node tells whether it has the same.
         self.last: dict[int, tuple[int, bytes | None]] = {}
+        # Each publisher's orders below this number are on the tape.
+        self.confirmed: dict[int, int] = {}
         # The roster that installed each publisher's last holder that was announced.
         self._holders: dict[int, int] = {}
         # A publisher that loses two disks in a row can build on orders that its first restart passed over.
@@ -49,6 +51,8 @@ class Cursor:
                 )
                 if "holder" in memory:
                     self._holders[int(key)] = int(memory["holder"])
+                if "confirmed" in memory:
+                    self.confirmed[int(key)] = int(memory["confirmed"])
                 if last := memory.get("last"):
                     self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
             self.copies = Copies(saved)
@@ -58,15 +62,17 @@ class Cursor:
     def save(self, brief: bool = False) -> dict[str, Any]:
         def memory(publisher: int) -> dict[str, Any]:
             sequence, batch = self.last.get(publisher, _NO_ORDER)
+            confirmed = self.confirmed.get(publisher)
             return {
                 "jumps": [[jump.start, jump.stop] for jump in self._jumps[publisher]],
                 "abandoned": b64encode(b"".join(sorted(self._abandoned[publisher]))).decode(),
                 "recent": [
                     {"first": it.first, "second": it.second, "orders": b64encode(it.marks).decode()}
-                    for it in (() if brief else self._recent[publisher].stretches)
+                    for it in self._recent[publisher].since(confirmed if brief and confirmed else 0)
                 ],
                 **({"holder": self._holders[publisher]} if publisher in self._holders else {}),
                 **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
+                **({} if confirmed is None else {"confirmed": confirmed}),
             }
 
         return {
@@ -77,6 +83,17 @@ class Cursor:
             **self.copies.save(),
         }
 
+    def confirm(self, ends: Mapping[int, int]) -> None:
+        """Takes in how far orders are on the tape. If it is interrupted, it can be begun again."""
+
+        def change(it: Copies) -> None:
+            for publisher, end in ends.items():
+                it.confirm(publisher, end)
+
+        self.copies.make_change()
+        self.copies.change = change
+        self.confirmed |= {key: max(end, self.confirmed.get(key, 0)) for key, end in ends.items()}
+
     def admit(self, event: Event) -> bool:
         """Moves past `event`, and marks it if it is an order that stands again. False if it was past it."""
         match event:
@@ -84,10 +101,12 @@ class Cursor:
                 return self.admit_order(event)
             case Gap(publisher, _, end):
                 self.positions[publisher], self.last[publisher] = end, _NO_ORDER
+                self.confirmed[publisher] = end
             case Restart(publisher, next):
                 self.copies.make_change()
                 self._jumps[publisher] += (range(self.positions.get(publisher, 0), next),)
                 self.positions[publisher], self.copies.change = next, lambda it: it.confirm(publisher, next)
+                self.confirmed[publisher] = next
             case Abandoned(publisher, start) | Superseded(publisher, start):
                 moves, change = self.copies.withdraw(event, self.positions.get(publisher, 0))
                 if moves:
@@ -133,6 +152,8 @@ class Cursor:
         self.positions[publisher], self._jumps[publisher] = position, jumps
         self.last[publisher] = last if last[0] < position else _NO_ORDER
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned
+        if publisher in self.confirmed and position < self.confirmed[publisher]:
+            self.confirmed[publisher] = position
         self.copies.change = change
 
 

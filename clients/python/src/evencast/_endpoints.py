@@ -107,6 +107,10 @@ class Nodes:
         """Whatever the endpoint in use says of itself, every other now comes before it."""
         self._current.let_down = 1 + max(it.let_down for it in self._slots)
 
+    def place(self) -> int:
+        """Of the endpoint in use, among the target's."""
+        return [it is self._current for it in self._slots].index(True)
+
     def leave(self, error: Exception) -> None:
         """The connection in use has ended. It raises only once every endpoint has had its last word."""
         self.stop_searching()

@@ -69,9 +69,7 @@ class Order:
     writer: Turn | Opening | None = None
     # For a writer's order, its publisher's firm at its instant.
     firm: int | None = None
-    # A cursor follows the copies of a writer's order by these two. The publisher's orders below this number
-    # are on the tape, and the writer's other orders may have come under those firms.
-    confirmed_below: int = field(default=0, repr=False, compare=False)
+    # The roster has changed since the writer opened, so its other orders may have come under these firms.
     other_firms: tuple[int, ...] = field(default=(), repr=False, compare=False)
 
 

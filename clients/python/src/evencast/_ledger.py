@@ -22,6 +22,7 @@ SAFE_RETRY_AGE_S = 150.0
 _LEAST_ID_MEMORY_S = 90.0
 _CLOCK_LEAD_S = 1.0
 _DOUBTS_KEPT_S = 300.0
+_FIRST_USES_KEPT = 1 << 17
 NO_NODE_YET = -1
 # No attempt can have published an order that is refused so.
 _FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
@@ -79,6 +80,8 @@ class Ledger:
         self._skew_ns = 0
         self._safe_age_s = SAFE_RETRY_AGE_S
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
+        # By id and checksum, when the orders under the trader's own ids were first sent.
+        self._first_uses: OrderedDict[int, float] = OrderedDict()
         # Until when an order that ended as unknown may yet get a place on the tape, and the last such turn.
         self._strays_until, self._last_stray = -math.inf, 0
         self._margin_s = 0.0
@@ -117,6 +120,8 @@ class Ledger:
             if order._is_retry:
                 return self.inquiries.append(order)
             order._expires_in_s = order._stale_at() - order._submitted
+        if order._is_retry and (first := self._first_uses.get(_key(order))) is not None:
+            order._age_s = max(order._age_s, order._submitted - first)
         if doubt := self._doubts.get(order.id):
             is_same = doubt.checksum == crc32(order._data)
             if doubt.node != self._node:
@@ -250,6 +255,10 @@ class Ledger:
             if order._age_s < SAFE_RETRY_AGE_S:
                 self._strays_until = max(self._strays_until, order._submitted + order._expires_in_s)
                 self._last_stray = max(self._last_stray, order._turn)
+        if order.id % 2**32 != ID_TAG and not order._is_unsent():
+            self._first_uses.setdefault(_key(order), order._submitted)
+            if len(self._first_uses) > _FIRST_USES_KEPT:
+                self._first_uses.popitem(last=False)
         del self.open[order.id]
         order._finish(error)
 
@@ -263,3 +272,7 @@ class Ledger:
     def _take_by(self, order: Pending) -> float:
         """Until when the node may publish it."""
         return min(order._stale_at(), order._submitted + self._safe_age_s - order._age_s)
+
+
+def _key(order: Pending) -> int:
+    return order.id << 32 | crc32(order._data)

@@ -201,6 +201,8 @@ class Publisher:
             self._nodes.stop_searching()
             if self._link:
                 self._link.close()
+            if isinstance(self._ledger, Turns):
+                self._ledger.understudy.close()
             self._ended.release()
 
     def _take_turn(self) -> None:

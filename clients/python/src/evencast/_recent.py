@@ -56,6 +56,12 @@ class Recent:
             spare -= len(stretches.popleft().marks)
         stretches += (Stretch(order.sequence, second, bytearray(mark)),)
 
+    def since(self, start: int) -> Iterator[Stretch]:
+        """The orders numbered `start` and up."""
+        for it in self.stretches:
+            if marks := it.marks[max(0, start - it.first) * MARK_BYTES :]:
+                yield Stretch(max(start, it.first), it.second, marks)
+
     def divide(self, start: int) -> tuple["Recent", list[bytes]]:
         """The orders numbered below `start`, and the marks of the rest. It changes nothing."""
         below, rest = Recent(), list[bytes]()

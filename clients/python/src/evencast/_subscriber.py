@@ -55,7 +55,10 @@ class Subscriber:
         self._clock, greeted_ns, early = NodeClock(), time.monotonic_ns(), []
         if self._cursor.venue not in (None, venue := connection.welcome.venue):
             raise Rejected(f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}")
-        connection.send(_wire.steady() + _wire.history(venue, self._cursor.last) + request)
+        history = _wire.history(venue, self._cursor.last)
+        # Bare positions do not know which holders were announced, and a node takes a history to say they do.
+        is_bare = self._cursor.venue is None and self._cursor.positions
+        connection.send(_wire.steady() + (request + history if is_bare else history + request))
         while not isinstance(message := connection.receive(), _wire.Subscribed):
             early.append(message)
             if isinstance(message, Heartbeat):
@@ -75,8 +78,8 @@ class Subscriber:
     def save(self, *, brief: bool = False) -> dict[str, Any]:
         """A `start` from which another process goes on exactly as this one would. It can be kept as JSON.
 
-        It takes 27 bytes for each order of the last 100 s. A `brief` one is small, to save often: it misses
-        nothing, but an earlier order that is later abandoned and retried is not marked as a repeat.
+        It takes 27 bytes for each order of the last 100 s. A `brief` one is small, to save often: it leaves
+        out the orders that are on the tape, which cannot come again.
         """
         return self._cursor.save(brief)
 
@@ -129,6 +132,8 @@ class Subscriber:
                     self._wants_time |= self._should_ask_time(event)
                     if isinstance(event, _wire.Skew):
                         self._clock.skew_ns = event.skew_ns
+                    elif isinstance(event, _wire.Final):
+                        self._cursor.confirm(event.cursor)
                     elif isinstance(event, Health):
                         link.handle_health(event)
                     elif isinstance(event, Live):
@@ -166,9 +171,22 @@ class Subscriber:
                 raise
             if not self._is_closed:
                 self._disconnect()
-                self._nodes.leave(error)
+                if isinstance(error, _wire.Diverged) and error.publisher in self._cursor.confirmed:
+                    self._go_back(error.publisher)
+                else:
+                    self._nodes.leave(error)
                 return Disconnected(str(error))
         return None
+
+    def _go_back(self, publisher: int) -> None:
+        """The publisher has signed two versions. They can differ only past what is on the tape."""
+        lost = Abandoned(publisher, self._cursor.confirmed[publisher], self._cursor.positions[publisher])
+        if lost.start < lost.end:
+            self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(lost)), True
+        else:
+            # The node has the false one, until it reads that block.
+            self._nodes.distrust()
+            self._nodes.leave(ConnectionError())
 
     def _next_withdrawal(self) -> Event:
         self._cursor.admit(event := self._withdrawals[0])

@@ -17,6 +17,7 @@ from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, Fenced, Refused
 from ._events import Health, Heartbeat, Refusal
 from ._pending import RENEWAL, Pending, State
+from ._understudy import Understudy
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
 _FENCED = "the writer has been fenced, since its name was opened again"
@@ -93,6 +94,11 @@ class Turns:
         # The instants of the last two orders of the name's present holder.
         self._holder_heard: deque[float] = deque(maxlen=2)
         self._link = _Link()
+        self.understudy = Understudy()
+
+    def note_awake(self) -> None:
+        number = None if self.ended else self.number
+        self.understudy.note_awake(number, self._settled, self._settled + len(self._turns))
 
     def bound_to(self) -> None:
         """Its orders may go to any node."""
@@ -152,6 +158,10 @@ class Turns:
                     link.turns[id] = next_turn
                 send(id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
+            elif self.understudy.has_renewed(next_turn) or (
+                self._unsent and not self.understudy.leaves_to_an_order(next_turn)
+            ):
+                self._turns[next_turn] = _OpenTurn(RENEWAL)
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
                 turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
                 if order and order._expires_in_s < math.inf:
@@ -231,6 +241,7 @@ class Turns:
             if self.number is None:
                 if is_own and not order.void:
                     self.number = block.number
+                    self.note_awake()
                 elif is_own and order.void is Void.TOO_MANY:
                     self._end("the firm has as many writers open as it may")
                 elif isinstance(tag, Turn) and order.void in (None, Void.EXPIRED):
@@ -252,6 +263,8 @@ class Turns:
             self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
     def _settle(self, number: int, taped: TapeOrder) -> None:
+        if self.understudy.has_renewed(number):
+            self._turns.setdefault(number, _OpenTurn(RENEWAL))
         if number not in self._turns or self._turns[number].id not in (taped.id, _stand_in_for(taped.id)):
             # Another program of the firm's has used this writer's number, so the later turns are unknown.
             self._give_up(_FENCED)

@@ -34,7 +34,7 @@ _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, 
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
 _ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN = range(0x20, 0x26)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
-_HASHED_ORDER, _AHEAD, _CONDITIONS = range(0x39, 0x3C)
+_HASHED_ORDER, _AHEAD, _CONDITIONS, _FINAL = range(0x39, 0x3D)
 _WRITER, _TAPE = 0x09, 0x0F
 
 _ARRIVALS = tuple(Arrival)
@@ -94,6 +94,17 @@ class Subscribed:
 
 
 @dataclass(frozen=True)
+class Final:
+    """Of the orders that the subscriber has been shown, those before these positions are on the tape."""
+
+    cursor: dict[int, int]
+
+
+class Diverged(Rejected):
+    publisher: int
+
+
+@dataclass(frozen=True)
 class Firm:
     firm: int
     auction_ms: int
@@ -113,10 +124,16 @@ class Skew:
 @dataclass(frozen=True)
 class Closed:
     reason: str
+    diverged: int | None = None
 
     def error(self) -> Exception:
+        detail = f"the node closed the connection: {self.reason}"
+        if self.diverged is not None:
+            error = Diverged(detail)
+            error.publisher = self.diverged
+            return error
         may_pass = self.reason in ("slow_reader", "shutting_down", "full")
-        return (ConnectionError if may_pass else Rejected)(f"the node closed the connection: {self.reason}")
+        return (ConnectionError if may_pass else Rejected)(detail)
 
 
 Message: TypeAlias = (
@@ -126,6 +143,7 @@ Message: TypeAlias = (
     | Refusing
     | Unknown
     | Subscribed
+    | Final
     | Firm
     | Time
     | Skew
@@ -237,8 +255,8 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
     if order.writer:
         [order.firm] = struct.unpack_from("<H", conditions, end)
         if rest := conditions[end + 2 :]:
-            order.confirmed_below, count = struct.unpack_from("<QI", rest)
-            order.other_firms = struct.unpack_from(f"<12x{count}H", rest)
+            [count] = struct.unpack_from("<I", rest)
+            order.other_firms = struct.unpack_from(f"<4x{count}H", rest)
     return order
 
 
@@ -275,9 +293,11 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Closed("full")
     if kind == _DIVERGED:
         (publisher,) = struct.unpack_from("<H", body)
-        return Closed(f"diverged, since it has another order of node {publisher} than the last one read")
-    if kind == _SUBSCRIBED:
-        return Subscribed(dict(_POSITION.iter_unpack(body)))
+        return Closed(
+            f"diverged, since it has another order of node {publisher} than the last one read", publisher
+        )
+    if kind in (_SUBSCRIBED, _FINAL):
+        return (Final if kind == _FINAL else Subscribed)(dict(_POSITION.iter_unpack(body)))
     if kind == _LIVE:
         return Live()
     if kind in (_GAP, _ABANDONED):

@@ -58,6 +58,7 @@ class Writer(Publisher):
         self._mark = int.from_bytes(os.urandom(3)) or 1
         self._turns = Turns(self.firm, opening, has_other_nodes=nodes.has_others, new_id=self._new_id)
         connection, _ = nodes.connect(lambda it: self._turns.follow(it.welcome.node))
+        self._turns.understudy.start(nodes.target, name, self._turns.beat_s)
         self._start(nodes, connection, self._turns, self._turns.beat_s / _TICKS_PER_BEAT)
         try:
             while self._turns.number is None:
@@ -76,6 +77,13 @@ class Writer(Publisher):
     def ended(self) -> str | None:
         """Why it takes no more orders. To go on, make another."""
         return self._turns.ended or ("the writer is closed" if self._is_closing else None)
+
+    def _take_turn(self) -> None:
+        super()._take_turn()
+        self._turns.understudy.note_endpoint(self._nodes.place())
+        self._turns.note_awake()
+        if self._turns.ended:
+            self._turns.understudy.close()
 
     def _id_for(self, chosen: int | None) -> int:
         if chosen is not None:

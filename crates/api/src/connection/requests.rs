@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
@@ -52,7 +53,15 @@ impl Connection {
                 return Ok(self.input != Input::Empty);
             }
             has_read = true;
-            self.read(&mut context.scratch)?;
+            let handshake = self.stream.is_handshaking().then(Instant::now);
+            if handshake.is_some() && (context.handshake_time.is_zero() || self.input == Input::Empty) {
+                return Ok(self.input != Input::Empty);
+            }
+            let read = self.read(&mut context.scratch);
+            if let Some(began) = handshake {
+                context.handshake_time = context.handshake_time.saturating_sub(began.elapsed());
+            }
+            read?;
         }
         Ok(false)
     }
@@ -227,14 +236,14 @@ impl Connection {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
-                self.tape = Some(tape::Reading::new(context, from))
+                self.tape = Some(tape::Reading::new(&context.passages, from))
             }
             (Incoming::Request(Request::Copy(wanted)), _) => {
                 self.tape = Some(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::Writer { name, from }), _) => {
                 let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
-                let reading = tape::Reading::new(context, from);
+                let reading = tape::Reading::new(&context.passages, from);
                 self.tape = Some(reading.of_writer(firm.unwrap_or(own), name));
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {

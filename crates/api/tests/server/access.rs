@@ -1,16 +1,19 @@
 //! Tokens and TLS.
 
+use std::io::{Read, Write};
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 
 use evencast_client::{
     CloseReason, Connection, Endpoint, Error, Message, PublishError, Publisher, Refusal, Request, Start,
-    Submission, Subscriber, Target, Trust, Wanted,
+    Submission, Subscriber, Target, Trust, VERSION, Wanted, binary,
 };
 use evencast_config::{ApiConfig, Scope, Token, TokenHash};
+use evencast_types::{Now, WallTime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Chain, PATIENCE, Rig, handed_over, next_order};
+use crate::rig::{Chain, PATIENCE, Rig, handed_over, next_order, until};
 
 const CREDENTIAL: &str = "correct-horse-battery";
 
@@ -132,4 +135,60 @@ async fn a_connection_lasts_only_while_its_token_allows_what_it_does() {
     allow(&[Scope::Publish]);
     assert!(matches!(end_of(reader).await, Error::Closed(CloseReason::Forbidden)));
     assert!(publisher.publish("still allowed").await.is_ok());
+}
+
+#[tokio::test]
+async fn a_client_that_is_in_does_not_wait_for_a_flood_of_handshakes() {
+    const STRANGERS: usize = 100;
+    let (mut rig, strangers) = (secure_rig(), Arc::new(Mutex::new(Vec::<std::net::TcpStream>::new())));
+    // The server stands still while the test holds the lock, and its time is the number of strangers that it has answered.
+    let watched = Arc::clone(&strangers);
+    rig.settings.tape.clock = Arc::new(move || {
+        let answered = watched.lock().unwrap().iter().filter(|it| it.peek(&mut [0]).is_ok()).count();
+        Now { wall: WallTime::from_nanos(answered as u64), ..evencast_sys::host::clock::now() }
+    });
+    rig.settings.listen.push("127.0.0.1:0".parse().unwrap());
+    rig.restart();
+    let [secure, plain] = [0, 1].map(|it| rig.core().link().endpoints()[it].address().unwrap());
+    let sockets = Vec::from_iter((0..STRANGERS).map(|_| std::net::TcpStream::connect(secure).unwrap()));
+    sockets.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+    *strangers.lock().unwrap() = sockets;
+    until(|| rig.core().link().connections() == STRANGERS).await;
+    let (mut trader, mut requests) =
+        (std::net::TcpStream::connect(plain).unwrap(), binary::PREAMBLE.to_vec());
+    until(|| rig.core().link().connections() > STRANGERS).await;
+
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config = config.unwrap().with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+    let mut hello = Vec::new();
+    rustls::ClientConnection::new(config.into(), "node".try_into().unwrap())
+        .unwrap()
+        .write_tls(&mut hello)
+        .unwrap();
+    binary::encode_request(
+        &Request::Hello { version: VERSION, credential: CREDENTIAL.into() },
+        &mut requests,
+    );
+    binary::encode_request(&Request::AskTime { asked: WallTime::ZERO }, &mut requests);
+    {
+        let strangers = strangers.lock().unwrap();
+        strangers.iter().for_each(|mut it| it.write_all(&hello).unwrap());
+        trader.write_all(&requests).unwrap();
+    }
+    let (mut input, mut piece) = (bytes::BytesMut::new(), [0; 1024]);
+    let answered = loop {
+        match binary::split_frame(&mut input).unwrap().map(binary::decode_message) {
+            Some(Ok(Message::Time { time, .. })) => break time.as_nanos() as usize,
+            Some(_) => {}
+            None => {
+                let count = trader.read(&mut piece).unwrap();
+                assert_ne!(count, 0);
+                input.extend_from_slice(&piece[..count]);
+            }
+        }
+    };
+    assert!(answered < STRANGERS / 2, "{answered} handshakes came first");
+    until(|| strangers.lock().unwrap().iter().all(|it| it.peek(&mut [0]).is_ok_and(|count| count == 1)))
+        .await;
 }

@@ -1,7 +1,10 @@
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
-use evencast_client::{Event, Start, Subscriber};
+use evencast_client::{Connection, Event, Message, Request, Start, Subscriber};
 use evencast_proto::Store;
 use evencast_proto::batch::Batch;
 use evencast_types::WallTime;
@@ -13,13 +16,18 @@ pub async fn damage(rig: &Rig, batch: &Batch) {
     let appended = rig.core().log.appended();
     rig.core().log.sync(appended);
     until(|| rig.core().log.durable() == appended).await;
-    let (path, header) = (rig.directory.path().join(format!("log/{:020}.log", 0)), batch.header());
+    spoil(&rig.directory.path().join("log"), batch);
+    let header = batch.header();
+    let read = || rig.core().log.read(header.publisher, header.first, &mut |_| ControlFlow::Break(()));
+    until(|| read().is_err()).await;
+}
+
+fn spoil(folder: &Path, batch: &Batch) {
+    let path = folder.join(format!("{:020}.log", 0));
     let offset =
         std::fs::read(&path).unwrap().windows(batch.bytes().len()).position(|it| it == batch.bytes());
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(b"spoilt", offset.unwrap() as u64).unwrap();
-    let read = || rig.core().log.read(header.publisher, header.first, &mut |_| ControlFlow::Break(()));
-    until(|| read().is_err()).await;
 }
 
 /// As the core would, from peers that hold `batches`.
@@ -58,4 +66,37 @@ async fn a_replay_waits_at_damage_until_it_is_mended_and_is_not_cut_off() {
     next_where(&mut subscriber, take_all).await;
     assert!(ids.into_iter().eq(0..2000));
     assert_eq!(rig.counters().slow_readers_cut, 0);
+}
+
+/// The server reads its clock between reading records and telling of them. The disk fails at each such moment in turn.
+#[tokio::test]
+async fn a_replay_is_not_cut_off_whenever_the_disk_fails() {
+    for readings in 1..6 {
+        let (mut rig, mut chain) = (Rig::unix(), Chain::new(1));
+        let mut batches = vec![chain.open(1000, [0], b"opening")];
+        batches.extend((1..2000).map(|id| chain.next([id], &[1; 4000])));
+        batches.iter().for_each(|batch| rig.append(handed_over(batch.clone())));
+        damage(&rig, &batches[300]).await;
+        mend(&rig, &batches);
+        let (countdown, opening) = (Arc::new(AtomicI64::new(0)), batches[0].clone());
+        let (left, folder) = (Arc::clone(&countdown), rig.directory.path().join("log"));
+        rig.settings.tape.clock = Arc::new(move || {
+            if left.fetch_sub(1, SeqCst) == 1 {
+                spoil(&folder, &opening);
+            }
+            evencast_sys::host::clock::now()
+        });
+        rig.restart();
+        let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+        countdown.store(readings, SeqCst);
+        connection.send(&Request::Subscribe { from: Some(Default::default()) });
+        let mut orders = 0;
+        while orders < batches.len() {
+            match connection.receive().await.unwrap() {
+                Message::Event(Event::Order(_)) => orders += 1,
+                Message::Event(Event::Heartbeat { .. }) => mend(&rig, &batches),
+                other => assert_ne!(other, Message::Event(Event::Live), "orders are missing"),
+            }
+        }
+    }
 }

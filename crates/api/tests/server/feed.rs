@@ -14,7 +14,7 @@ fn what_is_past_retention_is_a_gap() {
     chain.open(100, 0..10, b"dropped");
     let (mut feed, mut events) = (Feed::new(Positions::from([(NodeId(1), 104)])), Vec::new());
     let opening = chain.open(500, [], b"");
-    feed.replay(&handed_over(opening.clone()), |_, _| Some(opening), |event| events.push(event));
+    feed.replay(&handed_over(opening.clone()), |_, _| Some(opening.clone()), |event| events.push(event));
     let publisher = NodeId(1);
     assert_eq!(
         events,

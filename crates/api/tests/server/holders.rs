@@ -226,8 +226,35 @@ async fn a_gap_over_both_holders_orders_is_cut_where_the_new_one_begins() {
 }
 
 #[tokio::test]
+async fn a_node_that_lacks_the_openings_announces_after_the_gap_and_once_wherever_the_subscriber_stops() {
+    use evencast_client::{Cursor, Start, Subscriber};
+
+    let (short, long, mut chain) = (with_holders(2), with_holders(2), Chain::new(1));
+    let batches = [epoch(&mut chain, 1, 1_000, 5), epoch(&mut chain, 2, 1_500, 400)].concat();
+    append(&short, batches.last().cloned());
+    append(&long, batches);
+    for stops_after in 1..=3 {
+        let (mut start, mut told) = (Start::Beginning, Vec::new());
+        for (rig, events) in [(&short, stops_after), (&long, 3)] {
+            let mut subscriber = Subscriber::connect(rig.target.clone(), start).await.unwrap();
+            while told.len() < events && told.last() != Some(&"order") {
+                let name = |event| match event {
+                    Event::Gap { .. } => Some("gap"),
+                    Event::KeyReplaced { .. } => Some("key_replaced"),
+                    Event::Order(_) => Some("order"),
+                    _ => None,
+                };
+                told.push(crate::rig::next_where(&mut subscriber, name).await);
+            }
+            start = Start::At(Cursor::load(&subscriber.cursor().save_brief()).unwrap());
+        }
+        assert_eq!(told, ["gap", "key_replaced", "order"], "{stops_after}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "open bug 3.11")]
-async fn so_it_is_at_a_node_that_never_had_the_new_holders_first_opening() {
+async fn bare_positions_get_the_gap_first_at_a_node_that_never_had_the_new_holders_first_opening() {
     let (rig, mut chain) = (with_holders(2), Chain::new(1));
     append(&rig, epoch(&mut chain, 1, 1_000, 5).into_iter().take(2));
     let missed = Jump { from: Sequence(1_005), to: Sequence(1_500) };

@@ -70,13 +70,13 @@ async fn a_retry_waits_while_part_of_the_log_cannot_be_read() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug 3.5")]
-async fn a_retry_whose_first_attempt_is_past_retention_is_not_published_again() {
+async fn after_a_start_a_retry_whose_first_attempt_is_past_retention_is_not_published_again() {
     let (rig, mut chain) = (Rig::unix(), Chain::new(ME.0));
     chain.next([1], b"buy");
     rig.append(handed_over(chain.next([2], b"sell")));
     rig.core().sequences.extend([(OrderId(8), 0), (OrderId(2), 1)]);
     let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
     let outcome = publisher.submit(retry(1, b"buy")).await.confirmed().await;
-    assert!(!outcome.is_ok_and(|it| it.sequence != 0), "open bug 3.5");
+    assert!(matches!(outcome, Err(evencast_client::PublishError::Unknown { .. })), "{outcome:?}");
+    assert!(!rig.core().sequences.contains_key(&OrderId(1)));
 }

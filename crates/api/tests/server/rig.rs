@@ -131,6 +131,13 @@ impl Rig {
         core.link.iter_mut().for_each(Link::flush);
     }
 
+    /// The tape has the batch's chain up to its end.
+    pub fn tape(&self, batch: &Batch) {
+        let (publisher, place) = (batch.header().publisher, batch.receipt().place());
+        let links = vec![evencast_proto::Link { publisher, place, batch: None }];
+        self.core().link().handle_final(&evencast_proto::Final { links, ..Default::default() });
+    }
+
     pub fn address(&self) -> std::net::SocketAddr {
         let Endpoint::Tcp(address) = self.target.endpoint else { panic!("this rig has no TCP port") };
         address

@@ -339,7 +339,9 @@ async fn move_between_versions(
     let mut batches = vec![chain.next([ours], b"x"), chain.next([9], b"x")];
     batches.drain(..usize::from(!is_retained));
     batches.extract_if(.., |_| !is_behind).for_each(|batch| second.append(handed_over(batch)));
-    let mut subscriber = subscribe(&second, save_and_load(subscriber)).await;
+    // As release 0.4.0 saved it.
+    let cursor = Cursor::load(&subscriber.cursor().save().replace(r#","confirmed":100"#, "")).unwrap();
+    let mut subscriber = subscribe(&second, Start::At(cursor)).await;
     loop {
         match subscriber.next().await? {
             Event::Live => batches.drain(..).for_each(|batch| second.append(handed_over(batch))),
@@ -356,6 +358,59 @@ async fn a_subscriber_that_has_read_another_version_is_refused_though_no_node_ha
         let error = move_between_versions(2, 3, is_behind, is_retained).await.unwrap_err();
         assert!(matches!(error, Error::Closed(CloseReason::Diverged { publisher: NodeId(1) })), "{error}");
     }
+}
+
+/// It has read orders 1 to 3, of which the first `taped` are on the tape, and resumes where order 9 stands for order 3.
+async fn moved_to_another_version(taped: usize) -> (Rig, Subscriber) {
+    let (first, second, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
+    let mut batches = vec![chain.open(100, [1], b"x"), chain.next([2], b"x"), chain.clone().next([3], b"x")];
+    batches.iter().for_each(|it| first.append(handed_over(it.clone())));
+    first.tape(&batches[taped - 1]);
+    let mut subscriber = subscribe(&first, Start::Beginning).await;
+    next_where(&mut subscriber, |it| (it == Event::Live).then_some(())).await;
+    batches[2] = chain.next([9], b"x");
+    batches.into_iter().for_each(|it| second.append(handed_over(it)));
+    let cursor = Cursor::load(&subscriber.cursor().save_brief()).unwrap();
+    let subscriber = subscribe(&second, Start::At(cursor)).await;
+    (second, subscriber)
+}
+
+#[tokio::test]
+async fn one_that_knows_what_is_on_the_tape_goes_back_there_and_reads_on() {
+    let (_rig, mut subscriber) = moved_to_another_version(1).await;
+    let told = next_where(&mut subscriber, |it| {
+        matches!(it, Event::Abandoned { .. } | Event::Order(_)).then_some(it)
+    });
+    assert_eq!(told.await, Event::Abandoned { publisher: NodeId(1), from: 101, to: 103 });
+    expect(&mut subscriber, [(2, true), (9, false)]).await;
+}
+
+#[tokio::test]
+async fn one_whose_version_is_on_the_tape_keeps_it_and_tries_again() {
+    let (_rig, mut subscriber) = moved_to_another_version(3).await;
+    for _ in 0..2 {
+        next_where(&mut subscriber, |it| {
+            assert!(!matches!(it, Event::Abandoned { .. } | Event::Order(_)), "{it:?}");
+            matches!(it, Event::Disconnected { .. }).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_live_subscriber_is_told_how_far_its_orders_are_on_the_tape() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    let mut subscriber = subscribe(&rig, Start::Now).await;
+    let batches = [chain.open(100, 0..1000, b"x"), chain.next([1000], b"x")];
+    batches.iter().for_each(|it| rig.append(handed_over(it.clone())));
+    rig.tape(&batches[0]);
+    let told = async {
+        while subscriber.cursor().confirmed() != [(NodeId(1), 1100)].into() {
+            subscriber.next().await.unwrap();
+        }
+    };
+    tokio::time::timeout(crate::rig::PATIENCE, told).await.unwrap();
+    assert!(subscriber.cursor().save_brief().len() < 400);
 }
 
 #[tokio::test]

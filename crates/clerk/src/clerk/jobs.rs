@@ -16,7 +16,8 @@ use crate::store::Disk;
 /// A leader waits so long for reports that are better than those it has.
 const CHOOSY: Duration = Duration::from_millis(200);
 /// A term's first proposal has at most so many blocks, and later ones gain a block in so many views. If a backlog made
-/// them larger, clerks that are short of time would time out on each, and the backlog would only grow.
+/// them larger, clerks that are short of time would time out on each, and the backlog would only grow. Views that are
+/// stretched have that many more slots to cover.
 const FIRST_BLOCKS: u64 = 3;
 const VIEWS_PER_BLOCK: u64 = 5;
 
@@ -122,25 +123,29 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             }
         }
         let blocks = FIRST_BLOCKS + place_in_term(task.job.view) / VIEWS_PER_BLOCK;
-        bundles.truncate(blocks as usize * stride(&self.links));
+        bundles.truncate(blocks as usize * stride(&self.links) * self.tempo.stretch() as usize);
         Some(bundles).filter(|it| !it.is_empty())
     }
 
-    /// Holds back the bundles whose orders would be late only for want of reports that running clerks have
-    /// yet to send. A false clerk could slow the tape by that, so a leader waits in vain only once in its term.
+    /// Holds back the bundles whose orders may be late only for want of reports that running clerks have yet to send.
+    /// A false clerk could slow the tape by that. So for reports that are overdue, a leader waits in vain only once in
+    /// its term.
     fn await_witnesses(&mut self, bundles: &mut Vec<Bundle>, bench: &Bench, task: &mut Task, now: Now) {
-        let term = Some(term_of(task.job.view));
+        let (term, usual) = (Some(term_of(task.job.view)), self.usual_age());
         let lacking = |it: &Bundle| self.reports.tray.lacking_reports(bench, &self.reports.own, it.slot());
+        let age = |it: &Bundle| now.wall - slot::end(it.slot());
+        let is_patient = self.reports.waited_in_vain != term;
         let is_premature = |bundle: &Bundle| {
             let is_unheard = |&id: &NodeId| {
                 self.links.is_live(id, now.mono) && !self.reports.tray.covers(id, bundle.slot())
             };
-            lacking(bundle).is_some_and(|it| it <= bench.ids().filter(is_unheard).count())
+            now.mono < task.began + usual
+                && (is_patient || age(bundle) < usual / 2)
+                && lacking(bundle).is_some_and(|it| it <= bench.ids().filter(is_unheard).count())
         };
-        let may_wait = self.reports.waited_in_vain != term && now.mono < task.began + self.usual_age();
-        let held = bundles.iter().position(is_premature).filter(|_| may_wait);
-        let held = bundles.split_off(held.unwrap_or(bundles.len()));
-        if bundles.iter().any(|it| Some(it.slot()) == task.awaited && lacking(it).is_some()) {
+        let held = bundles.split_off(bundles.iter().position(is_premature).unwrap_or(bundles.len()));
+        let was_awaited = |it: &&Bundle| Some(it.slot()) == task.awaited && age(it) >= usual / 2;
+        if bundles.iter().find(was_awaited).and_then(lacking).is_some() {
             self.reports.waited_in_vain = term;
         }
         task.awaited = held.first().map(Bundle::slot);

@@ -9,6 +9,8 @@ mod recall;
 mod reports;
 mod shelf;
 mod tempo;
+#[cfg(test)]
+mod tests;
 mod verdict;
 mod voting;
 
@@ -16,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_proto::batch::Header;
 use evencast_proto::notice::Notice;
 use evencast_proto::{SecretKey, Suite};
 use evencast_tape::{
@@ -71,6 +74,8 @@ pub struct Clerk<S, D> {
     /// Final blocks whose certificate is still to come.
     uncertified: Vec<Block>,
     bench: Option<Bench>,
+    /// The committee that has had to go on [short-handed](Bench::short_handed).
+    short_handed: Option<u32>,
 
     desk: Desk,
     reports: Reports,
@@ -100,7 +105,11 @@ pub struct Clerk<S, D> {
 }
 
 impl<S: Suite, D: Disk> Clerk<S, D> {
-    pub fn new(Setup { me, secret, roster, ledger, inheritance, seed }: Setup, disk: D, now: Now) -> Self {
+    pub fn new(
+        Setup { me, secret, roster, ledger, inheritance, spare_bytes, seed }: Setup,
+        disk: D,
+        now: Now,
+    ) -> Self {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (log, store, found) = Log::open(disk);
         let mut desk = Desk::new(&ledger, roster.tape());
@@ -122,13 +131,14 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             moved: now.mono,
             uncertified: Vec::new(),
             bench: None,
+            short_handed: None,
             desk,
             reports: Reports::default(),
             next_fetch: Instant::ZERO,
             fetches: 0,
             recall: Recall::new(store.clone(), found, rng.random()),
             store,
-            log,
+            log: log.with_room(spare_bytes),
             must_save: true,
             links: Links::new(rng.random()),
             gate: Gate::default(),
@@ -145,6 +155,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             rng,
         };
         clerk.reseat();
+        clerk.note_new_epoch();
         clerk
     }
 
@@ -183,6 +194,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.shelf.offer(&row, &batch);
                 self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
             }
+            Input::Offer { batch } if self.may_be_old(batch.header()) => {}
             Input::Offer { batch } => {
                 let hash = batch.receipt().hash();
                 self.desk.offer(batch, hash, now.wall);
@@ -198,6 +210,17 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
             Input::Hold { us } => self.hold_us = us,
         }
+    }
+
+    /// Whether these orders are from before the tape, and other clerks' logs may show that they were acted on.
+    fn may_be_old(&self, &Header { publisher, count, .. }: &Header) -> bool {
+        let has_heirs = |it: &Bench| {
+            it.ids()
+                .filter(|&id| ![publisher, self.me].contains(&id) && self.recall.has_old_chains(id))
+                .count()
+                >= it.third()
+        };
+        count > 0 && !self.ledger.cut().has_begun(publisher) && self.bench.as_ref().is_some_and(has_heirs)
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, now: Now) {
@@ -250,6 +273,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.recall.keep_end(&self.on_disk);
             }
             self.shelf.stored(self.stored, now);
+            self.note_new_epoch();
             self.engine.iter().for_each(|it| it.stored(&certified.certificate));
         }
     }
@@ -330,7 +354,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     fn report(&mut self, now: Now) {
         let Some(bench) = &self.bench else { return };
         while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
-            let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
+            // A roster gets into a block only on the word of a clerk that keeps its seat under it.
+            let roster = match self.roster.member(self.me).is_some_and(|it| it.keys.contains(&self.public)) {
+                true => RosterMark { number: self.roster.number(), digest: self.roster.digest() },
+                false => self.ledger.tip().roster,
+            };
             let chains =
                 Stance::on_chains(&self.roster, &self.desk.inheritance, &self.accused, self.ledger.cut());
             let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono), ..chains };

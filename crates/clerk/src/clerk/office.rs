@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use evencast_proto::Suite;
-use evencast_tape::{Bench, Hash, Patience, Proposal, Tray, Wish, decode, encode};
+use evencast_tape::{Bench, Certificate, Hash, Patience, Proposal, Tray, Wish, decode, encode};
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
 use super::Clerk;
 use crate::Standing;
 use crate::engine::{self, Engine, Start};
+use crate::link::SILENCE;
 use crate::message::Office;
 use crate::store::Disk;
 
@@ -34,7 +35,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// Call it when the roster or the epoch has changed.
     pub(super) fn reseat(&mut self) {
-        let old = std::mem::replace(&mut self.bench, self.ledger.bench(&self.roster));
+        let bench = self.ledger.bench(&self.roster).map(|it| it.since_roster(self.recall.epochs_roster()));
+        let is_short = |it: &Bench| self.short_handed == Some(it.committee());
+        let bench = bench.map(|it| if is_short(&it) { it.short_handed() } else { it });
+        let old = std::mem::replace(&mut self.bench, bench);
         match old.as_ref().zip(self.bench.as_ref()) {
             Some((old, new)) => self.reports.tray.reseat(old, new),
             None => self.reports.tray = Tray::default(),
@@ -45,7 +49,28 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.next_hello = Instant::ZERO;
     }
 
+    /// Call it when the node has stored the ledger.
+    pub(super) fn note_new_epoch(&mut self) {
+        let tip = self.on_disk.tip();
+        if tip.next.is_some() && self.on_disk.is_conclusive(&self.roster) {
+            self.recall.set_epochs_roster(tip.roster.number);
+            self.reseat();
+        }
+    }
+
+    /// A committee that has lost a seat does without a silent clerk too, if that is safe.
+    fn make_do(&mut self, now: Instant) {
+        if let Some(bench) = self.bench.as_ref().filter(|_| now > self.moved + SILENCE)
+            && bench.ids().filter(|&id| id == self.me || self.links.is_live(id, now)).count() < bench.quorum()
+            && bench.clone().short_handed().quorum() < bench.quorum()
+        {
+            self.short_handed = Some(bench.committee());
+            self.reseat();
+        }
+    }
+
     pub(super) fn keep_office(&mut self, now: Instant) {
+        self.make_do(now);
         if self.stored == self.ledger.blocks() {
             self.stored_at = now;
         } else if now > self.stored_at + UNSTORED && !self.shelf.is_waiting() {
@@ -75,7 +100,15 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             return Err(Standing::Overruled);
         }
         let bench = self.bench.clone().ok_or(Standing::CatchingUp)?;
-        if bench.is_stranded() || !self.ledger.is_conclusive(&self.roster) {
+        // That roster may have ended this seat, and the others count on its silence from the next epoch on.
+        if self.roster.number() < self.ledger.tip().roster.number {
+            return Err(Standing::CatchingUp);
+        }
+        let is_own_quorum =
+            |it: &Certificate| it.tip().committee == bench.committee() && bench.is_quorum(it.seats());
+        let is_final =
+            self.ledger.is_conclusive(&self.roster) || self.ledger.certificate().is_some_and(is_own_quorum);
+        if bench.is_stranded() || !is_final {
             return Err(Standing::AwaitingSigners);
         }
         let is_mine =
@@ -145,7 +178,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     /// The roster's clerks take over once a quorum of them has caught up. Failing that, a clerk that has started again
-    /// is given a new epoch.
+    /// is given a new epoch, and so are the rest of a committee that has lost a seat.
     pub(super) fn wish(&self, bench: &Bench, now: Instant) -> Option<Wish> {
         let (office, blocks) = (self.office(), self.ledger.blocks());
         let is_ready = |&id: &NodeId| id == self.me || self.recall.is_caught_up(id, blocks, now);
@@ -153,6 +186,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let successor = named.and_then(|it| Bench::of(&self.roster, it.from));
         let committee = match successor.filter(|it| it.ids().filter(is_ready).count() >= it.quorum()) {
             Some(successor) => successor.committee(),
+            None if bench.clone().since_roster(self.ledger.tip().roster.number) != *bench
+                && self.ledger.tip().next.is_none() =>
+            {
+                office.committee
+            }
             None => bench
                 .ids()
                 .any(|id| self.recall.deserves_epoch(id, office, blocks, now))

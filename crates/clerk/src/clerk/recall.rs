@@ -101,6 +101,15 @@ impl Recall {
         self.change(Own { stored: self.own.stored.max((tip.committee, tip.blocks)), ..self.own });
     }
 
+    /// The number of a roster under which this epoch or an earlier one began.
+    pub fn epochs_roster(&self) -> u32 {
+        self.store.get(FOLDER, b"roster").and_then(|it| decode(&it)).unwrap_or(0)
+    }
+
+    pub fn set_epochs_roster(&self, number: u32) {
+        self.store.put(FOLDER, b"roster", &encode(&number));
+    }
+
     /// For a clerk whose node may be the only one to have the tape.
     pub fn keep_end(&self, ledger: &Ledger) {
         self.store.put(FOLDER, b"end", &ledger.encode());
@@ -173,6 +182,11 @@ impl Recall {
         let holders: Vec<_> = bench.ids().filter(|&id| chains(id).is_none_or(|it| it == most)).collect();
         let has_begun = bench.ids().filter_map(|id| self.hellos.get(&id)).any(|it| it.0.blocks > 0);
         (holders.len() < bench.third() && !has_begun).then_some(holders)
+    }
+
+    /// Whether that clerk's log holds chains that the tape has yet to inherit. It may, until it has said otherwise.
+    pub fn has_old_chains(&self, id: NodeId) -> bool {
+        self.hellos.get(&id).is_none_or(|it| it.0.old_chains > 0)
     }
 
     /// The nonces that a handover should name.

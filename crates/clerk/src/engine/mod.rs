@@ -31,7 +31,7 @@ use tokio::sync::mpsc;
 
 use crate::store::Store;
 use actors::{Order, Parts};
-use application::{Asker, Questions};
+use application::{Asker, Encoded, Questions};
 pub use application::{Job, Question, read_proposal};
 use channel::{Accuser, Inlet, Outlet};
 pub use channel::{Channel, Outgoing};
@@ -44,6 +44,8 @@ pub const FOLDERS: &str = "engine";
 const TERM: u64 = 100;
 /// Marshal is moved on when the node's tape is so many proposals ahead of it, since its peers keep only the latest.
 const FARTHEST_BEHIND: u64 = 8;
+/// A proposal takes one place in the engine's buffer for each so many bytes.
+const PLACE_BYTES: usize = 1 << 20;
 
 pub fn term_of(view: u64) -> u64 {
     view.div_ceil(TERM)
@@ -134,6 +136,9 @@ pub struct Engine<S> {
     results: Arc<Mutex<Results>>,
     orders: mpsc::UnboundedSender<Order>,
     floor: Arc<AtomicU64>,
+    /// The ballot that it started from, and how many stubs it has made of that.
+    first: Ballot,
+    stubs: AtomicU64,
 }
 
 impl<S: Suite> Engine<S> {
@@ -147,6 +152,7 @@ impl<S: Suite> Engine<S> {
             Start::After(certificate) => (&certificate.ballot, certificate.view + 1),
         };
         let (epoch, floor) = (ballot.tip.epoch, Arc::new(AtomicU64::new(ballot.height)));
+        let (first, stubs) = (ballot.clone(), AtomicU64::default());
         let scheme = Scheme::new(bench, epoch, seat, secret);
         let (labels, outgoing) = (Arc::new(scheme.participants().clone()), Arc::<Mutex<Vec<_>>>::default());
         let mut inlets = Vec::new();
@@ -178,7 +184,21 @@ impl<S: Suite> Engine<S> {
         };
         let runtime = Runtime::new(store, seed, now);
         drop(runtime.context().spawn(|context| actors::run(context, parts)));
-        Self { runtime, scheme, epoch, seat, inlets, accuser, outgoing, questions, results, orders, floor }
+        Self {
+            runtime,
+            scheme,
+            epoch,
+            seat,
+            inlets,
+            accuser,
+            outgoing,
+            questions,
+            results,
+            orders,
+            floor,
+            first,
+            stubs,
+        }
     }
 
     pub fn bench(&self) -> &Bench {
@@ -208,7 +228,15 @@ impl<S: Suite> Engine<S> {
     }
 
     pub fn receive(&self, seat: usize, channel: Channel, bytes: Bytes) {
-        _ = self.inlets[channel as usize].send((self.scheme.label(seat), bytes.into()));
+        // The engine keeps each peer's last proposals by their number alone. So stubs take up the rest of a large one's places.
+        let more_places = if channel == Channel::Proposals { bytes.len() / PLACE_BYTES } else { 0 };
+        let stub = |_| {
+            let grounds = blake3::hash(&self.stubs.fetch_add(1, Ordering::Relaxed).to_le_bytes()).into();
+            Encoded::of(Proposal::stub(Ballot { height: 0, grounds, ..self.first.clone() })).inner().encode()
+        };
+        for bytes in (0..more_places).map(stub).chain([bytes]) {
+            _ = self.inlets[channel as usize].send((self.scheme.label(seat), bytes.into()));
+        }
     }
 
     /// The error is why the engine has stopped. It can then only be dropped.

@@ -38,7 +38,7 @@ impl FileDisk {
         Self::open_on(Arc::new(RealDisk), directory, failing_for)
     }
 
-    pub(crate) fn open_on(
+    pub fn open_on(
         device: Arc<dyn evencast_durable::Disk>,
         directory: &Path,
         failing_for: Duration,

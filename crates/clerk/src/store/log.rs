@@ -40,6 +40,7 @@ pub struct Log<D> {
     length: u64,
     /// The most that the files have held lately.
     peak: u64,
+    most_growth: u64,
     /// False if the next save must write the log afresh.
     is_sound: bool,
     checksum: Checksum,
@@ -96,10 +97,22 @@ impl<D: Disk> Log<D> {
             }
         };
         (
-            Self { disk, length: 0, peak: 0, is_sound: false, checksum: Checksum::default(), turn: 0 },
+            Self {
+                disk,
+                length: 0,
+                peak: 0,
+                most_growth: MOST_GROWTH,
+                is_sound: false,
+                checksum: Checksum::default(),
+                turn: 0,
+            },
             store,
             found,
         )
+    }
+
+    pub fn with_room(self, spare_bytes: u64) -> Self {
+        Self { most_growth: spare_bytes.clamp(LEAST_GROWTH, MOST_GROWTH), ..self }
     }
 
     /// When it succeeds, the store as it is now will survive a power cut.
@@ -107,7 +120,7 @@ impl<D: Disk> Log<D> {
         // A failed sync may have dropped any page, so only a new file can be trusted after one.
         let is_sound = std::mem::take(&mut self.is_sound);
         self.peak = store.bytes().max(self.peak - self.peak / PEAK_FADES_IN);
-        let limit = self.peak + (self.peak * GROWTH).clamp(LEAST_GROWTH, MOST_GROWTH).max(self.peak);
+        let limit = self.peak + (self.peak * GROWTH).clamp(LEAST_GROWTH, self.most_growth).max(self.peak);
         if !is_sound || self.length + store.unsaved() as u64 >= limit {
             let mut bytes = vec![0; FIRST_RECORD];
             self.checksum = Checksum::default();

@@ -58,10 +58,7 @@ impl Copies {
                 self.shown.forget(writer, second, || pieces.map(|it| it.writer).collect());
             }
         }
-        self.confirm(
-            publisher,
-            order.context.confirmed_below.max(sequence.saturating_sub(MAX_UNCONFIRMED as u64)),
-        );
+        self.confirm(publisher, sequence.saturating_sub(MAX_UNCONFIRMED as u64));
         is_repeat
     }
 

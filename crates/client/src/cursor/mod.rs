@@ -10,6 +10,7 @@ mod stories;
 mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
@@ -37,6 +38,8 @@ struct Stream {
     next: u64,
     /// By this a node tells whether it has the same orders before `next`.
     last: Option<LastOrder>,
+    /// The orders below this number are on the tape. Unknown until a node has said so.
+    confirmed: Option<u64>,
     recent: Recent,
     /// Orders that were shown and then abandoned. A retry would bring them again.
     abandoned: BTreeSet<Mark>,
@@ -62,7 +65,28 @@ impl Cursor {
     /// Puts one publisher at a bare position, which no node can check.
     pub fn move_to(&mut self, publisher: NodeId, next: u64) {
         let stream = self.stream(publisher);
+        stream.confirmed.take_if(|_| stream.next != next);
         (stream.next, stream.last) = (next, None);
+    }
+
+    /// How far each publisher's orders are known to be on the tape.
+    pub fn confirmed(&self) -> Positions {
+        self.streams.iter().filter_map(|(&publisher, stream)| Some((publisher, stream.confirmed?))).collect()
+    }
+
+    /// Takes in a node's [`Final`](crate::Message::Final).
+    pub fn confirm(&mut self, ends: &Positions) {
+        for (&publisher, &end) in ends {
+            let stream = self.stream(publisher);
+            stream.confirmed = stream.confirmed.max(Some(end));
+            self.copies.confirm(publisher, end);
+        }
+    }
+
+    /// The numbers of the publisher's orders that have been shown, and that the tape may have in another version.
+    pub(crate) fn in_doubt(&self, publisher: NodeId) -> Option<Range<u64>> {
+        let stream = self.streams.get(&publisher)?;
+        Some(stream.confirmed?..stream.next)
     }
 
     /// The events that take the place of a node's `Abandoned`, since a writer's orders may stand through other nodes.
@@ -84,10 +108,13 @@ impl Cursor {
                 order.repeat |= is_news && self.copies.note(order);
                 return is_news;
             }
-            Event::Gap { publisher, to, .. } => self.move_to(publisher, to),
+            Event::Gap { publisher, to, .. } => {
+                self.move_to(publisher, to);
+                self.stream(publisher).confirmed = Some(to);
+            }
             Event::Restart { publisher, next } => {
-                self.copies.confirm(publisher, next);
                 self.stream(publisher).jump(next);
+                self.confirm(&[(publisher, next)].into());
             }
             Event::Abandoned { publisher, from, to } => {
                 let next = self.stream(publisher).next;
@@ -159,6 +186,7 @@ impl Stream {
             self.next = self.next.min(start);
         }
         self.last.take_if(|last| last.sequence >= self.next);
+        self.confirmed = self.confirmed.map(|end| end.min(self.next));
         let tail = self.recent.split_off(from);
         if self.abandoned.len() + tail.len() > 2 * MAX_UNCONFIRMED {
             self.abandoned.clear();
@@ -191,7 +219,7 @@ mod tests {
             repeat: false,
             expired: false,
             firm: None,
-            context: Default::default(),
+            other_firms: Vec::new(),
             conditions: Default::default(),
             bytes: "x".into(),
         })
@@ -282,6 +310,8 @@ mod tests {
             cursor = Cursor::load(&cursor.save_brief()).unwrap();
         }
         assert!(cursor.save().contains(r#""writers":{"1":[{"name":"m","number":9,"turns":[[1,5]],"#));
+        let writers = &cursor.save().parse::<serde_json::Value>().unwrap()["writers"];
+        assert_eq!(["1", "3"].map(|firm| writers[firm].as_array().unwrap().len()), [1, 1]);
     }
 
     #[test]
@@ -341,6 +371,20 @@ mod tests {
         cursor.is_new(&Event::Abandoned { publisher: PUBLISHER, from: 102, to: 5_000 });
         assert!(cursor.must_resubscribe());
         assert_eq!([order(100, 1, 0), order(101, 2, 0)].map(|it| cursor.is_new(&it)), [false, true]);
+    }
+
+    /// The Python package's tests tell the same story.
+    #[test]
+    fn a_brief_cursor_keeps_just_the_orders_that_can_come_again() {
+        let mut cursor = Cursor::default();
+        assert!((0..10_000).all(|it| cursor.is_new(&order(it, it.into(), it / 1000))));
+        cursor.confirm(&[(PUBLISHER, 9_998)].into());
+        let saved = cursor.save_brief();
+        assert!(saved.len() < 400, "{saved}");
+        let mut cursor = Cursor::load(&saved).unwrap();
+        restart(&mut cursor, 9_998..10_000, 500_000);
+        let retries = [9_999, 9_998, 77_777].into_iter().zip(500_000..);
+        assert!(retries.map(|(id, at)| cursor.is_new(&order(at, id, 20))).eq([false, false, true]));
     }
 
     #[test]

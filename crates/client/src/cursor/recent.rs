@@ -58,6 +58,15 @@ impl Recent {
         self.0.push_back(Stretch { first: order.sequence, second, orders });
     }
 
+    /// A copy of the orders numbered `from` and up.
+    pub fn since(&self, from: u64) -> Self {
+        let part = |it: &Stretch| {
+            let orders = it.orders.get(from.saturating_sub(it.first) as usize..)?.to_vec();
+            (!orders.is_empty()).then(|| Stretch { first: it.first.max(from), second: it.second, orders })
+        };
+        Self(self.0.iter().filter_map(part).collect())
+    }
+
     /// Takes out the orders numbered `from` and up.
     pub fn split_off(&mut self, from: u64) -> Vec<Mark> {
         let mut tail = Vec::new();

@@ -57,27 +57,28 @@ struct Memory<'a> {
     holder: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last: Option<LastOrder>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    confirmed: Option<u64>,
 }
 
 impl Cursor {
     /// All that another process needs in order to go on exactly as this one would, as JSON. It takes 27 bytes
     /// for each order of the last 100 s.
     pub fn save(&self) -> String {
-        self.save_with(|recent| Cow::Borrowed(recent))
+        self.save_with(|stream| Cow::Borrowed(&stream.recent))
     }
 
-    /// A small form, to save often. A subscriber that starts from it misses nothing, but an earlier order
-    /// that is later abandoned and retried is not marked as a repeat.
+    /// A small form, to save often. It leaves out the orders that are on the tape, which cannot come again.
     pub fn save_brief(&self) -> String {
-        self.save_with(|_| Cow::default())
+        self.save_with(|stream| Cow::Owned(stream.recent.since(stream.confirmed.unwrap_or(0))))
     }
 
-    fn save_with(&self, keep: fn(&Recent) -> Cow<'_, Recent>) -> String {
+    fn save_with(&self, keep: fn(&Stream) -> Cow<'_, Recent>) -> String {
         let memory = self.streams.iter().map(|(&publisher, stream)| {
-            let Stream { holder, last, .. } = *stream;
+            let Stream { holder, last, confirmed, .. } = *stream;
             let (jumps, abandoned) =
                 (Cow::Borrowed(&stream.jumps), stream.abandoned.iter().copied().collect());
-            (publisher, Memory { jumps, abandoned, recent: keep(&stream.recent), holder, last })
+            (publisher, Memory { jumps, abandoned, recent: keep(stream), holder, last, confirmed })
         });
         let saved = Saved {
             version: VERSION,
@@ -102,9 +103,10 @@ impl Cursor {
         let shown = ShownTurns::load(saved.writers, saved.forgotten);
         let copies = Copies { shown, unconfirmed, superseded, is_node_level: false };
         let mut cursor = Self { venue: saved.venue, copies, ..Self::from(saved.cursor) };
-        for (publisher, Memory { jumps, abandoned, recent, holder, last }) in saved.memory {
+        for (publisher, Memory { jumps, abandoned, recent, holder, last, confirmed }) in saved.memory {
             let stream = cursor.stream(publisher);
-            (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());
+            (stream.jumps, stream.recent, stream.confirmed) =
+                (jumps.into_owned(), recent.into_owned(), confirmed);
             (stream.abandoned, stream.holder, stream.last) = (BTreeSet::from_iter(abandoned), holder, last);
         }
         Ok(cursor)

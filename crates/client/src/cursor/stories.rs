@@ -18,7 +18,7 @@ fn order(words: &[&str], number: impl Fn(usize) -> u64) -> Event {
     let id = if words[8] == "renewal" { RENEWAL.0 as u64 } else { number(4) << 40 | 0x13_ec1d_7412 };
     let order = json!({
         "type": "order", "publisher": number(1), "sequence": number(2), "id": format!("{id:x}"),
-        "instant_ns": time, "arrived_ns": time, "arrival": "on_time", "confirmed_below": number(7),
+        "instant_ns": time, "arrived_ns": time, "arrival": "on_time",
         "writer": {"name": "m", "number": number(3), "turn": number(5)},
         "text": if ["renewal", "stale"].contains(&words[8]) { "" } else { words[8] },
         "firm": number(9), "other_firms": Vec::from_iter((10..words.len()).map(&number)),
@@ -39,10 +39,11 @@ fn play(cursor: &mut Cursor, words: &[&str], round: u64) -> String {
         )
     };
     match words[0] {
-        "order" => match admit(cursor, order(words, number)) {
-            Event::Order(Order { repeat: true, .. }) => "repeat".into(),
-            _ => "new".into(),
-        },
+        "order" => {
+            let shown = admit(cursor, order(words, number));
+            cursor.confirm(&[(publisher(), number(7))].into());
+            if matches!(shown, Event::Order(Order { repeat: true, .. })) { "repeat" } else { "new" }.into()
+        }
         "abandoned" => {
             let parts = cursor.divide(publisher(), number(2), number(3));
             let (parts, orphans) = (tell(cursor, parts), cursor.orphans());

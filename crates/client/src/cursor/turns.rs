@@ -63,7 +63,7 @@ pub struct SavedWriter {
 impl ShownTurns {
     /// None for a stale order that is sent again without its bytes, since its first copy may yet count.
     pub fn writer_of(&self, order: &Order, name: WriterName, number: u64) -> Option<WriterKey> {
-        let firms = || order.firm.into_iter().chain(order.context.other_firms.iter().copied());
+        let firms = || order.firm.into_iter().chain(order.other_firms.iter().copied());
         let is_here = |it: &Shown| it.heard.is_some_and(|(_, publisher)| publisher == order.publisher);
         if order.bytes.is_empty() {
             // A renewal has no mark. It is noted only so that it leaves no hole.

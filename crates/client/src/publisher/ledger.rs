@@ -11,6 +11,7 @@ use super::Account;
 use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
 use super::entry::{Entry, SAFE_RETRY_AGE, State};
+use super::first_uses::FirstUses;
 use super::ids::tells_its_age;
 use super::margin::Margin;
 use super::spacing::{Spacing, is_held_up};
@@ -68,6 +69,7 @@ pub struct Ledger {
     unanswered: FxHashMap<OrderId, usize>,
     spacing: Spacing,
     doubts: Doubts,
+    first_uses: FirstUses,
     strays: Option<Strays>,
     margin: Margin,
     /// An answer that the connection still owes would be taken for that of another order.
@@ -166,7 +168,7 @@ impl Ledger {
     fn take(&mut self, id: OrderId) -> Option<Entry> {
         let turn = self.turns.remove(&id)?;
         self.waiting.remove(&turn);
-        self.entries.remove(&turn)
+        self.entries.remove(&turn).inspect(|it| self.first_uses.note(it))
     }
 }
 
@@ -222,6 +224,7 @@ impl Account for Ledger {
             }
             entry.submission.expiry = Some(entry.before_expiry(entry.deadline()) - entry.submitted);
         }
+        entry.age = entry.age.max(self.first_uses.age_of(&entry));
         if let Some(doubt) = self.doubts.get(id) {
             let is_same = doubt.checksum == crc32fast::hash(&entry.submission.bytes);
             if doubt.node != self.node {

@@ -3,6 +3,7 @@
 mod deadlines;
 mod doubts;
 mod entry;
+mod first_uses;
 mod ids;
 mod inquiries;
 mod ledger;

@@ -190,6 +190,26 @@ fn a_retry_that_the_node_may_have_forgotten_only_asks() {
 }
 
 #[test]
+fn a_publisher_knows_the_age_of_a_traders_own_id_that_it_has_sent() {
+    for (is_confirmed, age_s) in [(true, 80), (true, 151), (false, 80), (false, 4000)] {
+        let mut desk = Desk::new(false);
+        for id in 0..2 {
+            desk.order(id);
+            desk.sent();
+            if is_confirmed {
+                desk.hear(Message::Confirmed { id: OrderId(id), sequence: id as u64 });
+            }
+            desk.pass(SECOND);
+            desk.pass(if id == 0 { age_s * SECOND } else { Duration::ZERO });
+            desk.connect(1);
+        }
+        desk.retry(0, "buy");
+        assert_eq!(desk.sent(), [(0, false)]);
+        assert_eq!(desk.terms.deadline == Some(WallTime::ZERO), age_s > 150, "{is_confirmed} {age_s}");
+    }
+}
+
+#[test]
 fn a_host_whose_clock_is_ahead_only_asks_once_a_node_that_has_started_may_have_forgotten() {
     for (lead_s, only_asks) in [(0, false), (30, true)] {
         let mut desk = Desk::new(false);

@@ -7,6 +7,7 @@ mod branches;
 mod credit;
 pub mod direction;
 pub mod exit;
+mod exposure;
 mod fall;
 mod hearing;
 mod locate;

@@ -7,7 +7,7 @@ use evencast_types::{Anchor, Instant, LATE_AFTER, NodeId};
 use super::Listed;
 use super::branches::LONGEST_SEARCH;
 use super::credit::{Evidence, TOLERANCE, credit};
-
+use super::exposure::Exposure;
 use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
@@ -62,7 +62,10 @@ pub(super) struct Standing {
     pub is_traced: bool,
     /// A trace has shown it to be behind this host's own router.
     pub is_beside: bool,
-    /// It is far nearer than its anchor. Its members would gain the difference by answering late.
+    /// Its cap and the round trip that its anchor vouches for, if the cap is far less.
+    pub contradiction: Option<(Micros, Micros)>,
+    pub exposure: Exposure,
+    /// Its members could yet gain that difference by answering late.
     is_contradicted: bool,
     backing: Backing,
     pub is_capped_by_nodes: bool,
@@ -294,6 +297,13 @@ impl Listed {
             && !place.finding.has_faults()
             && !place.finding.is_pending()
             && evidence.is_some_and(is_gross);
+        let contradiction =
+            evidence.filter(|_| is_contradicted).and_then(|it| Some((it.cap?, it.router + it.length)));
+        // A finding explains the difference by the route, which may change back.
+        let mut exposure = if place.finding.has_faults() { Exposure::None } else { old.exposure };
+        let ceiling = evidence.and_then(|it| exposure.ceiling(it.router + it.length));
+        let is_contradicted = contradiction.is_some_and(|(cap, _)| ceiling.is_none_or(|it| it > cap + NEWS));
+        let evidence = evidence.map(|it| Evidence { cap: it.cap.into_iter().chain(ceiling).min(), ..it });
         let new = match evidence {
             _ if old.is_beside => Some(self.uplink.access()),
             Some(evidence) if self.awaits_an_anchor(place) => old.credit.min(Some(credit(evidence))),
@@ -311,7 +321,15 @@ impl Listed {
             self.tally.contradicted + usize::from(is_contradicted) - usize::from(old.is_contradicted);
         let has_moved = new.zip(old.credit).map_or(new != old.credit, |(new, old)| (new - old).abs() > STEP);
         let standing = &mut self.place(key).standing;
-        *standing = Standing { progress, is_contradicted, backing, is_capped_by_nodes, ..old };
+        *standing = Standing {
+            progress,
+            contradiction,
+            exposure,
+            is_contradicted,
+            backing,
+            is_capped_by_nodes,
+            ..old
+        };
         if has_moved {
             standing.credit = new;
             self.revision += 1;

@@ -519,6 +519,8 @@ impl Listed {
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
         let before = place.gateway.get();
         place.gateway.sample_or_rise(heard.rtt);
+        let samples = place.station.map_or(0, |station| self.stations[&station].samples);
+        place.standing.exposure.handle_gateway(self.now, samples, heard.rtt, place.standing.contradiction);
         // Its datagrams are remembered for far longer than its echoes, and took the same shorter route.
         if before.zip(place.gateway.get()).is_some_and(|(before, after)| before + NEWS < after) {
             place.flows = Default::default();

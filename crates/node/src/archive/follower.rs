@@ -6,11 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use evencast_client::{Endpoint, Wanted};
 use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
-use evencast_replica::{Mender, Vault};
+use evencast_replica::{Mender, Vault, VaultError};
+use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
 use tokio::sync::Notify;
@@ -21,6 +22,7 @@ use super::source::{Download, goes_on_at, is_lack};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
+const ADRIFT_AFTER: Duration = Duration::from_secs(10);
 const MEND_EVERY: Duration = Duration::from_secs(2);
 /// A block can name a roster before its source has that.
 const ASK_FOR_ROSTERS_EVERY: Duration = Duration::from_secs(1);
@@ -35,6 +37,9 @@ pub struct Progress {
     pub roster_number: u32,
     /// Why the venue file, as it is now, is not in use.
     pub venue_error: Option<String>,
+    /// The disk has failed the last write of a block or a roster.
+    pub fails_writes: bool,
+    pub fails_syncs: bool,
 }
 
 /// Its tasks share one thread, and none holds a cell while it waits.
@@ -73,7 +78,13 @@ impl Follower {
     }
 
     async fn keep_up(&self) {
+        let mut looked_at = None;
         loop {
+            let is_adrift = self.vault.borrow().reader().lag(clock::mono()) > ADRIFT_AFTER;
+            if looked_at.is_none_or(|it| is_adrift && clock::mono() > it + ADRIFT_AFTER) {
+                self.take_bearings().await;
+                looked_at = Some(clock::mono());
+            }
             let (wanted, mut failures) = (self.next(), Vec::new());
             for source in &self.config.sources {
                 let Err(error) = self.follow(source).await;
@@ -107,6 +118,7 @@ impl Follower {
                 ask_at = clock::mono() + ASK_FOR_ROSTERS_EVERY;
             }
             let appended = self.vault.borrow_mut().append(entry, &self.venue.borrow().roster);
+            self.note_write(matches!(appended, Err(VaultError::Disk(_))));
             if let Err(error) = appended {
                 // The clerks may already sign by a roster that no block has named yet.
                 self.fetch_rosters(source).await.with_context(|| error.to_string())?;
@@ -121,17 +133,49 @@ impl Follower {
     }
 
     async fn fetch_rosters(&self, source: &SourceConfig) -> anyhow::Result<()> {
+        let Some(newer) = self.later_rosters(source).await? else { return Ok(()) };
+        // Signers who have been replaced can sign other rosters, and a source that has the true ones shows that.
+        for other in self.config.sources.iter().filter(|it| it.api != source.api) {
+            if let Ok(Some(theirs)) = self.later_rosters(other).await {
+                let is_rival = newer.clone().merge(&theirs.history()).is_err_and(|why| why.is_proof());
+                ensure!(
+                    !is_rival,
+                    "{} has other signed rosters, so give the archive a venue file that you trust",
+                    other.api
+                );
+            }
+        }
+        self.take_up(newer.into())
+    }
+
+    async fn later_rosters(&self, source: &SourceConfig) -> anyhow::Result<Option<Chain>> {
         let file =
             self.download(source, Wanted::Rosters).await?.whole().await.ok().context("it gave no rosters")?;
-        let newer =
-            with_offered_rosters(&self.venue.borrow(), "its venue file".as_ref(), str::from_utf8(&file)?)?;
-        newer.map_or(Ok(()), |chain| self.take_up(chain.into()))
+        Ok(with_offered_rosters(&self.venue.borrow(), "its venue file".as_ref(), str::from_utf8(&file)?)?)
+    }
+
+    /// Clerks who have handed over can sign any blocks. So it goes on from a later committee's checkpoint if any source has
+    /// one, and proves the blocks before that by their hashes.
+    async fn take_bearings(&self) {
+        for source in &self.config.sources {
+            let (_, committee) =
+                (self.fetch_rosters(source).await, self.vault.borrow().ledger().tip().term().1);
+            let is_replaced =
+                self.venue.borrow().roster.committees().last().is_some_and(|it| it.from > committee);
+            if is_replaced && let Some(later) = self.fetch_checkpoint(source, committee + 1).await {
+                if let Err(error) = self.vault.borrow_mut().leap_and_await(later, &self.venue.borrow().roster)
+                {
+                    tracing::error!("{error}");
+                }
+                self.has_leapt.notify_one();
+            }
+        }
     }
 
     fn take_up(&self, venue: Venue) -> anyhow::Result<()> {
         let rank = |it: &Venue| it.chain.as_ref().map(|chain| chain.number());
         if let Some(chain) = venue.chain.as_ref().filter(|_| rank(&venue) > rank(&self.venue.borrow())) {
-            keep_chain(&self.config.data_dir, chain)?;
+            keep_chain(&self.config.data_dir, chain).inspect_err(|_| self.note_write(true))?;
             tracing::info!("took up roster {}", chain.number());
             self.venue.replace(venue);
         }
@@ -157,11 +201,12 @@ impl Follower {
     async fn leap(&self, failures: &[(&SourceConfig, anyhow::Error)]) -> bool {
         let mut checkpoints = Vec::new();
         for (source, _) in failures.iter().filter(|(_, error)| is_lack(error)) {
-            checkpoints.extend(self.fetch_checkpoint(source).await);
+            checkpoints.extend(self.fetch_checkpoint(source, 0).await);
         }
         let Some(checkpoint) = checkpoints.into_iter().min_by_key(Ledger::blocks) else { return false };
         let wanted = self.next();
         let leapt = self.vault.borrow_mut().leap(checkpoint);
+        self.note_write(matches!(leapt, Err(VaultError::Disk(_))));
         match &leapt {
             Ok(()) => {
                 tracing::warn!("no source has block {wanted}, so it goes on from block {}", self.next())
@@ -172,13 +217,15 @@ impl Follower {
         leapt.is_ok()
     }
 
-    /// The first that can be believed. Earlier ones may be of clerks who left long ago.
-    async fn fetch_checkpoint(&self, source: &SourceConfig) -> Option<Ledger> {
+    /// The first that can be believed, of that committee or a later one. Earlier ones may be of clerks who left long ago.
+    async fn fetch_checkpoint(&self, source: &SourceConfig, committee: u32) -> Option<Ledger> {
         let (_, mut after) = (self.fetch_rosters(source).await, self.next());
         for _ in 0..MOST_CHECKPOINTS {
             let bytes = self.download(source, Wanted::Checkpoint { after }).await.ok()?.whole().await.ok()?;
             let checkpoint = Ledger::decode(&bytes).filter(|it| it.blocks() > after)?;
-            if self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster) {
+            if checkpoint.tip().term().1 >= committee
+                && self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster)
+            {
                 return Some(checkpoint);
             }
             after = checkpoint.blocks();
@@ -189,6 +236,7 @@ impl Follower {
     async fn keep_whole(&self) {
         loop {
             let _ = timeout(MEND_EVERY, self.has_leapt.notified()).await;
+            let is_awaiting = self.vault.borrow().is_awaiting();
             for source in &self.config.sources {
                 let mut mender = Mender::default();
                 if let Err(why) = self.mend(source, &mut mender).await {
@@ -197,6 +245,10 @@ impl Follower {
                 if mender.gained() > 0 {
                     tracing::info!("fetched {} missing blocks from {}", mender.gained(), source.api);
                 }
+            }
+            if is_awaiting {
+                self.vault.borrow_mut().stop_awaiting(&self.venue.borrow().roster);
+                (self.wake_readers)();
             }
         }
     }
@@ -232,12 +284,12 @@ impl Follower {
         loop {
             sleep(SYNC_EVERY).await;
             let reader = self.vault.borrow().reader().clone();
-            if let Ok(Err(error)) = spawn_blocking(move || reader.sync()).await {
-                tracing::error!("the disk does not sync its blocks: {error}");
-            }
-            if let Err(why) = self.vault.borrow_mut().tend(&self.venue.borrow().roster) {
-                tracing::error!("{why}");
-            }
+            let unsynced = spawn_blocking(move || reader.sync()).await.ok().and_then(Result::err);
+            let untended = self.vault.borrow_mut().tend(&self.venue.borrow().roster).err();
+            unsynced.iter().for_each(|error| tracing::error!("the disk does not sync its blocks: {error}"));
+            untended.iter().for_each(|why| tracing::error!("{why}"));
+            let has_failed = unsynced.is_some() || matches!(untended, Some(VaultError::Disk(_)));
+            self.report(|progress| progress.fails_syncs = has_failed);
         }
     }
 
@@ -257,6 +309,12 @@ impl Follower {
             vault.reader().set_lag(now.mono, now.wall - vault.ledger().tip().end);
         }
         (self.wake_readers)();
+    }
+
+    fn note_write(&self, has_failed: bool) {
+        if self.progress.load().fails_writes != has_failed {
+            self.report(|progress| progress.fails_writes = has_failed);
+        }
     }
 
     fn report(&self, change: impl FnOnce(&mut Progress)) {

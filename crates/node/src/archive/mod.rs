@@ -118,22 +118,25 @@ impl Archive {
         self.bell.clear();
         let status = self.status(now);
         let is_level = status.behind_because.is_none();
+        let progress = self.progress.load_full();
+        let disk_ok = status.missing.is_empty() && !progress.fails_writes && !progress.fails_syncs;
         self.link.set_health(Health {
             refusal: Some(Refusal::ReadOnly),
             caught_up: is_level,
-            disk_ok: status.missing.is_empty(),
+            disk_ok,
             ..Health::GOOD
         });
         while self.link.take_submissions(|_, _, _| Err(Refusal::ReadOnly)) {}
         self.link.answer_queries(|query| match query {
-            Query::Metrics => status.metrics(),
+            Query::Metrics => status.metrics(disk_ok),
             _ => serde_json::to_string(&status).expect("it has only string keys"),
         });
         self.link.flush();
     }
 
     fn status(&mut self, now: Instant) -> ArchiveStatus {
-        let Progress { source, trouble, roster_number, venue_error } = Progress::clone(&self.progress.load());
+        let Progress { source, trouble, roster_number, venue_error, .. } =
+            Progress::clone(&self.progress.load());
         let (blocks, lag) = (self.tape.numbers(), self.tape.lag(now));
         let is_behind = blocks.is_empty() || lag > STOPPED_AFTER;
         ArchiveStatus {

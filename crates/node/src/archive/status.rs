@@ -33,13 +33,14 @@ pub struct ArchiveStatus {
 }
 
 impl ArchiveStatus {
-    pub(super) fn metrics(&self) -> String {
+    pub(super) fn metrics(&self, disk_ok: bool) -> String {
         let mut page = Page::default();
         page.build(self.uptime_s);
         page.gauge("roster_number", "Of the newest roster that it has", self.roster_number);
         page.tape(self.first..self.next, self.lag_ms, self.oldest_ns);
         let missing: u64 = self.missing.iter().map(|it| it.end - it.start).sum();
         page.gauge("archive_missing_blocks", "Blocks that it has leapt over or found damaged", missing);
+        page.gauge("disk_ok", "1 while the disk takes blocks and none is missing", u8::from(disk_ok));
         page.gauge("api_connections", "Clients connected", self.connections);
         page.counters("api_", &self.api);
         page.0

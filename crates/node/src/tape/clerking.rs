@@ -3,23 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_clerk::{FileDisk, Hooks, Input as ToClerk, Output, Running, Standing};
+use evencast_clerk::{Input as ToClerk, Standing};
 use evencast_proto::Production;
 use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
-use evencast_sys::host::lower_priority;
 use evencast_tape::{Certified, Ledger, Row};
 use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
 use super::canvass::Canvass;
 use super::conveyor::Conveyor;
-use super::{ClerkStatus, Desk, Input, Setup, Voice};
+use super::machine::{Clerk, Machine};
+use super::{ClerkStatus, Desk, Setup, Voice};
 
 const START_AGAIN: Duration = Duration::from_secs(5);
 const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_millis(500);
-/// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
-const NICENESS: i32 = 5;
 const MOST_NAMED: usize = 8;
 const WANTED_BATCHES: usize = 1000;
 
@@ -34,7 +32,7 @@ pub(super) struct Clerking {
 
 struct Office {
     me: NodeId,
-    clerk: Arc<Running>,
+    clerk: Arc<Box<dyn Clerk>>,
     roster: Arc<Roster>,
     /// How many blocks the replica had when it had caught up, and whether the clerk has been given those.
     caught_up_at: Option<u64>,
@@ -42,6 +40,8 @@ struct Office {
     accused: Vec<NodeId>,
     inheritance: Vec<Row>,
     canvass: Canvass,
+    /// What the clerk was last told of that.
+    has_heard: bool,
     polled_at: Instant,
     asked_hold_at: Instant,
     /// When it last had not failed.
@@ -49,6 +49,12 @@ struct Office {
 }
 
 impl Office {
+    fn begins_alone_after(&self, ledger: &Ledger) -> bool {
+        ledger
+            .bench(&self.roster)
+            .is_some_and(|it| it.seats().len() == 1 && it.committee() != ledger.tip().committee)
+    }
+
     fn status(&self) -> ClerkStatus {
         let status = self.clerk.status();
         let mut detail = status.standing.to_string();
@@ -90,7 +96,8 @@ impl Clerking {
         self.office.as_ref().map(Office::status).or(failed)
     }
 
-    pub fn start(&mut self, now: Instant, setup: &Setup, desk: &Arc<Desk>, roster: &Arc<Roster>) {
+    pub fn start(&mut self, machine: &dyn Machine, setup: &Setup, desk: &Desk, roster: &Arc<Roster>) {
+        let now = machine.now().mono;
         if let Some(office) = &mut self.office {
             match office.clerk.status().standing {
                 Standing::Failed(_) if now < office.sound_at + START_AGAIN => {}
@@ -101,34 +108,22 @@ impl Clerking {
         if self.office.is_some() || self.failure.as_ref().is_some_and(|(_, again_at)| now < *again_at) {
             return;
         }
-        let (clocks, for_outputs) = (setup.clocks.clone(), Arc::clone(desk));
-        let hooks = Hooks {
-            clock: Box::new(move || clocks.read().wall),
-            on_thread: Box::new(|| lower_priority(NICENESS)),
-            on_output: Box::new(move |output| match output {
-                Output::Note { to, bytes } => for_outputs.send(Voice::Clerk, [(to, bytes)]),
-                Output::Final { certified, batches } => for_outputs.tell(Input::Final(certified, batches)),
-                Output::SkipTo(ledger) => for_outputs.tell(Input::SkipTo(ledger)),
-                Output::Want { publisher, after } => for_outputs.tell(Input::Want(publisher, after)),
-            }),
-        };
         let inheritance = self.stored.cut().to_inherit(roster, |id| setup.log.last(id));
         let (me, secret, ledger, seed) =
-            (setup.me, setup.secret.clone(), self.stored.clone(), rand::random());
+            (setup.me, setup.secret.clone(), self.stored.clone(), machine.seed());
         let clerk = evencast_clerk::Setup {
             me,
             secret,
             roster: Arc::clone(roster),
             ledger,
             inheritance: inheritance.clone(),
+            spare_bytes: setup.retention_bytes / 2,
             seed,
         };
         if self.failure.is_none() {
             self.first_tried_at = now;
         }
-        let disk = FileDisk::open(&setup.clerk_dir, now - self.first_tried_at);
-        let started = disk.and_then(|disk| Running::start(clerk, disk, hooks));
-        match started.map(Arc::new) {
+        match machine.start_clerk(clerk, now - self.first_tried_at).map(Arc::new) {
             Ok(clerk) => {
                 desk.clerk.store(Some(Arc::clone(&clerk)));
                 let (roster, (is_caught_up, accused, canvass, polled_at, asked_hold_at)) =
@@ -142,6 +137,7 @@ impl Clerking {
                     accused,
                     inheritance,
                     canvass,
+                    has_heard: false,
                     polled_at,
                     asked_hold_at,
                     sound_at: now,
@@ -184,21 +180,23 @@ impl Clerking {
     }
 
     /// While the clerk waits for every member, asks each where its tape ends. A session proves nothing, since it outlives
-    /// a partition.
-    pub fn poll_members(&mut self, now: Instant, me: NodeId, desk: &Desk) {
+    /// a partition. This process has had its opening in the first `opened_by` blocks.
+    pub fn poll_members(&mut self, now: Instant, opened_by: Option<u64>, desk: &Desk) {
         let blocks = self.stored.blocks();
         let Some(office) = self.office.as_mut() else { return };
-        let others = || office.roster.ids().iter().copied().filter(|&id| id != me);
+        let others = || office.roster.ids().iter().copied().filter(|&id| id != office.me);
         let is_waiting = office.clerk.status().standing == Standing::AwaitingMembers;
-        let had_heard = office.canvass.has_heard_everyone();
         if !is_waiting {
             office.canvass = Canvass::default();
         }
         if !is_waiting || office.canvass.ends_round(others(), blocks) {
             office.polled_at = Instant::ZERO;
         }
-        if had_heard != office.canvass.has_heard_everyone() {
-            office.clerk.tell(ToClerk::HearsEveryone(!had_heard));
+        // Only this node can sign the next block, and the last is younger than this process. So nobody has more.
+        let is_first = || opened_by.is_some_and(|it| it <= blocks) && office.begins_alone_after(&self.stored);
+        let has_heard = office.canvass.has_heard_everyone() || is_waiting && is_first();
+        if std::mem::replace(&mut office.has_heard, has_heard) != has_heard {
+            office.clerk.tell(ToClerk::HearsEveryone(has_heard));
         }
         if is_waiting && now >= office.polled_at + POLL_EVERY {
             office.polled_at = now;
@@ -256,7 +254,7 @@ impl Clerking {
         let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
         let running = conveyor.get_or_insert_with(|| Conveyor::new(log, ledger));
         running.follow(ledger);
-        let outcome = running.pass_on(&office.clerk);
+        let outcome = running.pass_on(&**office.clerk);
         if outcome == Err(Halt::Lapsed) {
             *conveyor = None;
         }

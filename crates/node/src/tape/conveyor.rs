@@ -5,11 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use evencast_clerk::{Input, Running};
+use evencast_clerk::Input;
 use evencast_proto::Record;
 use evencast_store::{Halt, Reader, Tail};
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence};
+
+use super::machine::Clerk;
 
 /// A longer backlog would keep the core thread from the network.
 const MOST_DIRECT_BYTES: u64 = 256 * 1024;
@@ -41,7 +43,7 @@ impl Conveyor {
     }
 
     /// True if there is more at once.
-    pub fn pass_on(&mut self, clerk: &Running) -> Result<bool, Halt> {
+    pub fn pass_on(&mut self, clerk: &dyn Clerk) -> Result<bool, Halt> {
         let outcome = self.tail.read(&mut self.records);
         for record in self.records.drain(..) {
             let Record::Batch { batch, arrived, .. } = record else { continue };

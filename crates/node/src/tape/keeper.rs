@@ -1,4 +1,4 @@
-//! The tape's thread. It keeps the replica, the venue's time and the hold, and looks after the clerk.
+//! Keeps the replica, the venue's time and the hold, and looks after the clerk. It has no clock or thread of its own.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -8,24 +8,23 @@ use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::{Final, Production, SecretKey, TapePace};
-use evencast_replica::{Claims, Note, Peer, Reader, Replica, Scrubber, Stream, VenueTime};
-use evencast_sys::host::clock;
+use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::herald::Herald;
 use super::lateness::Lateness;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice};
+use super::machine::Machine;
+use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
 use crate::clocks::Clocks;
+use crate::saved::SavedFile;
 
-const TURN: Duration = Duration::from_millis(20);
+pub(super) const TURN: Duration = Duration::from_millis(20);
 /// While the replica waits for the stream, or for its peers' first answers.
 const QUICK_TURN: Duration = Duration::from_millis(5);
 const TEND_EVERY: Duration = Duration::from_millis(50);
-const INPUTS_PER_TURN: usize = 256;
 const SYNC_EVERY: Duration = Duration::from_millis(500);
-const OPEN_AGAIN: Duration = Duration::from_secs(5);
 /// A node that is merely behind may stand among clerks who left long ago. It hears of later blocks in this time.
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
 /// Most of the clerks that a roster names may not run yet.
@@ -43,6 +42,7 @@ pub struct Setup {
     pub roster: Arc<Roster>,
     pub dir: PathBuf,
     pub clerk_dir: PathBuf,
+    pub clock_file: SavedFile,
     pub retention_bytes: u64,
     pub reader: Reader,
     pub log: evencast_store::Reader,
@@ -52,13 +52,16 @@ pub struct Setup {
     pub wake_readers: Box<dyn Fn() + Send>,
 }
 
-struct Keeper {
+pub(super) struct Keeper {
     setup: Setup,
     desk: Arc<Desk>,
+    machine: Box<dyn Machine>,
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
     herald: Herald,
+    /// How far the core has been told that the tape goes, beyond the replica.
+    foreseen_blocks: u64,
     time_to_final: TimeToFinal,
     lateness: Lateness,
     terms: Terms,
@@ -68,87 +71,11 @@ struct Keeper {
     /// This node's last claim, when it was made, and how many peers were up.
     claimed: (Duration, Instant, usize),
     unsynced: VecDeque<Arc<Certified>>,
-    sync: mpsc::SyncSender<()>,
     synced_at: Instant,
     sync_error: Option<String>,
     tended_at: Instant,
     /// When it last seemed that the tape could go on without the signers.
     hopeful_at: Instant,
-}
-
-pub(super) fn run(
-    setup: Setup,
-    desk: Arc<Desk>,
-    inbox: &mpsc::Receiver<Input>,
-    core: mpsc::SyncSender<Final>,
-) {
-    let open = || -> std::io::Result<_> {
-        let (reader, roster) = (setup.reader.clone(), Arc::clone(&setup.roster));
-        let replica =
-            Replica::open(clock::mono(), setup.me, reader, setup.retention_bytes, roster, rand::random())?;
-        let scrubber = Scrubber::new(setup.reader.clone()).spawn()?;
-        Ok((replica, start_syncer(setup.reader.clone(), Arc::clone(&desk))?, scrubber))
-    };
-    let (replica, sync, _scrubber) = loop {
-        let why = match open() {
-            Ok(opened) => break opened,
-            Err(error) => format!("{} cannot be opened: {error}", setup.dir.display()),
-        };
-        if desk.status.load().stopped_because.as_ref() != Some(&why) {
-            tracing::error!("running without the tape, since {why}");
-        }
-        desk.status.store(Arc::new(TapeStatus { stopped_because: Some(why), ..TapeStatus::default() }));
-        let again_at = clock::mono() + OPEN_AGAIN;
-        while clock::mono() < again_at {
-            match inbox.recv_timeout(TURN) {
-                Ok(Input::Stop) => return,
-                Ok(Input::Note { .. }) => drop(desk.notes_in.fetch_sub(1, Ordering::Relaxed)),
-                _ => {}
-            }
-        }
-    };
-    let roster = Arc::clone(&setup.roster);
-    let mut keeper = Keeper {
-        terms: Terms { clerks: roster.clerks().to_vec(), ..Terms::default() },
-        outlook: Outlook {
-            roster,
-            peers: Vec::new(),
-            own_reach: Duration::ZERO,
-            has_met_peers: false,
-            is_behind: false,
-            accused: Vec::new(),
-        },
-        herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
-        time_to_final: TimeToFinal::default(),
-        lateness: Lateness::default(),
-        clerking: Clerking::new(replica.ledger()),
-        time_awaited_since: (replica.ledger().blocks() == 0).then(clock::mono),
-        setup,
-        desk,
-        replica,
-        time: VenueTime::default(),
-        claims: Claims::default(),
-        claimed: Default::default(),
-        unsynced: VecDeque::new(),
-        sync,
-        synced_at: Instant::ZERO,
-        sync_error: None,
-        tended_at: Instant::ZERO,
-        hopeful_at: clock::mono(),
-    };
-    keeper.announce_growth();
-    keeper.run(inbox);
-    keeper.clerking.stop(&keeper.desk);
-    if let Err(error) = keeper.replica.sync() {
-        tracing::error!("the disk does not sync the tape's last blocks: {error}");
-    }
-}
-
-/// A sync can take long, and the clerk must have its batches meanwhile.
-fn start_syncer(reader: Reader, desk: Arc<Desk>) -> std::io::Result<mpsc::SyncSender<()>> {
-    let (sync, requests) = mpsc::sync_channel(1);
-    let work = move || requests.iter().for_each(|()| desk.tell(Input::Synced(reader.sync())));
-    std::thread::Builder::new().name("tape-sync".into()).spawn(work).map(|_| sync)
 }
 
 struct Logged<'a>(&'a evencast_store::Reader, &'a Outlook);
@@ -168,20 +95,62 @@ impl Stream for Logged<'_> {
 }
 
 impl Keeper {
-    fn run(&mut self, inbox: &mpsc::Receiver<Input>) {
-        let mut wait = Duration::ZERO;
-        loop {
-            for input in inbox.recv_timeout(wait).into_iter().chain(inbox.try_iter().take(INPUTS_PER_TURN)) {
-                if !self.handle(input) {
-                    return;
-                }
-            }
-            wait = self.turn(clock::mono());
+    pub fn new(
+        setup: Setup,
+        desk: Arc<Desk>,
+        replica: Replica<Production>,
+        core: mpsc::SyncSender<Final>,
+        machine: Box<dyn Machine>,
+    ) -> Self {
+        let (roster, now) = (Arc::clone(&setup.roster), machine.now().mono);
+        let keeper = Self {
+            terms: Terms { clerks: roster.clerks().to_vec(), ..Terms::default() },
+            outlook: Outlook {
+                roster,
+                peers: Vec::new(),
+                own_reach: Duration::ZERO,
+                has_met_peers: false,
+                has_opened: false,
+                is_behind: false,
+                accused: Vec::new(),
+            },
+            herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
+            time_to_final: TimeToFinal::default(),
+            lateness: Lateness::default(),
+            clerking: Clerking::new(replica.ledger()),
+            time_awaited_since: (replica.ledger().blocks() == 0).then_some(now),
+            time: clock_file::recall(&setup.clock_file, setup.clocks.of_host(machine.now())),
+            setup,
+            desk,
+            replica,
+            claims: Claims::default(),
+            claimed: Default::default(),
+            unsynced: VecDeque::new(),
+            machine,
+            foreseen_blocks: 0,
+            synced_at: Instant::ZERO,
+            sync_error: None,
+            tended_at: Instant::ZERO,
+            hopeful_at: now,
+        };
+        keeper.announce_growth();
+        keeper
+    }
+
+    pub fn stop(&mut self) {
+        self.clerking.stop(&self.desk);
+        if let Err(error) = self.replica.sync() {
+            tracing::error!("the disk does not sync the tape's last blocks: {error}");
         }
     }
 
+    /// By the venue's time.
+    fn now(&self) -> Now {
+        self.setup.clocks.of_venue(self.machine.now())
+    }
+
     /// False if the node is stopping.
-    fn handle(&mut self, input: Input) -> bool {
+    pub fn handle(&mut self, input: Input) -> bool {
         match input {
             Input::Outlook(outlook) => {
                 self.replica.set_roster(Arc::clone(&outlook.roster));
@@ -193,10 +162,10 @@ impl Keeper {
                 Note::decode(&note).into_iter().for_each(|note| self.handle_note(arrived, from, note));
             }
             Input::Final(certified, batches) => {
-                self.replica.handle_final(clock::mono(), Arc::unwrap_or_clone(certified), batches)
+                self.replica.handle_final(self.machine.now().mono, Arc::unwrap_or_clone(certified), batches)
             }
             Input::Want(publisher, after) => {
-                self.clerking.handle_want(&self.setup.log, publisher, after, self.setup.clocks.read().wall)
+                self.clerking.handle_want(&self.setup.log, publisher, after, self.now().wall)
             }
             Input::SkipTo(ledger) => {
                 let lost = self.replica.ledger().blocks()..ledger.blocks();
@@ -207,7 +176,7 @@ impl Keeper {
                         lost.end - 1
                     );
                 }
-                self.replica.skip_to(clock::mono(), *ledger);
+                self.replica.skip_to(self.machine.now().mono, *ledger);
             }
             Input::Synced(Ok(next)) => {
                 self.sync_error = None;
@@ -236,17 +205,18 @@ impl Keeper {
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
             Note::AskTime { asked } if is_clerk(self.setup.me) => {
-                let answer = self.time.answer(self.setup.clocks.of_host(clock::now()), arrived.mono, asked);
+                let answer =
+                    self.time.answer(self.setup.clocks.of_host(self.machine.now()), arrived.mono, asked);
                 self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
             }
             Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
             Note::Reach { micros } => self.claims.handle_claim(from, Duration::from_micros(micros.into())),
-            note => self.replica.handle_note(clock::mono(), from, note),
+            note => self.replica.handle_note(self.machine.now().mono, from, note),
         }
     }
 
     /// Returns how long to wait for the next input.
-    fn turn(&mut self, now: Instant) -> Duration {
+    pub fn turn(&mut self, now: Instant) -> Duration {
         let shown = self.setup.reader.shown_end();
         let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook));
         self.desk.send(Voice::Replica, self.replica.take_notes());
@@ -263,7 +233,7 @@ impl Keeper {
         let is_urgent = is_handover || self.clerking.awaits_blocks() || self.replica.awaits_sync();
         if !self.unsynced.is_empty() && (is_urgent || now >= self.synced_at + SYNC_EVERY) {
             self.synced_at = now;
-            let _ = self.sync.try_send(());
+            self.machine.sync();
         }
         if now >= self.tended_at + TEND_EVERY || is_handover {
             self.tended_at = now;
@@ -274,7 +244,10 @@ impl Keeper {
             self.desk.pace.store(Arc::new(self.pace(now)));
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
-        self.replica.take_foresight().into_iter().for_each(|ledger| self.herald.queue(ledger.as_final()));
+        if let Some(ledger) = self.replica.take_foresight() {
+            self.foreseen_blocks = self.foreseen_blocks.max(ledger.blocks());
+            self.herald.queue(ledger.as_final());
+        }
         let has_untold = !self.awaits_time(now) && self.tell_core();
         let has_more = has_more || has_batches || has_untold;
         match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
@@ -297,16 +270,16 @@ impl Keeper {
 
     /// True if there is more to tell at once.
     fn tell_core(&mut self) -> bool {
-        let wall = self.replica.is_caught_up().then(|| self.setup.clocks.read().wall);
+        let wall = self.replica.is_caught_up().then(|| self.now().wall);
         let count = |batch: &Batch, time: WallTime| {
             let (Some(wall), header) = (wall, batch.header()) else { return };
             self.time_to_final.add(wall, header);
             if header.publisher == self.setup.me && header.count > 0 {
-                self.lateness.add(clock::mono(), time != header.instant);
+                self.lateness.add(self.machine.now().mono, time != header.instant);
             }
         };
         if self.herald.tell(self.replica.ledger(), count) {
-            self.desk.shared.waker.wake();
+            (self.desk.wake_core)();
         }
         self.herald.has_unread(self.replica.ledger())
     }
@@ -321,7 +294,7 @@ impl Keeper {
 
     fn announce_growth(&self) {
         if self.replica.ledger().blocks() > 0 {
-            let now = self.setup.clocks.read();
+            let now = self.now();
             self.setup.reader.set_lag(now.mono, now.wall - self.replica.ledger().tip().end);
         }
         (self.setup.wake_readers)();
@@ -335,8 +308,8 @@ impl Keeper {
     fn keep_time(&mut self, now: Instant) {
         let (me, clerks, clocks) = (self.setup.me, &self.terms.clerks, &self.setup.clocks);
         let setting =
-            self.time.review(clocks.of_host(clock::now()), me, clerks, self.replica.ledger().tip().end);
-        let ask = Note::AskTime { asked: clock::mono().as_nanos() };
+            self.time.review(clocks.of_host(self.machine.now()), me, clerks, self.replica.ledger().tip().end);
+        let ask = Note::AskTime { asked: self.machine.now().mono.as_nanos() };
         self.desk.send(
             Voice::Replica,
             self.time.poll_asks(now, me, clerks).into_iter().map(|to| (to, ask.encode().into())),
@@ -367,6 +340,7 @@ impl Keeper {
             bench,
             reach: self.replica.reach().unwrap_or_default(),
             notice_delay,
+            notice_delays: self.time.notice_delays(now),
             is_placed_late: self.lateness.is_too_high(now),
         };
         let (claimed, claimed_at, peers_then) = self.claimed;
@@ -382,7 +356,7 @@ impl Keeper {
         self.clerking.ask_for_hold(now, || self.claims.venue_reach(roster));
         if terms != self.terms {
             self.desk.terms.store(Some(Arc::new(terms.clone())));
-            self.desk.shared.waker.wake();
+            (self.desk.wake_core)();
             self.terms = terms;
         }
     }
@@ -392,17 +366,18 @@ impl Keeper {
         if !self.terms.clerks.contains(&setup.me) {
             return clerking.stop(desk);
         }
-        clerking.start(now, setup, desk, &outlook.roster);
+        clerking.start(&*self.machine, setup, desk, &outlook.roster);
         clerking.tend(&outlook.roster, replica);
         clerking.bequeath(&setup.log, replica.ledger());
         clerking.accuse(&outlook.accused);
-        clerking.poll_members(now, setup.me, desk);
+        let opened_by = outlook.has_opened.then(|| self.foreseen_blocks.max(replica.ledger().blocks()));
+        clerking.poll_members(now, opened_by, desk);
     }
 
     fn publish_status(&mut self, now: Instant) {
-        let tip = Some(self.replica.ledger().tip()).filter(|it| it.blocks > 0);
-        let last_block = tip.map(|it| Arc::new((self.setup.clocks.read().wall - it.end, it.roster.number)));
-        self.desk.shared.last_block.store(last_block);
+        if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
+            self.machine.note_committee(self.replica.ledger().tip().committee);
+        }
         let bench = self.replica.ledger().bench(&self.outlook.roster);
         // With no bench, a restart has named a block that no peer has.
         let has_roster = self.outlook.roster.number() >= self.replica.ledger().tip().term().1;

@@ -2,11 +2,16 @@
 
 mod canvass;
 mod clerking;
+mod clock_file;
 mod conveyor;
+mod gleaning;
 mod herald;
 mod keeper;
 mod lateness;
+mod machine;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +22,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
-use evencast_clerk::{Input as ToClerk, Running};
+use evencast_clerk::{Input as ToClerk, Output};
 use evencast_proto::batch::Batch;
 use evencast_proto::notice::Notice;
 use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
@@ -48,6 +53,7 @@ struct Outlook {
     peers: Vec<(NodeId, Duration)>,
     own_reach: Duration,
     has_met_peers: bool,
+    has_opened: bool,
     is_behind: bool,
     accused: Vec<NodeId>,
 }
@@ -80,19 +86,20 @@ struct Terms {
     bench: Vec<NodeId>,
     reach: Duration,
     notice_delay: Duration,
+    notice_delays: Vec<(NodeId, Duration)>,
     is_placed_late: bool,
 }
 
 /// What the core thread shares with the tape's.
 struct Desk {
-    shared: Arc<Shared>,
+    wake_core: Box<dyn Fn() + Send + Sync>,
     inputs: mpsc::Sender<Input>,
     notes_in: AtomicUsize,
     notes_out: Mutex<VecDeque<(Voice, NodeId, Bytes)>>,
     has_notes_out: AtomicBool,
     /// Terms that the core has not yet taken.
     terms: ArcSwapOption<Terms>,
-    clerk: ArcSwapOption<Running>,
+    clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
     /// Present once the clerk has caught up.
     conveyor: Mutex<Option<conveyor::Conveyor>>,
     status: ArcSwap<TapeStatus>,
@@ -100,6 +107,20 @@ struct Desk {
 }
 
 impl Desk {
+    fn new(inputs: mpsc::Sender<Input>, wake_core: Box<dyn Fn() + Send + Sync>) -> Self {
+        let (notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status, pace) = Default::default();
+        Self { wake_core, inputs, notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status, pace }
+    }
+
+    fn carry(&self, output: Output) {
+        match output {
+            Output::Note { to, bytes } => self.send(Voice::Clerk, [(to, bytes)]),
+            Output::Final { certified, batches } => self.tell(Input::Final(certified, batches)),
+            Output::SkipTo(ledger) => self.tell(Input::SkipTo(ledger)),
+            Output::Want { publisher, after } => self.tell(Input::Want(publisher, after)),
+        }
+    }
+
     fn tell(&self, input: Input) {
         let _ = self.inputs.send(input);
     }
@@ -114,7 +135,7 @@ impl Desk {
         waiting.extend(notes.take(room));
         self.has_notes_out.store(true, Ordering::Release);
         drop(waiting);
-        self.shared.waker.wake();
+        (self.wake_core)();
     }
 }
 
@@ -124,6 +145,7 @@ pub struct Tape {
     reader: Reader,
     finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
+    _gleaner: Box<dyn Send>,
     told_at: Instant,
     /// How many sessions had been made then, whether the stream had met its peers, and the roster's number.
     told: (u64, bool, u32),
@@ -134,29 +156,20 @@ pub struct Tape {
 impl Tape {
     pub fn start(setup: Setup, core: &mut Core<Production, Log>, shared: Arc<Shared>) -> io::Result<Self> {
         let (inputs, inbox) = mpsc::channel();
-        let (notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status) = Default::default();
-        let desk = Arc::new(Desk {
-            shared,
-            inputs,
-            notes_in,
-            notes_out,
-            has_notes_out,
-            terms,
-            clerk,
-            conveyor,
-            status,
-            pace: Default::default(),
-        });
+        let for_desk = Arc::clone(&shared);
+        let desk = Arc::new(Desk::new(inputs, Box::new(move || for_desk.waker.wake())));
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
+        let gleaner = gleaning::start(reader.clone(), setup.log.clone(), setup.clocks.clone())?;
         let (to_core, finals) = mpsc::sync_channel(MOST_FINALS);
-        let keep = move || keeper::run(setup, for_thread, &inbox, to_core);
+        let keep = move || machine::run(setup, for_thread, shared, &inbox, to_core);
         let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
         Ok(Self {
             desk,
             reader,
             finals,
             thread,
+            _gleaner: Box::new(gleaner),
             told_at: Instant::ZERO,
             told: Default::default(),
             bytes_received: 0,
@@ -178,7 +191,7 @@ impl Tape {
         if let Some(terms) = crate::shared::take(&desk.terms).map(Arc::unwrap_or_clone) {
             core.set_tape_terms(terms.clerks, terms.reach);
             core.set_bench(terms.bench);
-            core.set_notice_delay(terms.notice_delay);
+            core.set_notice_delay(terms.notice_delay, &terms.notice_delays);
             core.set_placed_late(terms.is_placed_late);
         }
         while let Some((arrived, news)) = core.poll_tape() {
@@ -206,7 +219,7 @@ impl Tape {
             && let Some(conveyor) = conveyor.as_mut().filter(|it| it.is_at_hand())
         {
             // The tape's thread meets a failure again, and deals with it.
-            let _ = conveyor.pass_on(clerk);
+            let _ = conveyor.pass_on(&***clerk);
         }
         core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);
@@ -227,6 +240,7 @@ impl Tape {
             peers: core.round_trips().collect(),
             own_reach: core.own_reach(),
             has_met_peers: news.1,
+            has_opened: core.has_opened(),
             is_behind: core.is_behind(),
             accused: core.accused(),
         }));

@@ -10,13 +10,14 @@
 //!
 //! This node's own posts have a queue and room of their own, so that no member can make a post seem silent.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now};
 use rustc_hash::FxHashMap;
 
+use super::barren::Barren;
 use crate::post::PostNumber;
 use crate::repair::anti_entropy::NO_PAGE;
 use crate::wire::{Envelope, Frame, Lane, MAX_FRAMES_BYTES};
@@ -74,6 +75,14 @@ impl Source {
         matches!(self, Self::Shards(_) | Self::Signals(_))
     }
 
+    /// Its sender, if it seems to be part of a batch.
+    pub fn sender_of_part(self) -> Option<NodeId> {
+        match self {
+            Self::Timed(from) | Self::Shards(from) | Self::Relayed { relay: from, .. } => Some(from),
+            _ => None,
+        }
+    }
+
     /// A publisher's keys take turns along with its shards, so that no key overtakes its body.
     fn payer(self) -> Self {
         if let Self::Shards(publisher) = self { Self::Timed(publisher) } else { self }
@@ -93,6 +102,9 @@ fn is_one_signal(mut frames: &[u8]) -> bool {
     is_signal && frames.is_empty()
 }
 
+/// The end of a sealed datagram, which no other has.
+type Tag = [u8; 16];
+
 pub(crate) struct Intake {
     /// They are read at every other turn.
     of_posts: VecDeque<(PostNumber, Now, Box<[u8]>)>,
@@ -105,6 +117,9 @@ pub(crate) struct Intake {
     round: u64,
     /// Only of sources that have something here.
     holdings: FxHashMap<Source, Holding>,
+    /// Of the datagrams here that have opened. Members choose them, so the hash must be a keyed one.
+    tags: HashSet<Tag>,
+    pub barren: Barren,
     len: usize,
     pub room: usize,
     newest: Instant,
@@ -140,6 +155,8 @@ impl Default for Intake {
             rounds,
             round,
             holdings,
+            tags: HashSet::new(),
+            barren: Barren::default(),
             len,
             room: INTAKE_DATAGRAMS,
             newest,
@@ -153,6 +170,11 @@ impl Default for Intake {
 impl Intake {
     pub fn is_empty(&self) -> bool {
         self.len == 0 && self.of_posts.is_empty()
+    }
+
+    /// A session knows a replay only once the first has been read.
+    pub fn holds(&self, datagram: &[u8]) -> bool {
+        datagram.last_chunk().is_some_and(|tag: &Tag| self.tags.contains(tag))
     }
 
     /// Whether what others sent later is being read before `source`'s datagrams.
@@ -212,6 +234,7 @@ impl Intake {
             None if source.passes_others() => &mut self.passing,
             None => &mut self.others,
         };
+        self.tags.extend(datagram.last_chunk().filter(|_| source != Source::Unproven));
         queue.push_back(Waiting { place: self.pushed, payer, arrived, datagram: datagram.into() });
         (self.pushed, self.len) = (self.pushed + 1, self.len + 1);
         !is_full
@@ -221,14 +244,17 @@ impl Intake {
     fn drop_last(&mut self) -> bool {
         let Some(last) = self.rounds.back_mut().and_then(VecDeque::pop_back) else { return false };
         while self.rounds.pop_back_if(|round| round.is_empty()).is_some() {}
-        if let Some(holding) = self.release(last.payer) {
+        if let Some(holding) = self.release(&last) {
             holding.next_round = holding.next_round.map(|round| round - 1);
         }
         true
     }
 
-    /// Returns what `payer` still holds.
-    fn release(&mut self, payer: Source) -> Option<&mut Holding> {
+    /// Returns what its payer still holds.
+    fn release(&mut self, &Waiting { payer, ref datagram, .. }: &Waiting) -> Option<&mut Holding> {
+        if let Some(tag) = datagram.last_chunk().filter(|_| payer != Source::Unproven) {
+            self.tags.remove::<Tag>(tag);
+        }
         self.len -= 1;
         let Entry::Occupied(mut entry) = self.holdings.entry(payer) else {
             unreachable!("each datagram is counted")
@@ -250,11 +276,15 @@ impl Intake {
         self.popped += 1;
         let in_turn = self.popped.is_multiple_of(TURN_EVERY).then(|| self.pop_in_turn()).flatten();
         let waiting = in_turn.or_else(|| self.pop_ahead()).or_else(|| self.pop_in_turn())?;
-        self.release(waiting.payer);
+        self.release(&waiting);
+        if let Some(from) = waiting.payer.sender_of_part() {
+            self.barren.handle_part(waiting.arrived.mono, from);
+        }
         if self.is_empty() {
             self.passing.shrink_to(USUAL_ROOM);
             self.others.shrink_to(USUAL_ROOM);
             self.holdings.shrink_to(USUAL_ROOM);
+            self.tags.shrink_to(USUAL_ROOM);
         }
         Some((waiting.arrived, waiting.datagram))
     }

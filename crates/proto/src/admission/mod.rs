@@ -9,6 +9,7 @@
 //! When datagrams come faster than they can be read, the [`intake`] decides whose wait.
 
 pub(crate) mod assessors;
+pub(crate) mod barren;
 pub(crate) mod cost;
 pub(crate) mod door;
 pub(crate) mod fair_queue;

@@ -10,6 +10,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::cost;
 use super::tape_room::TapeRoom;
+use crate::status::Counters;
 use crate::wire::Field;
 
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
@@ -36,6 +37,8 @@ const FLOW_MEMORY: Duration = Duration::from_secs(1);
 const KEPT_AT_ONSET: f32 = 0.2;
 /// Any host can take this many small batches a second. If it is slow with fewer, a ration would not help it.
 const FEWEST_BATCHES: f32 = 25.0;
+/// Junk that takes more than this part of the time that batches do may be why they wait.
+const MOST_JUNK: f32 = 0.1;
 
 /// Microseconds of a receiver's work in each second, as [`cost::of_batch`] counts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +71,9 @@ pub(crate) struct Rationer {
     flows: Vec<Flow>,
     /// The work of fetched batches, which fades as the flows do.
     repaired_us: f32,
+    /// The same for what was dropped as junk, and how many such datagrams there have ever been.
+    junk_us: f32,
+    junk_count: u64,
     /// The seconds over which the flows were counted.
     span: f32,
     ticked: Instant,
@@ -99,6 +105,13 @@ impl Rationer {
     /// free again, so a ration that left it out would bite only afterwards.
     pub fn handle_repaired(&mut self, batch_bytes: usize) {
         self.repaired_us += micros(cost::of_batch(batch_bytes));
+    }
+
+    pub fn count_junk(&mut self, it: &Counters) {
+        let unopened =
+            it.dropped_other_version + it.dropped_forged + it.dropped_replayed + it.dropped_no_session;
+        let count = unopened + it.dropped_malformed + it.dropped_unasked + it.dropped_over_rate;
+        self.junk_us += (count - std::mem::replace(&mut self.junk_count, count)) as f32 * micros(cost::FREE);
     }
 
     /// Call it after each group of datagrams.
@@ -154,15 +167,19 @@ impl Rationer {
 
     fn fade(&mut self, kept: f32) {
         self.span *= kept;
-        for work_us in self.flows.iter_mut().map(|flow| &mut flow.work_us).chain([&mut self.repaired_us]) {
+        let other_work = [&mut self.repaired_us, &mut self.junk_us];
+        for work_us in self.flows.iter_mut().map(|flow| &mut flow.work_us).chain(other_work) {
             // Numbers that fade for ever become subnormal, which is slow.
             *work_us = if *work_us < 0.1 { 0.0 } else { *work_us * kept };
         }
     }
 
     /// Batches keep waiting for longer than the target, though perhaps not yet for long enough to begin a ration.
+    /// A host that is flooded with junk cannot tell that of the venue.
     pub fn is_strained(&self, now: Instant) -> bool {
-        self.strain > 0.0 && now < self.last.1 + LONGEST_TICK
+        self.strain > 0.0
+            && now < self.last.1 + LONGEST_TICK
+            && self.junk_us <= MOST_JUNK * self.flows.iter().map(|flow| flow.work_us).sum::<f32>()
     }
 
     /// The wait by which rations are now cut, or zero if there are none.

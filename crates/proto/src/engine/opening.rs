@@ -40,6 +40,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         matches!(self.start, Start::Superseded)
     }
 
+    /// The tape has an opening that this process signed.
+    pub fn has_opened(&self) -> bool {
+        matches!(self.start, Start::Final(..) | Start::Open)
+    }
+
     /// Its opening is final, so it has had a block that was made after its start. A barred node has no such proof.
     pub(super) fn has_reached_the_tip(&self) -> bool {
         !matches!(self.start, Start::Unsigned | Start::Offered(_))

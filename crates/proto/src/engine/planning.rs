@@ -53,6 +53,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             let haul = self.borrower.load(now, &self.context, &mut self.publisher.planner, instant, shares);
             self.fleet.hauls.extend(haul);
         } else {
+            let trial = self.borrower.try_lenders(now, &self.context, &mut self.publisher.planner, instant);
+            self.fleet.hauls.extend(trial);
             let named = self.publisher.planner.stamp(now, instant).max(now.shifted(ahead_ns).wall);
             let instant = Now { mono: instant, wall: named };
             self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);

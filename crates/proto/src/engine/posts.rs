@@ -56,6 +56,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         FleetStatus {
             lenders: self.borrower.status(),
             is_borrowing,
+            peers_open_late: self.borrower.finds_late_peers(),
             lenders_stand_by: !is_borrowing
                 && self.borrower.lead().is_some()
                 && self.fleet.clock.state().is_usable(),

@@ -16,20 +16,24 @@ use crate::wire::{Datagram, Frame, MAX_DATAGRAM_BYTES};
 /// Once datagrams wait longer than this, each member's are held to its share. It is well under the wait at which a node
 /// counts as behind, and holds its own orders back.
 const FREE_WAIT: Duration = Duration::from_millis(1);
+/// As a round trip. A relay is in its receivers' city, or in that of an outlying one's host.
+const FARTHEST_RELAY: Duration = Duration::from_millis(30);
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Keeps a datagram for later. False if one was dropped for want of room, which need not be this one.
     pub fn queue_datagram(&mut self, arrived: Now, datagram: &[u8]) -> bool {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let (source, first) = self.peek(arrived, datagram, &mut buffer).unwrap_or((Source::Unproven, None));
+        let is_new = !self.context.intake.holds(datagram);
+        let opened = is_new.then(|| self.peek(arrived, datagram, &mut buffer)).flatten();
+        let (source, first) = opened.unwrap_or((Source::Unproven, None));
         if let (Source::Signals(from), Some(Frame::Ration { .. })) = (source, &first)
             && !self.may_ration(from)
         {
             self.context.counters.dropped_unasked += 1;
             return true;
         }
-        if let Source::Control(from) | Source::Signals(from) = source
-            && self.context.intake.usual_wait() > FREE_WAIT
+        if self.context.intake.usual_wait() > FREE_WAIT
+            && let Some(from) = self.payer_for_waiting(arrived, source, first.as_ref())
             && !self.pay_for_waiting(arrived, from, first.as_ref())
         {
             self.context.counters.dropped_over_rate += 1;
@@ -60,6 +64,25 @@ impl<S: Suite, L: Store> Core<S, L> {
     #[cfg(feature = "testbed")]
     pub fn set_intake_room(&mut self, datagrams: usize) {
         self.context.intake.room = datagrams;
+    }
+
+    /// Parts of batches wait for nothing, unless their sender's come to no batch. Relays and lenders send parts of
+    /// others' batches, so theirs cannot be judged in that way.
+    fn payer_for_waiting(&self, arrived: Now, source: Source, first: Option<&Frame<'_>>) -> Option<NodeId> {
+        if let Source::Control(from) | Source::Signals(from) = source {
+            return Some(from);
+        }
+        let from = source.sender_of_part().filter(|&it| self.context.intake.barren.has(arrived.mono, it))?;
+        let may_serve_others = match first {
+            Some(Frame::Shard { .. }) => {
+                self.context.rtt(from) < FARTHEST_RELAY + 2 * self.context.slowness()
+            }
+            Some(Frame::Shares { .. }) => {
+                self.context.roster.lenders().contains(&from) || self.leases.has(from)
+            }
+            _ => false,
+        };
+        (!may_serve_others).then_some(from)
     }
 
     /// The intake alone cannot tell many members that each send too much, since none has much in it at any one time.

@@ -111,7 +111,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Roster { note } => self.handle_roster_note(from, note),
             Frame::Fairness { note } => {
                 let served = (&*self.estimator, self.fleet.is_capped(from));
-                self.fairness.handle_note(arrived, &mut self.context, served, from, note)
+                if let Some(note) = self.fairness.handle_note(arrived, &mut self.context, served, from, note)
+                {
+                    self.handle_audit_note(now, from, note);
+                }
             }
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
             Frame::Insure {} => self.publisher.planner.handle_insure(now, from),
@@ -128,7 +131,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Sound { volley } => self.answer_sounding(arrived, from, volley),
             Frame::Sounded { volley, came_ns } => self.handle_sounded(arrived, from, volley, came_ns),
             Frame::Audit { print } => self.answer_audit(from, print),
-            Frame::Audited { print, places } => self.borrower.handle_audited(from, print, places),
+            Frame::Audited { print, places } => self.borrower.handle_audited(now, from, print, places),
             Frame::Hold { tick, share } if self.lends() => self.handle_hold(arrived, from, tick, share),
             Frame::Sealed { split, prints, shard }
                 if shard.publisher == from && self.allows(now, from, Account::Timed) =>
@@ -186,10 +189,14 @@ impl<S: Suite, L: Store> Core<S, L> {
                     clerks: self.is_clerk(from),
                 };
                 let sizes = Panels { assessors: self.assessors.len(), clerks: self.clerks().len() };
-                self.publisher.throttle.handle_ration(now, (from, seats), ration, sizes);
+                let needed = sizes.needed(self.context.roster.ids().len());
+                self.publisher.throttle.handle_ration(now, (from, seats), ration, needed);
             }
             Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
-            Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
+            Frame::Aged { end } => {
+                self.publisher.aged_at_peers.handle_answer(from, end);
+                self.streams.store.note_aged_at_peers(self.publisher.aged_at_peers.end());
+            }
             Frame::Echo { echo } => self.handle_echo(now, from, echo),
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,

@@ -7,8 +7,9 @@ use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::fairness::Claim;
+use crate::fairness::{Claim, audit_frame};
 use crate::post::handshake::owner_of;
+use crate::post::split::audit::AuditNote;
 use crate::post::split::desk;
 use crate::publish::burst::Burst;
 use crate::store::Store;
@@ -130,8 +131,16 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn answer_audit(&mut self, borrower: NodeId, print: u64) {
-        if let Some(places) = self.gathering.places(borrower, print) {
-            self.context.send(borrower, &Frame::Audited { print, places });
+        let Some((places, waits)) = self.gathering.account(borrower, print) else { return };
+        let waited = waits.map(|waits| audit_frame(AuditNote::Waited { print, waits })).unwrap_or_default();
+        let frames = [waited, Frame::Audited { print, places }.to_bytes()].concat();
+        self.context.send_frames([borrower], &frames.into());
+    }
+
+    pub(super) fn handle_audit_note(&mut self, now: Instant, from: NodeId, note: AuditNote) {
+        match note {
+            AuditNote::Trial { prints } => self.gathering.handle_trial(now, from, &prints),
+            AuditNote::Waited { print, waits } => self.borrower.handle_waits(from, print, waits),
         }
     }
 

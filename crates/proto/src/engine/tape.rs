@@ -76,9 +76,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tape.roster > self.context.roster.number()
     }
 
-    /// Gives how long this node's notices take to reach the clerks, by the clerks' own word.
-    pub fn set_notice_delay(&mut self, delay: Duration) {
-        self.publisher.hold.notice_delay = delay;
+    /// Gives how long this node's notices take to reach `most` clerks and `each` other one, by the clerks' own word.
+    pub fn set_notice_delay(&mut self, most: Duration, each: &[(NodeId, Duration)]) {
+        let publisher = &mut self.publisher;
+        publisher.hold.notice_delay =
+            most.max(publisher.hold.way_to_quorum(each, &self.context, &publisher.planner));
     }
 
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.

@@ -15,6 +15,7 @@ mod window;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use evencast_distance::liars::most_liars;
 use evencast_distance::{Cause, Estimator};
 use evencast_types::{Instant, NodeId, Now, WallTime};
@@ -39,6 +40,7 @@ pub use self::unreached::Reach;
 use self::unreached::Unreached;
 use self::window::{Window, micros};
 use crate::context::Context;
+use crate::post::split::audit::AuditNote;
 use crate::relay::locality::METRO_RTT;
 use crate::wire::Frame;
 
@@ -82,6 +84,7 @@ enum Note {
         serial: u32,
         heard: usize,
     },
+    Audit(AuditNote),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -259,6 +262,7 @@ impl Fairness {
         self.ranked_at = Some(now);
     }
 
+    /// Returns a note that is part of a borrower's audit.
     pub fn handle_note(
         &mut self,
         arrived: Now,
@@ -266,7 +270,7 @@ impl Fairness {
         (estimator, lacks_post): (&dyn Estimator, bool),
         from: NodeId,
         note: &[u8],
-    ) {
+    ) -> Option<AuditNote> {
         match postcard::from_bytes(note) {
             Ok(Note::Ask { serial, publishers }) if publishers.len() <= PAGE => {
                 let clock = self.correction(arrived.mono, context);
@@ -302,8 +306,10 @@ impl Fairness {
                 send(context, from, &Note::Sought { serial, heard });
             }
             Ok(Note::Sought { serial, heard }) => self.unreached.handle_answer(from, serial, heard),
+            Ok(Note::Audit(note)) => return Some(note),
             _ => {}
         }
+        None
     }
 
     fn handle_answer(&mut self, arrived: Now, context: &Context, question: Question, answer: Answer) {
@@ -421,5 +427,13 @@ fn enough(peers: usize) -> usize {
 }
 
 fn send(context: &mut Context, to: NodeId, note: &Note) {
-    context.send(to, &Frame::Fairness { note: &postcard::to_allocvec(note).expect("a note is plain data") });
+    context.send(to, &Frame::Fairness { note: &encode(note) });
+}
+
+fn encode(note: &Note) -> Vec<u8> {
+    postcard::to_allocvec(note).expect("a note is plain data")
+}
+
+pub(crate) fn audit_frame(note: AuditNote) -> Bytes {
+    Frame::Fairness { note: &encode(&Note::Audit(note)) }.to_bytes()
 }

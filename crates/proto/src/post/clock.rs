@@ -69,6 +69,8 @@ pub(crate) struct ClockWatch {
     /// The sum of the recent steps.
     stepped_ns: i64,
     held_until: Instant,
+    /// How much farther steps have put it behind since that was last asked.
+    untold_loss_ns: i64,
     pub error: Option<Duration>,
     /// How often the time source has measured it.
     pub checks: u32,
@@ -78,7 +80,15 @@ pub(crate) struct ClockWatch {
 
 impl ClockWatch {
     pub fn new(now: Now) -> Self {
-        Self { last: now, stepped_ns: 0, held_until: Instant::ZERO, error: None, checks: 0, moved_us: 0 }
+        Self {
+            last: now,
+            stepped_ns: 0,
+            held_until: Instant::ZERO,
+            untold_loss_ns: 0,
+            error: None,
+            checks: 0,
+            moved_us: 0,
+        }
     }
 
     /// Call it with every reading that an instant is converted by.
@@ -90,10 +100,17 @@ impl ClockWatch {
             self.stepped_ns = 0;
         }
         if step_ns.unsigned_abs() > LEAST_STEP_NS + drift_ns {
-            (self.stepped_ns, self.held_until) =
-                (self.stepped_ns.saturating_add(step_ns), now.mono + STEP_HOLD);
+            let stepped_ns = self.stepped_ns.saturating_add(step_ns);
+            let loss_ns = self.stepped_ns.min(0).saturating_sub(stepped_ns.min(0));
+            self.untold_loss_ns = self.untold_loss_ns.saturating_add(loss_ns);
+            (self.stepped_ns, self.held_until) = (stepped_ns, now.mono + STEP_HOLD);
         }
         self.state()
+    }
+
+    /// A host waits for its own step ahead, but only the other hosts can wait for its step back.
+    pub fn take_loss_ns(&mut self) -> i64 {
+        std::mem::take(&mut self.untold_loss_ns)
     }
 
     pub fn state(&self) -> ClockState {

@@ -25,6 +25,8 @@ const MOVE_OVER_ROUTE: u64 = 4;
 const NEW_ROUTE_AFTER: Duration = Duration::from_secs(3);
 /// Queues do not keep the sum still for this long.
 const LASTING_AFTER: Duration = Duration::from_secs(8);
+/// The quickest delays are of both sides of a step for this long.
+pub(crate) const MIXED_FOR: Duration = Duration::from_secs(2);
 /// Two of a time daemon's longest polls. A clock that then stays where it has moved to has its source's word.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(2100);
 
@@ -76,10 +78,25 @@ pub(crate) struct Drift {
     rest: Steady,
     /// How much of the move came in jumps, and the sources' checks when it last changed.
     jumped: (i64, [u32; 2]),
+    mixed_until: Instant,
 }
 
 impl Drift {
+    /// The near clock has been seen to step back by this much. Returns whether that is a move.
+    pub fn handle_step(&mut self, now: Instant, ns: i64) -> bool {
+        let is_move = self.base.is_some() && ns.unsigned_abs() > LEAST_NS;
+        if is_move {
+            (self.moved_ns, self.jumped.0) =
+                (self.moved_ns.saturating_add(ns), self.jumped.0.saturating_add(ns));
+            self.mixed_until = now + MIXED_FOR;
+        }
+        is_move
+    }
+
     pub fn observe(&mut self, now: Instant, seen: Crossing) {
+        if now < self.mixed_until {
+            return;
+        }
         // Clocks by which a datagram comes before it has left are wrong already, and nothing to go by.
         if self.base.is_none() && span_of(seen.there_ns.min(seen.back_ns).saturating_neg()) > seen.bounds {
             return;

@@ -77,6 +77,10 @@ impl<S: Suite> Leases<S> {
         Some(Frame::Leased { serial: *serial, heard })
     }
 
+    pub fn has(&self, owner: NodeId) -> bool {
+        self.0.contains_key(&owner)
+    }
+
     /// As [`Self::open`], but nothing changes.
     pub fn peek<'a>(
         &self,

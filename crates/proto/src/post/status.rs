@@ -109,6 +109,9 @@ pub struct FleetStatus {
     pub lenders: Vec<LenderStatus>,
     /// Enough of them lend, and this node's clock is good.
     pub is_borrowing: bool,
+    /// More peers than could be lying say that they cannot open its batches on time.
+    #[serde(default)]
+    pub peers_open_late: bool,
     /// It could borrow, but has no need to while its uplink is calm.
     #[serde(default)]
     pub lenders_stand_by: bool,
@@ -124,7 +127,7 @@ pub struct FleetStatus {
 #[serde(rename_all = "snake_case")]
 pub enum Lending {
     Lends,
-    /// It lends, but says that a post is out or sends late.
+    /// It lends, but says that a post is out or sends late, or one has stopped answering this node.
     Late,
     /// It lends, but most peers that were asked did not get its shares.
     Withholds,

@@ -74,6 +74,23 @@ impl Hold {
         delays.fold(reach.max(notice_delay), Duration::max) + Self::margin(context)
     }
 
+    /// How long a notice takes to reach a quorum of the clerks, or all that could vouch for its batch if they are fewer. A
+    /// clerk cannot if its copy would come after the grace, so no clerk's word counts for more than that over its credit.
+    pub fn way_to_quorum(
+        &self,
+        delays: &[(NodeId, Duration)],
+        context: &Context,
+        planner: &Planner,
+    ) -> Duration {
+        let could_vouch =
+            |it: &&(NodeId, Duration)| it.1 <= planner.audience.known_delay(it.0) + TapeRules::GRACE;
+        let mut delays = Vec::from_iter(delays.iter().filter(could_vouch).map(|it| it.1));
+        delays.sort_unstable();
+        let others = self.clerks.iter().filter(|&&id| id != context.me).count();
+        delays.truncate(others - self.clerks.len().saturating_sub(1) / 3);
+        delays.pop().unwrap_or_default()
+    }
+
     /// `ready` is how long the batch will take to reach the disk. Its instant is not before `floor`.
     pub fn landing(
         &self,

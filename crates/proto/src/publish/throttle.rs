@@ -1,6 +1,6 @@
 //! Holds this node's own batches to the ration that its assessors give it.
 //!
-//! It takes more than a third of them and this node together to set a ration, so neither colluders nor a slow third can
+//! It takes more of them to set a ration than a third of the members can be, so neither colluders nor a slow third can
 //! make this node refuse an order. While confirmations are late, more than a third of the clerks can set one too.
 
 use std::time::Duration;
@@ -44,6 +44,14 @@ pub(crate) struct Panels<T> {
     pub clerks: T,
 }
 
+impl Panels<usize> {
+    /// How many of each it takes to set a ration, if these are their sizes in a venue of `members`. Assessors are a draw,
+    /// of which a third of the members are often more than a third, but hardly ever more than half.
+    pub fn needed(self, members: usize) -> Self {
+        Self { assessors: (members / 3).min(self.assessors / 2) + 1, clerks: self.clerks / 3 + 1 }
+    }
+}
+
 struct Limit {
     ration: Ration,
     from: NodeId,
@@ -55,7 +63,7 @@ struct Limit {
 pub(crate) struct Throttle {
     /// Of the peers whose last word was a limit.
     limits: Vec<Limit>,
-    sizes: Panels<usize>,
+    needed: Panels<usize>,
     /// The end of the orders that had been taken at some time, and that time, until they are confirmed.
     awaited: (Sequence, Instant),
     /// Until then, confirmations count as falling behind.
@@ -74,19 +82,19 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    /// `from` has those `seats`, on panels of those `sizes`.
+    /// `from` has those `seats`, on panels of which so many are `needed`.
     pub fn handle_ration(
         &mut self,
         now: Instant,
         (from, seats): (NodeId, Panels<bool>),
         ration: Ration,
-        sizes: Panels<usize>,
+        needed: Panels<usize>,
     ) {
         if ration != Ration::UNLIMITED || !self.limits.is_empty() {
             self.limits.retain(|it| it.from != from && now < it.until);
             let limit = Limit { ration, from, seats, until: now + RATION_LIFE };
             self.limits.extend((ration != Ration::UNLIMITED).then_some(limit));
-            (self.sizes, self.review_at) = (sizes, Instant::ZERO);
+            (self.needed, self.review_at) = (needed, Instant::ZERO);
         }
     }
 
@@ -137,8 +145,8 @@ impl Throttle {
         if now >= self.review_at {
             self.limits.retain(|it| now < it.until);
             self.limits.sort_unstable_by_key(|it| it.ration);
-            let by_assessors = self.set_by(self.sizes.assessors + 1, |it| it.assessors);
-            let by_clerks = self.set_by(self.sizes.clerks, |it| it.clerks && now < self.late_until);
+            let by_assessors = self.set_by(self.needed.assessors, |it| it.assessors);
+            let by_clerks = self.set_by(self.needed.clerks, |it| it.clerks && now < self.late_until);
             self.set = by_assessors.into_iter().chain(by_clerks).reduce(f32::min);
             self.review_at = self.limits.iter().map(|it| it.until).min().unwrap_or(Instant::NEVER);
         }
@@ -152,11 +160,11 @@ impl Throttle {
         };
     }
 
-    /// The ration of the slowest third of a panel of `size`, if they all give one.
-    fn set_by(&self, size: usize, is_seated: impl Fn(Panels<bool>) -> bool) -> Option<f32> {
+    /// The ration of the slowest of a panel, if as many as are `needed` give one.
+    fn set_by(&self, needed: usize, is_seated: impl Fn(Panels<bool>) -> bool) -> Option<f32> {
         let rations: Vec<_> =
             self.limits.iter().filter(|it| is_seated(it.seats)).map(|it| it.ration).collect();
-        rations.get(..size / 3 + 1).and_then(mean_of_slowest)
+        rations.get(..needed).and_then(mean_of_slowest)
     }
 }
 
@@ -176,9 +184,13 @@ fn mean_of_slowest(third: &[Ration]) -> Option<f32> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddrV4;
     use std::ops::Range;
 
+    use evencast_types::{Member, PublicKey, Roster, Rules};
+
     use super::*;
+    use crate::admission::assessors::assessors_of;
 
     const BATCH: Duration = cost::of_batch(0);
 
@@ -189,7 +201,7 @@ mod tests {
             let batches = if id < crying { 0 } else { 100 };
             let (from, sizes) = (
                 (NodeId(id), Panels { assessors: true, clerks: false }),
-                Panels { assessors: 48, clerks: 31 },
+                Panels { assessors: 48, clerks: 31 }.needed(49),
             );
             throttle.handle_ration(Instant::ZERO, from, Ration(batches * BATCH.as_micros() as u32), sizes);
         }
@@ -226,13 +238,42 @@ mod tests {
 
     #[test]
     fn two_slow_members_of_six_set_no_ration_however_late_confirmations_are() {
-        let sizes = Panels { assessors: 5, clerks: 6 };
+        let sizes = Panels { assessors: 5, clerks: 6 }.needed(6);
         assert!(!is_held_back(2, true, sizes, 4000) && is_held_back(3, true, sizes, 900));
     }
 
     #[test]
+    fn a_slow_third_of_a_large_venue_rations_no_publisher_and_two_thirds_ration_all() {
+        for members in [60, 150, 600] {
+            let member = |id: u16| {
+                let (name, address) = (id.to_string(), SocketAddrV4::new([192, 0, 2, 1].into(), 1000 + id));
+                let keys = vec![PublicKey(std::array::from_fn(|at| id.to_le_bytes()[at % 2]))];
+                Member { id: NodeId(id), name, keys, address, gateway: None }
+            };
+            let all = (0..members).map(member).collect();
+            let roster = Roster::new("test".into(), [0; 32], Rules::default(), all, Vec::new()).unwrap();
+            let rationed = |thirds| {
+                let is_rationed = |&&publisher: &&NodeId| {
+                    let assessors = assessors_of(&roster, publisher);
+                    let slow = assessors.iter().filter(|it| it.0 % 3 < thirds).count() as u16;
+                    let needed = Panels { assessors: assessors.len(), clerks: 31 }.needed(members.into());
+                    let (mut throttle, seats) =
+                        (Throttle::default(), Panels { assessors: true, clerks: false });
+                    for id in 0..slow {
+                        throttle.handle_ration(Instant::ZERO, (NodeId(id), seats), Ration(1), needed);
+                    }
+                    taken(&mut throttle, 0..10) < 10
+                };
+                roster.ids().iter().filter(is_rationed).count() as u16
+            };
+            assert_eq!([1, 2].map(rationed), [0, members]);
+        }
+    }
+
+    #[test]
     fn over_a_third_of_the_clerks_set_a_ration_only_while_confirmations_are_late() {
-        let is_held_back = |slow, ms| is_held_back(slow, false, Panels { assessors: 128, clerks: 31 }, ms);
+        let is_held_back =
+            |slow, ms| is_held_back(slow, false, Panels { assessors: 128, clerks: 31 }.needed(4000), ms);
         assert!(is_held_back(11, 4000) && !is_held_back(11, 900) && !is_held_back(10, 4000));
     }
 

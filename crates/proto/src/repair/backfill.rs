@@ -13,6 +13,7 @@ use crate::admission::pace::Pace;
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::store::{Hole, Store};
+use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place, Receipt};
 use crate::wire::{Fetch, Fetched, Frame};
 
@@ -58,9 +59,9 @@ struct Round {
     polled: Vec<NodeId>,
     /// Those that may. The next to be asked is last.
     holders: Vec<NodeId>,
-    /// How many have answered without the batch. Of those, some say that it is past their retention, and some that
+    /// Those that have answered without the batch. Some say that it is past their retention, and some that
     /// their chain ends before it or has a gap there.
-    empty: usize,
+    empty: Vec<NodeId>,
     trimmed: usize,
     behind: usize,
     /// The latest batch in the hole that each of them gave instead.
@@ -124,14 +125,14 @@ impl Backfill {
         let is_trimmed = fetched.floor >= last.end;
         if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
             round.holders.splice(..0, (!is_trimmed).then_some(from));
-            round.empty += usize::from(is_trimmed);
+            round.empty.extend(is_trimmed.then_some(from));
             round.trimmed += usize::from(is_trimmed);
         } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
             // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
             if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.header.end()) {
                 let offer = fetch.offer.filter(|offer| offer.header.end() < last.end);
                 round.offers.extend(offer);
-                round.empty += 1;
+                round.empty.push(from);
                 round.trimmed += usize::from(is_trimmed);
                 round.behind += usize::from(!is_trimmed && (offer.is_some() || fetched.head < last.end));
             }
@@ -144,7 +145,13 @@ impl Backfill {
         }
     }
 
-    pub fn handle_timeout<S: Suite, L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
+    pub fn handle_timeout<S: Suite, L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+    ) {
+        let store = &streams.store;
         if now < self.due || (self.holes.is_empty() && !store.may_have_holes()) {
             return;
         }
@@ -168,8 +175,9 @@ impl Backfill {
                 fetches += 1;
             } else if !filling.round.holders.is_empty() {
                 continue;
-            } else if filling.is_hopeless(now, context) {
-                store.give_up(filling.hole, filling.signed_offer::<S>(context, store));
+            } else if filling.is_hopeless(now, context, streams) {
+                let rest = filling.proven_offer::<S, L>(context, streams);
+                streams.store.give_up(filling.hole, rest);
             } else if filling.round.size > 0 {
                 (filling.round, filling.due) = (Round::default(), now + REST);
             } else if self.polls.allows(now, LOOK_EVERY) {
@@ -203,34 +211,44 @@ impl Filling {
     }
 
     /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
-    fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
+    fn is_hopeless<L: Store>(&self, now: Instant, context: &Context, streams: &Streams<L>) -> bool {
         let (Round { size, empty, trimmed, behind, .. }, waited) = (&self.round, now - self.progress_at);
         let do_all_lack = trimmed + behind == *size;
-        let is_given_up = match self.hole.is_damage {
-            true if do_all_lack => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
-            true => waited >= ID_MEMORY && *empty >= quorum(*size),
+        let do_most_clerks_lack = || {
+            let (clerks, needed) = context.most_clerks();
+            !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
+        };
+        // A publisher keeps what is not final, even while it cannot give it yet.
+        let Hole { publisher, last, is_damage, .. } = self.hole;
+        let is_undecided = publisher != context.me && streams.is_undecided(publisher, last.end);
+        let is_given_up = match is_damage {
+            true if do_all_lack && !is_undecided => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
+            true => waited >= ID_MEMORY && (empty.len() >= quorum(*size) || do_most_clerks_lack()),
             false => do_all_lack || waited >= BRIEF_WAIT,
         };
         (*size > 0 || context.peer_count() == 0) && is_given_up
     }
 
     /// The latest batch that peers have given in place of the hole's last. No later batch names its hash, so it takes
-    /// what any batch takes at the head: a listed key's signature, and no sign that it has been withdrawn.
-    fn signed_offer<S: Suite>(&self, context: &Context, store: &impl Store) -> Option<Place> {
+    /// what any batch takes at the head: the tape's word, or a listed key's signature and no sign that it has been withdrawn.
+    fn proven_offer<S: Suite, L: Store>(&self, context: &Context, streams: &Streams<L>) -> Option<Place> {
         let stands = |offer: &&Receipt| {
-            store.jump_over(self.hole.publisher, offer.header.end()).is_none()
-                && offer.is_signed::<S>(&context.roster)
+            let (publisher, place) = (self.hole.publisher, offer.place());
+            streams.anchor_for(publisher, place.end) == Some(place)
+                || streams.store.jump_over(publisher, place.end).is_none()
+                    && offer.is_signed::<S>(&context.roster)
         };
         self.round.offers.iter().filter(stands).map(Receipt::place).max_by_key(|place| place.end)
     }
 
     fn poll(&mut self, now: Instant, context: &mut Context) {
         let (publisher, mut polled) = (self.hole.publisher, context.sample(ROUND_PEERS));
-        if publisher != context.me
-            && context.roster.member(publisher).is_some()
-            && !polled.contains(&publisher)
-        {
-            polled.push(publisher);
+        // Those that are drawn may not be running, and need not be.
+        let clerks = if now - self.progress_at >= SPREAD_TIME { context.most_clerks().0 } else { Vec::new() };
+        for peer in [publisher].into_iter().chain(clerks) {
+            if peer != context.me && context.roster.member(peer).is_some() && !polled.contains(&peer) {
+                polled.push(peer);
+            }
         }
         self.due = polled.iter().map(|&peer| self.ask(now, context, peer, 0)).fold(now, Instant::max);
         self.round = Round { size: polled.len(), polled, ..Round::default() };

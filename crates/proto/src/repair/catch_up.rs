@@ -38,7 +38,7 @@ const DRY_AFTER_STALLS: u32 = 4;
 const STUCK_AFTER_STALLS: u32 = 6;
 /// Rounds can fail in milliseconds, so a chain that many peers have is given this long too.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// No round helps at a hole that is past retention, until the poll and the search for its holders have ended.
+/// No round helps at a final hole that is past retention, until the poll and the search for its holders have ended.
 const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
 /// One source's pace is too little after a long absence from a venue near its rate, so this many more may help.
 const MOST_HELPERS: usize = 2;
@@ -98,9 +98,9 @@ impl CatchUp {
     }
 
     /// Whether the next rounds may well bring what these did not.
-    pub fn has_hope(&self, now: Instant, is_firmly_claimed: bool) -> bool {
-        let waited = now - self.stalled_at;
-        self.has_met_retention && waited < RETENTION_PATIENCE || is_firmly_claimed && waited < PATIENCE
+    pub fn has_hope(&self, now: Instant, is_final: bool, is_firmly_claimed: bool) -> bool {
+        let patience = if is_final && self.has_met_retention { RETENTION_PATIENCE } else { PATIENCE };
+        (is_final || is_firmly_claimed || self.has_met_retention) && now - self.stalled_at < patience
     }
 
     pub fn slice_bytes(&self) -> u32 {

@@ -63,6 +63,8 @@ pub(crate) struct Repair {
     pub backfill: Backfill,
     /// The chains that lack final batches, and may well get them soon.
     behind_tape: BTreeSet<NodeId>,
+    /// Those that still lack some since they had to wait for their publisher. They hold up no start.
+    awaiting: BTreeSet<NodeId>,
 }
 
 impl Repair {
@@ -70,9 +72,9 @@ impl Repair {
         self.holding_up_start > 0
     }
 
-    /// Whether most peers have had, for a second or more, batches that this node lacks.
+    /// Whether most peers have had, for a second or more, batches that this node lacks, or it waits for a publisher.
     pub fn is_lagging(&self) -> bool {
-        !self.lag.behind.is_empty()
+        !self.lag.behind.is_empty() || !self.awaiting.is_empty()
     }
 
     /// The same for any time in the last few seconds, since only a few chains are asked about at once. A node that has
@@ -187,6 +189,7 @@ impl Repair {
             self.in_flight_bytes -= want.in_flight_bytes;
             self.holding_up_start -= usize::from(want.holds_up_start);
             self.behind_tape.remove(&publisher);
+            self.awaiting.remove(&publisher);
             self.lag.behind.retain(|&other| other != publisher);
         }
         assert!(!self.wants.is_empty() || (self.in_flight_bytes, self.holding_up_start) == (0, 0));
@@ -234,7 +237,7 @@ impl Repair {
                 }
             }
         }
-        self.backfill.handle_timeout::<S, L>(now.mono, context, &mut streams.store);
+        self.backfill.handle_timeout::<S, L>(now.mono, context, streams);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
             self.lag.handle_timeout(now.mono, context, streams, wanted);
@@ -265,6 +268,11 @@ impl Repair {
         want.is_behind_tape = head < streams.final_head(publisher).end;
         if is_hopeless || !want.is_behind_tape {
             self.behind_tape.remove(&publisher);
+        }
+        if want.awaits_publisher {
+            self.awaiting.insert(publisher);
+        } else if !want.is_behind_tape {
+            self.awaiting.remove(&publisher);
         }
         let is_met = !want.is_behind_tape && want.claims.is_empty() && !streams.has_waiting(publisher);
         if is_met || streams.has_ended(publisher) {

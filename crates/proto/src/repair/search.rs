@@ -25,6 +25,10 @@ const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a silent publisher is waited for. It is the likeliest to hold its own orders, and may only be restarting.
 const PUBLISHER_PATIENCE: Duration = crate::ID_MEMORY;
+/// One that this process has never met may have been down for months, and its later orders wait behind the hole at
+/// every start. So it gets only the time of a restart, from when this node came into touch, and none from a node
+/// that has yet to begin its chain.
+const UNMET_PUBLISHER_PATIENCE: Duration = Duration::from_secs(15);
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
 
 struct Asked {
@@ -222,8 +226,7 @@ impl Search {
             && (poll.count(|it| lacking(it) && has_passed(it)) > 0 || poll.count(holding) == 0)
     }
 
-    /// Whether a hole that [is gone](Self::is_gone) waits for its publisher. One that this process has never met may
-    /// have been down for months, and every start would wait for it.
+    /// Whether a hole that [is gone](Self::is_gone) waits for its publisher.
     pub fn awaits_publisher(
         &mut self,
         now: Instant,
@@ -232,7 +235,11 @@ impl Search {
         end: Sequence,
     ) -> bool {
         let has_met = context.peers.get(publisher.index()).is_some_and(|it| it.rtt().is_some());
-        let mut asked = self.poll.iter().filter(|_| has_met).flat_map(|it| &it.asked);
+        let is_patient = |it: &&Poll| {
+            let Question { after, present_since, .. } = it.question;
+            has_met || after > Sequence::ZERO && now < present_since + UNMET_PUBLISHER_PATIENCE
+        };
+        let mut asked = self.poll.iter().filter(is_patient).flat_map(|it| &it.asked);
         let is_silent = asked.any(|it| it.peer == publisher && it.holds(end) != Some(false));
         self.awaited_since = self.awaited_since.or(Some(now)).filter(|_| is_silent);
         self.awaited_since.is_some_and(|since| now < since + PUBLISHER_PATIENCE)

@@ -72,6 +72,8 @@ pub(super) struct Want {
     /// It was found as the node started, which is not over until it is met or stuck.
     pub holds_up_start: bool,
     pub is_behind_tape: bool,
+    /// Only its publisher's silence keeps a hole open.
+    pub awaits_publisher: bool,
     /// What the round under way may bring at once.
     pub in_flight_bytes: u32,
     pub claims: Claims,
@@ -195,8 +197,9 @@ impl Want {
         publisher: NodeId,
     ) -> bool {
         let head = streams.head(publisher).end;
-        let is_firm = head < streams.final_head(publisher).end || self.is_firm(context, head);
-        streams.present_since.is_some() && self.catch_up.is_stuck() && !self.catch_up.has_hope(now, is_firm)
+        let (is_final, is_firm) = (head < streams.final_head(publisher).end, self.is_firm(context, head));
+        let is_stuck = self.catch_up.is_stuck() && !self.catch_up.has_hope(now, is_final, is_firm);
+        streams.present_since.is_some() && (is_stuck || self.awaits_publisher)
     }
 
     /// What the chain lacks first, or what its walk still lacks. It may have no end.
@@ -214,6 +217,7 @@ impl Want {
         streams: &mut Streams<L>,
         publisher: NodeId,
     ) {
+        self.awaits_publisher = false;
         // To a node that is cut off, every holder is silent.
         let Some(present_since) = streams.present_since else { return };
         self.catch_up.forget_stalls_before(present_since);
@@ -224,10 +228,11 @@ impl Want {
         if !hole.is_empty() {
             let is_final = hole.start < last;
             self.search.ask(now.mono, context, publisher, (hole.clone(), is_final), present_since);
-            if hole.end > last
-                || !self.search.is_gone(hole.end)
-                || self.search.awaits_publisher(now.mono, context, publisher, hole.end)
-            {
+            if hole.end > last || !self.search.is_gone(hole.end) {
+                return;
+            }
+            self.awaits_publisher = self.search.awaits_publisher(now.mono, context, publisher, hole.end);
+            if self.awaits_publisher {
                 return;
             }
         }
@@ -355,6 +360,7 @@ impl Want {
             return false;
         };
         let (window_bytes, others_bytes) = match room {
+            Room::Window { others_bytes } if self.awaits_publisher => (NEAR_WINDOW_BYTES, others_bytes),
             Room::Window { others_bytes } => (self.catch_up.round_bytes(), others_bytes),
             Room::OneBatch => (1, 0),
         };
@@ -364,7 +370,12 @@ impl Want {
             let holes = holes.map(|it| it.start.max(hole.start).min(it.end)..it.end);
             plan_fetches(publisher, holes, &self.claims, window_bytes, &self.catch_up, is_first_only)
         };
+        // Peers go on retiring what follows the hole, so that is fetched during the wait.
+        let later = streams.holes(publisher).filter(|it| it.start >= hole.end);
+        let later = self.awaits_publisher.then(|| later.choose(&mut context.rng)).flatten();
+        let frontier = frontier.filter(|_| later.is_none());
         let (fetches, is_cut_short) = match frontier {
+            None if later.is_some() => plan(&mut later.into_iter(), window_bytes),
             Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
             None => plan(&mut streams.holes(publisher), window_bytes),
         };

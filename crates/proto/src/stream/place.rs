@@ -84,7 +84,7 @@ impl<L: Store> Streams<L> {
     pub(super) fn place<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
         let header @ Header { publisher, previous, .. } = *checked.batch.header();
         let (head, barred) = (self.head(publisher), self.is_barred(publisher));
-        if (barred && !checked.is_final) || header.end() <= head.end {
+        if ((barred || self.is_stranded(&header)) && !checked.is_final) || header.end() <= head.end {
             return;
         }
         if previous.end > head.end {

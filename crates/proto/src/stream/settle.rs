@@ -57,6 +57,14 @@ impl<L: Store> Streams<L> {
         self.final_heads.get(publisher.index()).copied().unwrap_or_default()
     }
 
+    /// Whether this node has the batch with this end in a tail on which the tape has yet to decide.
+    pub fn is_undecided(&self, publisher: NodeId, end: Sequence) -> bool {
+        let stream = self.streams.get(publisher.index());
+        self.closure(publisher).is_none()
+            && self.final_head(publisher).end < end
+            && stream.is_some_and(|it| end <= it.head.end)
+    }
+
     pub fn closure(&self, publisher: NodeId) -> Option<Closure> {
         self.settled.get(&publisher)?.closure
     }
@@ -103,6 +111,10 @@ impl<L: Store> Streams<L> {
             self.drain::<S>(now, context, publisher);
         }
         if self.head(publisher).end < place.end {
+            // Otherwise the log would keep all the history that it fetches of its own chain, as if no peer had it.
+            if publisher == context.me {
+                self.store.confirm(place.end);
+            }
             self.changes.push(Change::Behind { publisher });
         }
     }
@@ -131,7 +143,12 @@ impl<L: Store> Streams<L> {
         let last = self.final_head(header.publisher);
         let spans_last = header.previous.end <= last.end && last.end <= place.end;
         spans_last && place != last && (header.previous != last || self.closure(header.publisher).is_some())
-            || self.seams(header.publisher).any(|it| it.jump().strands(place.end))
+            || self.is_stranded(header)
+    }
+
+    /// Whether a final opening jumps over the batch.
+    pub(super) fn is_stranded(&self, header: &Header) -> bool {
+        self.seams(header.publisher).any(|it| it.jump().strands(header.end()))
     }
 
     pub fn close(&mut self, publisher: NodeId, closure: Closure) {

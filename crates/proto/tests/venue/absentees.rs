@@ -98,3 +98,16 @@ fn members_that_are_all_behind_do_not_tell_each_other_that_they_have_caught_up()
     net.run(ms(10_000));
     assert!((4..16).all(|node| !net.core(node).health().caught_up));
 }
+
+#[test]
+fn damage_that_no_clerk_can_mend_is_given_up_though_most_members_do_not_run() {
+    let mut net = clerks_among(16);
+    let orders = net.publish(1, 10, 0, ms(100));
+    net.run(ms(500));
+    [0, 2, 3].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.core(1).store_mut().damaged.insert((crate::net::id(1), orders[3].0 + 1));
+    net.run(ms(85_000));
+    assert!(!net.core(1).health().disk_ok);
+    net.run(ms(10_000));
+    assert!(net.core(1).health().disk_ok);
+}

@@ -1,15 +1,16 @@
 //! A seventh of a venue asks without end. These count the work that it gets, and what an honest peer gets meanwhile.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Draft, Header, Place};
-use evencast_proto::wire::{Fetch, Frame, MAX_FRAMES_BYTES, Piece, Shard};
+use evencast_proto::wire::{Fetch, Frame, Lane, MAX_FRAMES_BYTES, Piece, Shard};
 use evencast_proto::{Production, Ration};
-use evencast_types::{OrderId, Sequence};
+use evencast_types::{OrderId, Rules, Sequence};
 
 use crate::arena::{Arena, take_work};
-use crate::net::{id, key, member, ms};
+use crate::net::{id, key, member, ms, roster};
 
 const COLLUDERS: Range<usize> = 0..30;
 const HONEST: usize = 50;
@@ -319,4 +320,85 @@ fn many_members_that_each_send_too_much_put_no_node_behind() {
         assert!(longest_wait < ms(5), "{junk:?} made datagrams wait {longest_wait:?}");
         assert_eq!(take_work().notes, 20);
     }
+}
+
+/// Reads up to `most` of the datagrams that wait, and returns the longest wait among them.
+fn read_queued(arena: &mut Arena, most: usize) -> Duration {
+    let mut longest = Duration::ZERO;
+    for _ in 0..most {
+        let Some((arrived, mut datagram)) = arena.core.poll_queued() else { break };
+        arena.core.handle_datagram(arrived, &mut datagram);
+        longest = longest.max(arena.now.mono - arrived.mono);
+    }
+    longest
+}
+
+/// The core reads 50 datagrams in a millisecond. The colluders build a backlog too short for turns, and then send as
+/// many. An honest publisher sends a large batch now and then, each piece twice. Returns the longest wait in the last second.
+fn wait_under_junk(mut arena: Arena, lane: Lane, junk: impl Fn(&Arena, usize) -> Vec<u8>) -> Duration {
+    let (mut previous, mut longest) = (Place::default(), Duration::ZERO);
+    let junk: Vec<_> = (100..130).map(|from| junk(&arena, from)).collect();
+    let queue = |arena: &mut Arena, lane, from, frames: &[u8]| {
+        let datagram = arena.sealed_in(lane, from, frames);
+        arena.core.queue_datagram(arena.now, &datagram);
+    };
+    for tick in 0..2000 {
+        (0..if tick < 100 { 90 } else { 50 })
+            .for_each(|it| queue(&mut arena, lane, 100 + it % 30, &junk[it % 30]));
+        if tick % 50 == 0 {
+            let batch = batch(&arena, HONEST, HONEST, previous, 4000);
+            previous = batch.receipt().place();
+            for piece in Piece::cut(&batch).chain(Piece::cut(&batch)) {
+                queue(&mut arena, Lane::Timed, HONEST, &Frame::Copy { piece }.to_bytes());
+            }
+        }
+        let wait = read_queued(&mut arena, 50);
+        longest = if tick < 1000 { Duration::ZERO } else { longest.max(wait) };
+        arena.run(ms(1));
+    }
+    read_queued(&mut arena, usize::MAX);
+    assert_eq!(arena.core.counters().orders_on_time, 40);
+    longest
+}
+
+#[test]
+fn pieces_that_come_to_no_batch_put_no_node_behind() {
+    for lane in [Lane::Timed, Lane::Body, Lane::Share] {
+        let wait = wait_under_junk(arena(), lane, |arena, from| {
+            let batch = batch(arena, from, from, Place::default(), 4000);
+            Frame::Copy { piece: Piece::cut(&batch).next().unwrap() }.to_bytes().to_vec()
+        });
+        assert!(wait < ms(5), "junk in {lane:?} made datagrams wait {wait:?}");
+    }
+}
+
+fn no_shares(_: &Arena, _: usize) -> Vec<u8> {
+    Frame::Shares { shares: Vec::new() }.to_bytes().to_vec()
+}
+
+#[test]
+fn shares_from_members_that_cannot_lend_put_no_node_behind() {
+    assert!(wait_under_junk(arena(), Lane::Share, no_shares) < ms(5));
+}
+
+#[test]
+fn replays_of_a_datagram_that_still_waits_cost_its_sender_nothing() {
+    let mut arena = arena();
+    let [first, second, third] =
+        [(); 3].map(|()| arena.sealed(HONEST, &Frame::Note { note: &[] }.to_bytes()));
+    arena.core.queue_datagram(arena.now, &first);
+    arena.run(ms(5));
+    (0..5000).for_each(|_| _ = arena.core.queue_datagram(arena.now, &second));
+    arena.core.queue_datagram(arena.now, &third);
+    read_queued(&mut arena, usize::MAX);
+    assert_eq!(take_work().notes, 3);
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.14")]
+fn shares_from_thirty_false_lenders_put_no_node_behind() {
+    let mut arena = arena();
+    let roster = Arc::unwrap_or_clone(roster((0..200).map(member).collect(), Rules::default()));
+    arena.core.set_roster(arena.now, roster.with_lenders(&Vec::from_iter((100..130).map(id))).into());
+    assert!(wait_under_junk(arena, Lane::Share, no_shares) < ms(5), "open bug 83.14");
 }

@@ -224,8 +224,12 @@ impl Arena {
     }
 
     pub fn sealed(&mut self, from: usize, frames: &[u8]) -> Vec<u8> {
+        self.sealed_in(Lane::Control, from, frames)
+    }
+
+    pub fn sealed_in(&mut self, lane: Lane, from: usize, frames: &[u8]) -> Vec<u8> {
         self.counter += 1;
-        let envelope = Envelope { lane: Lane::Control, from: id(from), counter: self.counter };
+        let envelope = Envelope { lane, from: id(from), counter: self.counter };
         let mut datagram = [0; MAX_DATAGRAM_BYTES];
         let length =
             seal::seal::<Production>(self.ciphers[from].as_ref().unwrap(), envelope, frames, &mut datagram);

@@ -161,6 +161,22 @@ fn a_tape_that_moves_and_is_five_seconds_behind_has_orders_refused_until_it_has_
 }
 
 #[test]
+#[should_panic(expected = "open bug 2.16")]
+fn a_member_refuses_orders_while_starved_clerks_make_no_block() {
+    let mut net = Net::new(5, 2).with_clerks(1..5).started();
+    net.tape_passes = Some(Box::new(|_, _| false));
+    (1..5).for_each(|clerk| net.core(clerk).set_tape_pace(evencast_proto::TapePace::Starved));
+    let first = net.submit(0, 1000, b"order").unwrap();
+    let is_taken = |&order: &u128| {
+        net.run(ms(1000));
+        net.submit(0, order, b"order").is_ok()
+    };
+    let taken = (0..20).filter(is_taken).count();
+    assert!(net.core(0).confirmed() <= first);
+    assert!(taken < 10, "open bug 2.16");
+}
+
+#[test]
 fn a_tape_that_makes_no_block_has_orders_refused_only_if_it_has_a_quorum() {
     let mut net = Net::new(4, 2).started();
     split(&mut net, &[&[0, 1]]);
@@ -169,4 +185,18 @@ fn a_tape_that_makes_no_block_has_orders_refused_only_if_it_has_a_quorum() {
     assert_eq!(net.submit(0, 1000, b"order"), Err(Refusal::Overloaded));
     heal(&mut net);
     assert_door_opens(&mut net);
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.10")]
+fn an_id_from_before_a_long_stop_is_known_to_be_old() {
+    let mut net = Net::new(4, 6).started();
+    net.submit(0, 1, b"cancel all").unwrap();
+    net.run(ms(1000));
+    (0..4).for_each(|node| net.kill(node));
+    net.run(ms(200_000));
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    assert_eq!(net.submit(0, 1, b"other"), Err(Refusal::IdReused));
+    assert!(net.submit(0, 1, b"cancel all").is_err(), "open bug 83.10");
 }

@@ -10,6 +10,7 @@ use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, ms};
 use crate::strays::Losing;
+use crate::upgrades::without_node_0;
 
 fn damage(net: &mut Net, node: usize, orders: &[(Sequence, u128)]) {
     net.core(node).store_mut().damaged.extend(orders.iter().map(|&(sequence, _)| (id(0), sequence + 1)));
@@ -92,8 +93,7 @@ fn damage_is_fetched_again_and_the_node_is_unwell_until_then() {
     );
 }
 
-#[test]
-fn damage_is_given_up_only_when_no_peer_retains_it() {
+fn damage_what_only_a_silent_peer_has() -> Net {
     let mut net = Net::new(4, 4).started();
     let orders = net.publish(0, 10, 0, ms(100));
     net.run(ms(500));
@@ -101,6 +101,12 @@ fn damage_is_given_up_only_when_no_peer_retains_it() {
     net.passes = Box::new(|from, _| from != 3);
     damage(&mut net, 1, &orders[3..5]);
     net.run(ms(10_000));
+    net
+}
+
+#[test]
+fn damage_is_given_up_only_when_no_peer_retains_it() {
+    let mut net = damage_what_only_a_silent_peer_has();
     assert!(!net.core(1).store().is_whole());
     net.core(3).store_mut().retain_last(2);
     net.passes = Box::new(|_, _| true);
@@ -215,7 +221,7 @@ fn a_new_disk_is_not_caught_up_while_its_fetches_stall() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 32.1")]
+#[should_panic(expected = "open bug 1.4")]
 fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     let mut net = Net::new(4, 13).started();
     net.publish(0, 1, 10, ms(1000));
@@ -223,7 +229,7 @@ fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     let orders = net.publish(0, 4, 10, ms(100));
     net.run(ms(500));
     net.kill(0);
-    // Its two copies lie side by side, so one sector can take both.
+    // It is damaged both in its segment and in the mirror.
     net.nodes[0].disk.retain(|record| match record {
         Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().first != orders[1].0,
         _ => true,
@@ -232,5 +238,65 @@ fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     net.start(0);
     net.run(ms(60_000));
     assert_eq!(net.core(0).health().refusal, None);
-    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 32.1");
+    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 1.4");
+}
+
+#[test]
+fn a_new_disk_learns_before_it_has_caught_up_which_of_its_orders_it_need_not_keep() {
+    let mut net = Net::new(4, 6).started();
+    let orders = net.publish(0, 100, 10, ms(10));
+    net.run(ms(1000));
+    net.tape().retire_all();
+    for node in 1..4 {
+        net.core(node).store_mut().aged = orders[10 * node].0;
+        net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));
+    }
+    replace_disk(&mut net, 0);
+    net.run(ms(5000));
+    assert!(net.handed_over(0, 0).is_empty());
+    assert_eq!(net.core(0).store().aged_at_peers, orders[20].0);
+    assert!(net.core(0).store().confirmed > orders[99].0);
+}
+
+#[test]
+#[should_panic(expected = "open bug 32.2")]
+fn damage_is_given_up_soon_though_one_peer_is_down() {
+    let mut net = damage_what_only_a_silent_peer_has();
+    assert!(net.core(1).store().is_whole(), "open bug 32.2");
+}
+
+/// Only node 1 gets node 0's last two orders. Its disk damages the first of those, and two confirmed ones.
+fn damage_across_the_final_head() -> (Net, Vec<(Sequence, u128)>) {
+    let mut net = Net::new(7, 8).started();
+    let mut orders = net.publish(0, 5, 0, ms(300));
+    net.run(ms(1000));
+    split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
+    orders.extend(net.publish(0, 2, 0, ms(300)));
+    damage(&mut net, 1, &orders[3..6]);
+    net.kill(0);
+    heal(&mut net);
+    (net, orders)
+}
+
+#[test]
+fn damage_that_the_tape_has_yet_to_decide_is_not_given_up_because_all_peers_are_behind() {
+    let (mut net, orders) = damage_across_the_final_head();
+    // The publisher has them only as signed, and cannot send them yet.
+    net.nodes[0].disk.retain(|it| !matches!(it, Record::Batch { batch, .. } if batch.header().publisher == id(0) && batch.header().first >= orders[5].0));
+    net.start(0);
+    net.core(0).store_mut().full = true;
+    net.run(ms(15_000));
+    net.core(0).store_mut().full = false;
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(2, 0), orders);
+    assert!(net.core(1).store().is_whole() && net.core(1).store().given_up.is_empty());
+}
+
+#[test]
+fn a_damaged_stray_of_a_leaver_takes_no_confirmed_order_with_it() {
+    let (mut net, orders) = damage_across_the_final_head();
+    net.set_roster(without_node_0(7));
+    net.run(ms(15_000));
+    assert!(net.core(1).store().is_whole());
+    assert_eq!(net.core(1).store().last(id(0)).map(|it| it.header().first), Some(orders[4].0));
 }

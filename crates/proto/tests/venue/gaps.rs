@@ -3,7 +3,7 @@
 use evencast_proto::batch::Place;
 use evencast_proto::store::Hole;
 use evencast_proto::wire::{Fetched, Frame};
-use evencast_proto::{Conduct, Output, Production};
+use evencast_proto::{Conduct, Output, Production, Store};
 use evencast_types::{Now, Sequence};
 
 use crate::faults::heal;
@@ -47,8 +47,8 @@ fn a_holder_whose_first_hello_is_lost_is_waited_for() {
     }
 }
 
-/// Whether the node that was away ends with every order, if their only holder, the publisher, is down for a minute.
-fn outlasts_the_publishers_stop(is_restarted: bool) -> bool {
+/// Whether the node that was away ends with every order, if their only holder, the publisher, is down for so long.
+fn outlasts_the_publishers_stop(stop_ms: u64, is_restarted: bool) -> bool {
     let (mut net, orders) = miss_orders(9, 0);
     net.kill(0);
     if is_restarted {
@@ -57,7 +57,8 @@ fn outlasts_the_publishers_stop(is_restarted: bool) -> bool {
     }
     net.run(ms(8000));
     assert_eq!(net.core(AWAY).health().refusal, None);
-    net.run(ms(52_000));
+    assert!(!net.core(AWAY).health().caught_up);
+    net.run(ms(stop_ms - 8000));
     net.start(0);
     net.run(ms(10_000));
     net.handed_over(AWAY, 0) == orders
@@ -65,13 +66,18 @@ fn outlasts_the_publishers_stop(is_restarted: bool) -> bool {
 
 #[test]
 fn a_publisher_that_is_down_for_a_minute_is_waited_for() {
-    assert!(outlasts_the_publishers_stop(false));
+    assert!(outlasts_the_publishers_stop(60_000, false));
+}
+
+#[test]
+fn a_publisher_that_restarts_is_waited_for_by_a_node_that_has_just_started() {
+    assert!(outlasts_the_publishers_stop(12_000, true));
 }
 
 #[test]
 #[should_panic(expected = "open bug 80.7")]
 fn a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started() {
-    assert!(outlasts_the_publishers_stop(true), "open bug 80.7");
+    assert!(outlasts_the_publishers_stop(60_000, true), "open bug 80.7");
 }
 
 #[test]
@@ -134,6 +140,8 @@ fn one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_oth
         net.wrap_logs(holders..AWAY, 0);
         if !is_taken {
             revoke(&mut net);
+            // The tape names the chain's last batch, so peers offer the one before it.
+            (1..AWAY).for_each(|node| net.core(node).store_mut().lose(id(0), orders[4].0));
         }
         // No peer has a batch of this hash.
         let last = Place { end: orders[4].0 + 1000, hash: [7; 32] };
@@ -148,4 +156,26 @@ fn one_peer_can_name_a_signed_batch_for_a_subscribers_gap_and_all_of_them_no_oth
             net.run(ms(1000));
         }
     }
+}
+
+#[test]
+fn the_wait_for_a_dead_publisher_costs_none_of_the_orders_that_peers_retire_meanwhile() {
+    let mut net = Net::new(5, 11).started();
+    net.passes = Box::new(|from, to| from != 4 && to != 4);
+    let orders = net.publish(0, 3000, 4000, ms(10));
+    net.run(ms(1000));
+    net.kill(0);
+    (1..4).for_each(|node| net.wrap_logs([node], 600 * node));
+    let mut oldest = Sequence::MAX;
+    let _ = net.core(3).store().read(id(0), Sequence::ZERO, &mut |batch| {
+        oldest = batch.header().first;
+        std::ops::ControlFlow::Break(())
+    });
+    heal(&mut net);
+    net.run(ms(20_000));
+    net.wrap_logs(1..4, 2);
+    net.run(ms(90_000));
+    let held = &orders[orders.partition_point(|it| it.0 < oldest)..];
+    assert!(held.len() >= 1800 && held.len() < 3000);
+    assert!(net.handed_over(4, 0) == held, "{} of {}", net.handed_over(4, 0).len(), held.len());
 }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use evencast_proto::Store;
 use evencast_proto::store::Hole;
 use evencast_proto::wire::Frame;
+use evencast_proto::{Record, Store};
 use evencast_types::{Roster, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
-use crate::strays::Losing;
+use crate::strays::{Losing, confirm_past_a_stray};
+use crate::upgrades::stop_and_forget_the_tape;
 
 const NODES: usize = 7;
 const KEEPER: usize = 4;
@@ -550,4 +551,76 @@ fn a_walk_back_waits_for_holders_whose_batches_do_not_come_while_too_few_have_re
         net.run(ms(15_000));
         assert!(net.handed_over(7, 0) == orders, "seed {seed}, cut after {cut_after} ms");
     }
+}
+
+/// Node 1 has a stray, which is returned, and is cut off while the opening that passes over it leaves the other logs.
+fn retire_the_opening_past_a_stray() -> (Net, (Sequence, u128)) {
+    let (mut net, _) = confirm_past_a_stray(NODES, 1);
+    net.publish(0, 10, 10, ms(100));
+    net.run(ms(1000));
+    net.wrap_logs([0, 2, 3, 4, 5, 6], 3);
+    let stray = *net.handed_over(1, 0).last().unwrap();
+    (net, stray)
+}
+
+#[test]
+fn a_new_disk_takes_no_stray_that_the_tape_has_passed_over() {
+    let (mut net, stray) = retire_the_opening_past_a_stray();
+    net.core(1).store_mut().full = true;
+    heal(&mut net);
+    replace_disk(&mut net, LATE);
+    net.run(ms(20_000));
+    let (shown, all) = (net.handed_over(LATE, 0), net.handed_over(2, 0));
+    assert!(!shown.contains(&stray));
+    assert_eq!(shown, [&all[..1], &all[9..]].concat());
+}
+
+#[test]
+#[should_panic(expected = "open bug 11.3")]
+fn a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape() {
+    let (mut net, stray) = retire_the_opening_past_a_stray();
+    heal(&mut net);
+    net.run(ms(10_000));
+    let same = net.roster.clone();
+    stop_and_forget_the_tape(&mut net, same);
+    // Release 0.2.0 noted no jump with a gap.
+    net.nodes[1].disk.retain(|record| !matches!(record, Record::Word(_)));
+    let mut net = net.started();
+    net.wrap_logs([0, 2, 3, 4, 5, 6], 3);
+    replace_disk(&mut net, LATE);
+    net.run(ms(20_000));
+    assert!(net.core(LATE).health().caught_up);
+    assert!(!net.handed_over(LATE, 0).contains(&stray), "open bug 11.3");
+}
+
+#[test]
+#[should_panic(expected = "open bug 28.8")]
+fn a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to() {
+    let mut net = Net::new(NODES, 3).started();
+    let piece = net.publish(0, 20, 1000, ms(4));
+    net.run(ms(1500));
+    net.kill(KEEPER);
+    change_key(&mut net, 20);
+    wrap_all_but_the_keeper(&mut net);
+    net.start(KEEPER);
+    net.run(ms(15_000));
+    replace_disk(&mut net, LATE);
+    net.run(ms(30_000));
+    assert!(net.handed_over(KEEPER, 0).starts_with(&piece) && net.core(LATE).health().caught_up);
+    assert!(net.handed_over(LATE, 0).starts_with(&piece), "open bug 28.8");
+}
+
+#[test]
+fn a_new_disk_does_not_wait_long_for_unconfirmed_orders_whose_start_has_been_retired() {
+    let mut net = Net::new(6, 2).with_clerks([4, 5]).started();
+    net.publish(0, 1, 10, ms(1000));
+    split(&mut net, &[&[0, 1, 2, 3], &[4, 5]]);
+    net.publish(0, 20, 10, ms(100));
+    net.run(ms(1000));
+    net.kill(0);
+    (1..4).for_each(|node| net.core(node).store_mut().retain_last(1));
+    heal(&mut net);
+    replace_disk(&mut net, 0);
+    net.run(ms(15_000));
+    assert_eq!(net.core(0).health().refusal, None);
 }

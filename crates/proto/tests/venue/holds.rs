@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::notice::Notice;
-use evencast_proto::wire::Frame;
-use evencast_proto::{MAX_DATAGRAM_BYTES, Production};
-use evencast_types::{Now, Roster, TapeRules};
+use evencast_proto::wire::{Frame, Piece};
+use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Ration};
+use evencast_types::{Now, OrderId, Roster, TapeRules};
 
-use crate::net::{Net, id, ms};
+use crate::net::{Net, id, key, ms};
 
 const CLERKS: [usize; 4] = [0, 1, 3, 4];
 
@@ -84,9 +85,50 @@ fn a_publisher_whose_datagrams_wait_ten_milliseconds_still_gives_notice() {
         net.core(2).handle_datagram(Now { mono: now.mono - ms(10), ..now }, &mut datagram[..length]);
         net.core(2).poll_output(now);
     }
+    assert!(gives_notice(&mut net));
+}
+
+fn gives_notice(net: &mut Net) -> bool {
     net.submit(2, 1, b"buy").unwrap();
     net.run(ms(400));
-    assert!(!notices(&mut net, 0).is_empty());
+    notices(net, 0).iter().any(|it| it.1.publisher == id(2))
+}
+
+/// For a fifth of a second, node 2 reads a batch every 10 ms that has waited for 60, and so much `junk` with it.
+fn strain(net: &mut Net, junk: usize) {
+    let mut previous = Place { end: net.submit(6, 1, b"sell").unwrap() + 5, ..Place::default() };
+    for _ in 0..20 {
+        let (now, mut draft) = (net.clock(2), Draft::default());
+        draft.push(OrderId(previous.end.0.into()), b"sell");
+        let header = Header { publisher: id(6), previous, first: previous.end, count: 0, instant: now.wall };
+        let batch = draft.sign::<Production>(header, &key(6), "test");
+        previous = batch.receipt().place();
+        let frames = Frame::Copy { piece: Piece::cut(&batch).next().unwrap() }.to_bytes();
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        let (_, length) = net.core(6).seal(id(2), &frames, &mut datagram).unwrap();
+        net.core(2).handle_datagram(Now { mono: now.mono - ms(60), ..now }, &mut datagram[..length]);
+        (0..junk).for_each(|_| net.core(2).handle_datagram(now, &mut [0; 40]));
+        net.core(2).poll_output(now);
+        net.run(ms(10));
+    }
+}
+
+#[test]
+fn a_strained_publisher_gives_notice_if_junk_may_be_the_cause() {
+    for junk in [0, 2] {
+        let mut net = holding();
+        strain(&mut net, junk);
+        assert_eq!(gives_notice(&mut net), junk > 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.5")]
+fn a_rationed_publisher_gives_notice() {
+    let (mut net, ration) = (holding(), Frame::Ration { ration: Ration(10_000) }.to_bytes());
+    [0, 1, 3].into_iter().for_each(|from| net.send_frames(from, 2, &ration));
+    net.run(ms(400));
+    assert!(gives_notice(&mut net), "open bug 83.5");
 }
 
 #[test]
@@ -125,11 +167,33 @@ fn a_notice_is_in_time_though_the_way_out_is_longer_than_its_credit() {
     let mut net = holding();
     [0, 1, 4].into_iter().for_each(|clerk| net.lopsided_us[clerk] = 8_000);
     let way_out = net.delay(3, 0) + ms(8);
-    net.core(3).set_notice_delay(way_out);
+    net.core(3).set_notice_delay(way_out, &[]);
     net.submit(3, 1, b"buy").unwrap();
     net.run(ms(400));
     let (arrived, notice) = notices(&mut net, 0)[0];
     assert!(notice.instant - arrived.wall >= ms(10));
+}
+
+/// Node 3's hold, in ms, if clerks 0, 1 and 4 say that its notices take so many ms more than their credits.
+fn hold_ms(excess_ms: [Option<u64>; 3]) -> u128 {
+    let mut net = holding();
+    net.publish(3, 1, 1, ms(400));
+    let delay = |(clerk, excess_ms): (_, Option<_>)| Some((id(clerk), net.delay(3, clerk) + ms(excess_ms?)));
+    let delays = Vec::from_iter([0, 1, 4].into_iter().zip(excess_ms).filter_map(delay));
+    net.core(3).set_notice_delay(Duration::ZERO, &delays);
+    let submitted = net.clock(3).wall;
+    net.submit(3, 77, b"buy").unwrap();
+    net.run(ms(600));
+    (notices(&mut net, 3).last().unwrap().1.instant - submitted).as_millis()
+}
+
+/// 77.8. Clerk 0 is the farthest.
+#[test]
+fn the_hold_covers_the_slowest_clerk_only_if_another_cannot_vouch_and_only_up_to_the_grace() {
+    let usual = hold_ms([Some(0); 3]);
+    let added = |slowest, other| hold_ms([Some(slowest), Some(0), other]) - usual;
+    assert_eq!([added(8, Some(30)), added(8, None)], [8, 8]);
+    assert_eq!([added(8, Some(0)), added(90, None)], [0, 0]);
 }
 
 #[test]

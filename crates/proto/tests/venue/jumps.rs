@@ -137,9 +137,8 @@ fn it_has_it_after_eight_starts_of_the_publisher() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 11.4")]
-fn it_has_it_after_nine() {
-    assert!(has_the_proof_after(9), "open bug 11.4");
+fn it_has_it_for_as_many_starts_as_the_tape_remembers() {
+    assert!(has_the_proof_after(9) && has_the_proof_after(64));
 }
 
 /// Node 0 of four starts twice, and the logs wrap. Others then join together. Returns the jumps that the founders know.

@@ -10,9 +10,9 @@ use crate::net::{id, member, ms};
 use crate::posts::assert_fair;
 use crate::posts_net::*;
 
-const BORROWER: usize = OWNER;
+pub const BORROWER: usize = OWNER;
 
-fn lend(line: &mut Line, lender: usize, lends: bool) {
+pub fn lend(line: &mut Line, lender: usize, lends: bool) {
     line.set_fleet(lender, FleetPlan { lends, ..plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]) });
 }
 
@@ -21,7 +21,7 @@ pub fn borrowing() -> Line {
     borrowing_from(1, |_| {})
 }
 
-fn borrowing_from(first_lender: usize, prepare: impl FnOnce(&mut Line)) -> Line {
+pub fn borrowing_from(first_lender: usize, prepare: impl FnOnce(&mut Line)) -> Line {
     let lenders = (first_lender..NODES).map(|node| member(node).name).collect();
     let mut line = Line::new(FleetPlan { lenders, ..FleetPlan::default() }, true);
     prepare(&mut line);
@@ -129,7 +129,7 @@ fn a_borrower_whose_ways_out_lengthen_is_fair_again_within_seconds() {
     assert!(before > 0 && behind(&line) == before);
 }
 
-fn states(line: &Line) -> Vec<Lending> {
+pub fn states(line: &Line) -> Vec<Lending> {
     line.nodes[BORROWER].fleet().lenders.iter().map(|lender| lender.state).collect()
 }
 
@@ -279,6 +279,15 @@ fn an_owner_borrows_within_a_second_of_losing_a_post_and_only_until_it_is_back()
     let during = line.trade(OWNER, ms(4000));
     assert_fair(line.spread_us(OWNER, &during));
     assert!(line.nodes[OWNER].fleet().lenders_stand_by);
+}
+
+#[test]
+fn an_owner_that_loses_a_post_borrows_though_no_lender_is_spare() {
+    let mut line = owning(&[NEAR_POST, MIDDLE_POST, FAR_POST]);
+    [1, 2].into_iter().for_each(|lender| lend(&mut line, lender, false));
+    line.posts.remove(&SPARE_POST);
+    line.trade(OWNER, ms(4000));
+    assert_fair(line.try_out(OWNER));
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub struct MemoryStore {
     /// The parts of holes that were given up while the rest was not.
     pub given_up: Vec<std::ops::Range<Sequence>>,
     pub aged: Sequence,
+    pub aged_at_peers: Sequence,
     pub confirmed: Sequence,
     /// The end of each batch that has been read.
     pub reads: RefCell<Vec<Sequence>>,
@@ -154,6 +155,10 @@ impl Store for MemoryStore {
 
     fn aged(&self, _: NodeId) -> Sequence {
         self.aged
+    }
+
+    fn note_aged_at_peers(&mut self, end: Sequence) {
+        self.aged_at_peers = end;
     }
 
     fn confirm(&mut self, end: Sequence) {

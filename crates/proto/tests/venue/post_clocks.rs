@@ -87,6 +87,35 @@ fn a_step_ahead_makes_its_host_wait_from_the_first_batch_on() {
     }
 }
 
+/// All its clocks have always been 30 ms ahead.
+fn fleet_that_can_step_back() -> Line {
+    let mut line = Line::new(plan(&BOTH), true);
+    for host in [OWNER, MIDDLE_POST, FAR_POST] {
+        restart_with_clock(&mut line, host, 30, Duration::ZERO);
+    }
+    line.set_fleet(OWNER, plan(&BOTH));
+    line.started()
+}
+
+#[test]
+fn an_owners_step_back_makes_its_posts_wait_from_the_first_batch_on() {
+    let mut line = fleet_that_can_step_back();
+    line.clock_steps.remove(&OWNER);
+    let mut orders = line.trade(OWNER, ms(20));
+    assert!(!is_fair(&line));
+    orders.extend(line.trade(OWNER, ms(4000)));
+    assert_fair(line.spread_us(OWNER, &orders));
+}
+
+#[test]
+fn a_step_back_of_a_whole_fleet_is_forgotten_within_seconds() {
+    let mut line = fleet_that_can_step_back();
+    line.clock_steps.clear();
+    line.run(ms(2500));
+    assert!(is_fair(&line));
+    assert_fair(line.try_out(OWNER));
+}
+
 fn lose_time(line: &mut Line, host: usize) {
     line.paused = Some(host);
     line.run(ms(60));

@@ -45,6 +45,10 @@ pub struct Changes {
     pub routes: BTreeMap<(usize, usize), Duration>,
     /// These hosts hear no answer to their probes, and keep the figures that they had at the start.
     pub deaf: BTreeSet<usize>,
+    /// Every host times these peers as so much farther than they are.
+    pub lies: BTreeMap<usize, Duration>,
+    /// What owners tell their posts about how to time each peer.
+    pub lead: Vec<u8>,
     /// Estimators know that every last link earns no credit.
     pub has_last_links: bool,
     revision: u64,
@@ -84,7 +88,8 @@ impl Estimator for Halves {
         let delay = |from, to| {
             if changes.deaf.contains(&self.me) { delay(from, to) } else { changes.delay(from, to) }
         };
-        is_timed.then(|| (delay(self.me, peer.index()) + delay(peer.index(), self.me)) / 2)
+        let lie = changes.lies.get(&peer.index()).copied().unwrap_or_default();
+        is_timed.then(|| (delay(self.me, peer.index()) + delay(peer.index(), self.me)) / 2 + lie)
     }
     fn uplink_queue(&self) -> Duration {
         self.queue
@@ -103,6 +108,9 @@ impl Estimator for Halves {
             cause: self.changes.lock().unwrap().has_last_links.then_some(Cause::LastLink),
             ..Verdict::default()
         }
+    }
+    fn lead(&self, _: NodeId) -> Option<Vec<u8>> {
+        Some(self.changes.lock().unwrap().lead.clone())
     }
     fn is_rough(&self, _: NodeId) -> bool {
         self.is_rough

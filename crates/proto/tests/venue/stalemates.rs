@@ -41,9 +41,8 @@ fn a_new_key_on_a_new_disk_starts_though_one_peer_holds_a_stray_and_another_is_d
 }
 
 #[test]
-#[should_panic(expected = "open bug 7.2")]
 fn a_clerks_new_key_starts_though_another_of_five_clerks_is_down() {
-    assert!(starts_past_a_stray(0..5), "open bug 7.2");
+    assert!(starts_past_a_stray(0..5));
 }
 
 #[test]

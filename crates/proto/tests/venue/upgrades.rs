@@ -14,14 +14,14 @@ use crate::strays::confirm_past_a_stray;
 type Orders = Vec<(Sequence, u128)>;
 
 /// Stops the venue, and leaves it its logs and a roster with no history.
-fn stop_and_forget_the_tape(net: &mut Net, roster: Arc<Roster>) {
+pub fn stop_and_forget_the_tape(net: &mut Net, roster: Arc<Roster>) {
     net.run(ms(600));
     (0..net.nodes.len()).for_each(|node| net.kill(node));
     (net.tape, net.newest_roster, net.roster) = (None, None, roster);
     heal(net);
 }
 
-fn without_node_0(members: usize) -> Arc<Roster> {
+pub fn without_node_0(members: usize) -> Arc<Roster> {
     Roster::clone(&roster((1..members).map(member).collect(), Rules::default()))
         .with_retired_ids(vec![id(0)])
         .into()
@@ -162,23 +162,6 @@ fn upgrade_with_members_that_never_ran(has_left: bool) -> bool {
 #[test]
 fn members_that_never_ran_get_an_ended_keys_orders_if_those_that_did_are_the_clerks() {
     assert!(upgrade_with_members_that_never_ran(true) && upgrade_with_members_that_never_ran(false));
-}
-
-#[test]
-#[should_panic(expected = "open bug 73.19")]
-fn an_order_that_first_reaches_a_peer_after_the_tape_has_begun_is_on_it() {
-    let mut net = Net::new(5, 4).with_clerks(1..5).started();
-    let (mut orders, same) = (net.publish(0, 3, 10, ms(500)), net.roster.clone());
-    split(&mut net, &[&[1, 2, 3, 4]]);
-    orders.extend(net.publish(0, 1, 10, ms(50)));
-    stop_and_forget_the_tape(&mut net, same);
-    (1..5).for_each(|node| net.start(node));
-    net.wait_until_open();
-    net.start(0);
-    net.wait_until_open();
-    net.run(ms(1000));
-    assert!(net.core(0).confirmed() > orders[3].0);
-    assert_eq!(taped(&mut net), 1, "open bug 73.19");
 }
 
 #[test]

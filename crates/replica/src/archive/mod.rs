@@ -6,6 +6,7 @@
 
 mod contents;
 mod file;
+mod gleaner;
 mod holes;
 mod open;
 mod patch;
@@ -26,11 +27,11 @@ use crate::ranges::Ranges;
 use contents::{Kept, Last};
 pub use file::Found;
 use file::{Index, Kind, MAGIC, Name, Place};
+pub use gleaner::{Gleaner, Lacking, Needy};
 use holes::Holes;
 pub use open::Resumed;
 pub(crate) use patch::Patch;
 pub use reader::{ReadError, Reader};
-pub(crate) use retention::FULL_PATIENCE;
 pub use scrubber::Scrubber;
 
 /// A segment has this name until it is on disk.
@@ -42,8 +43,8 @@ const SPARE: &str = "spare";
 pub struct Archive {
     reader: Reader,
     retention_bytes: u64,
-    /// Its share of the disk at each of the last looks, and when the last was.
-    shares: [u64; retention::SHARES],
+    /// Its share of the disk in bytes, and when it last looked whether that has grown.
+    share: u64,
     looked_at: Instant,
     /// What the files took when one last had to go.
     crowded_bytes: u64,

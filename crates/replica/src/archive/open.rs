@@ -45,10 +45,9 @@ impl Archive {
         let segments: Vec<_> = reader.lock().segments(0..u64::MAX).rev().collect();
         let last = segments.into_iter().find_map(|name| take_up(&reader, name).transpose()).transpose()?;
         reader.lock().last = last;
-        // The disk may be full only for this moment, so its first share has room for all that it holds.
-        let (enough, (shares, looked_at, crowded_bytes)) = (reader.lock().bytes / 3 * 4, Default::default());
-        let mut archive = Self { reader, retention_bytes, shares, looked_at, crowded_bytes, noted };
-        archive.shares = archive.shares.map(|_| archive.share_of_disk().max(enough));
+        let (share, looked_at, crowded_bytes) = Default::default();
+        let mut archive = Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted };
+        archive.take_up_share();
         Ok(archive)
     }
 

@@ -1,7 +1,8 @@
 //! How much room the tape has. Nothing else deletes its blocks.
 
-use std::io;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
+use std::{fs, io};
 
 use evencast_durable::remove;
 use evencast_types::Instant;
@@ -9,62 +10,75 @@ use evencast_types::Instant;
 use super::Archive;
 use super::file::Name;
 
-/// Peers may not keep a retired block for long, so none is given up for a disk that is full only for a moment.
-pub(crate) const FULL_PATIENCE: Duration = Duration::from_secs(10);
-/// How many looks at the disk that spans.
-pub(super) const SHARES: usize = 11;
+/// It notes the tape's share of the disk, since a start may find the disk full.
+const SHARE: &str = "share";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LEAST_ALLOWED_BYTES: u64 = 1 << 20;
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
 
 impl Archive {
     pub(super) fn allowed_bytes(&self) -> u64 {
-        self.retention_bytes.min(self.shares.into_iter().fold(LEAST_ALLOWED_BYTES, u64::max))
+        self.retention_bytes.min(self.share.max(LEAST_ALLOWED_BYTES))
     }
 
-    /// Call it often. Its share of the disk is the largest that it has had within [`FULL_PATIENCE`].
+    /// Call it often.
     pub fn watch_disk(&mut self, now: Instant) {
-        self.follow_share(now, Self::share_of_disk);
+        if now >= self.looked_at + LOOK_EVERY {
+            self.looked_at = now;
+            self.widen_share(self.half_of_room());
+        }
     }
 
-    fn follow_share(&mut self, now: Instant, look: impl FnOnce(&Self) -> u64) {
-        if now >= self.looked_at + FULL_PATIENCE / (SHARES as u32 - 1) {
-            self.shares.rotate_left(1);
-            (self.shares[SHARES - 1], self.looked_at) = (look(self), now);
+    /// With no note of its share, it has room for all that it holds.
+    pub(super) fn take_up_share(&mut self) {
+        if self.reader.lock().is_for_good {
+            return self.share = u64::MAX;
+        }
+        let noted = fs::read_to_string(self.reader.dir.join(SHARE)).ok().and_then(|it| it.parse().ok());
+        let held = self.reader.lock().bytes;
+        // The files may have been moved to a smaller disk.
+        let fits = |share: &u64| (held / 8 * 7..=self.space().1 / 2).contains(share);
+        self.widen_share(noted.filter(fits).unwrap_or(held / 3 * 4).max(self.half_of_room()));
+    }
+
+    /// The share never shrinks. Whatever fills this disk may fill the peers' too, and all would give up the same blocks.
+    fn widen_share(&mut self, share: u64) {
+        if share.min(self.retention_bytes) > self.share {
+            self.share = share;
+            // It is written in place, which takes no room. If that fails, the next start does without.
+            let file = fs::File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.reader.dir.join(SHARE));
+            let _ = file.and_then(|it| it.write_all_at(format!("{share:020}").as_bytes(), 0));
         }
     }
 
     /// It leaves as much free as it takes. The log needs the disk more, since it has orders that nobody else has.
-    pub(super) fn share_of_disk(&self) -> u64 {
-        if self.reader.lock().is_for_good {
-            return u64::MAX;
-        }
-        let Ok(space) = nix::sys::statvfs::statvfs(&*self.reader.dir) else { return u64::MAX };
-        (self.reader.lock().bytes + space.blocks_available() * space.fragment_size()) / 2
+    fn half_of_room(&self) -> u64 {
+        let free = self.space().0;
+        self.reader.lock().bytes.saturating_add(free) / 2
+    }
+
+    /// What is free of the disk, and its size.
+    fn space(&self) -> (u64, u64) {
+        self.reader.disk.space(&self.reader.dir).unwrap_or((u64::MAX, u64::MAX))
     }
 
     pub(crate) fn segment_bytes(&self) -> u64 {
         (self.allowed_bytes() / 8).min(LARGEST_SEGMENT_BYTES)
     }
 
-    /// Whether blocks from before its first would stay, as after a full disk or a raised limit.
+    /// Whether blocks from before its first would stay, as after its disk or its limit has grown.
     pub(super) fn has_room_for_older(&self) -> bool {
         let bytes = self.reader.lock().bytes.max(self.crowded_bytes);
-        bytes < self.retention_bytes.min(self.share_of_disk()) / 4 * 3
+        bytes < self.allowed_bytes().min(self.half_of_room()) / 4 * 3
     }
 
     pub(crate) fn may_not_keep(&self, number: u64) -> bool {
         let contents = self.reader.lock();
         !contents.is_for_good && number < contents.numbers().start
-    }
-
-    /// Gives up the oldest file, for a disk that has refused a write with this error.
-    pub fn make_room(&mut self, error: &io::Error) -> io::Result<()> {
-        self.retire_oldest()?;
-        // Free space does not show when a quota has room again.
-        if error.kind() != io::ErrorKind::StorageFull {
-            self.crowded_bytes = u64::MAX;
-        }
-        Ok(())
     }
 
     pub(super) fn retire(&mut self, most_bytes: u64) -> io::Result<()> {
@@ -103,33 +117,5 @@ impl Archive {
         contents.recount();
         drop(contents);
         names.iter().try_for_each(|&name| remove(&self.reader.path(name)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use evencast_tape::Ledger;
-    use evencast_types::{Member, NodeId, PublicKey, Roster, Rules};
-
-    use super::*;
-    use crate::Reader;
-
-    #[test]
-    fn a_disk_that_is_full_for_a_moment_costs_no_block() {
-        let (keys, address) = (vec![PublicKey([1; 32])], "192.0.2.1:7400".parse().unwrap());
-        let member = Member { id: NodeId(0), name: "firm".into(), keys, address, gateway: None };
-        let roster =
-            Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
-        let (dir, start) = (tempfile::tempdir().unwrap(), Instant::from_nanos(1 << 40));
-        let mut archive =
-            Archive::open(Reader::new(dir.path(), start), 8 << 20, Arc::new(roster.clone())).unwrap();
-        archive.begin_segment(&Ledger::genesis(&roster)).unwrap();
-        let allowed_mib = (0..12).map(|second| {
-            archive.follow_share(start + Duration::from_secs(second), |_| 2 << 20);
-            archive.allowed_bytes() >> 20
-        });
-        assert_eq!(Vec::from_iter(allowed_mib), [8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 2, 2]);
     }
 }

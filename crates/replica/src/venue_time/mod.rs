@@ -3,7 +3,7 @@
 //! An answer only bounds a clerk's clock, by its round trip, since the two directions may differ. So a member keeps
 //! its own clock unless the bounds prove it wrong. A clock that NTP keeps is then never made worse.
 //!
-//! The tape's time never falls. So a clerk whose clock is behind the tape adds a *lead* to it, and the time goes on
+//! The time never falls. So a clerk whose clock goes back adds a *lead* to it, and the time that it tells goes on
 //! unbroken. While most clerks have a lead they let it fade, until their clocks have caught up. See
 //! `journal/one-time.md`.
 
@@ -29,7 +29,7 @@ const ANSWER_LIFE: Duration = Duration::from_secs(30);
 const DRIFT: i64 = 10_000;
 /// A clock that is wrong by less is left alone.
 const TOLERANCE_NS: i64 = 1_000_000;
-/// The tape waits for clocks that have fallen no further behind it than this.
+/// The tape waits for a clock that is no further behind it than this, and has told nobody a later time.
 const LONGEST_FALL_NS: i64 = 1_000_000_000;
 /// A lead fades by one part in this many of the time that passes. Every hold is wrong by as much meanwhile.
 const FADE: i64 = 1000;
@@ -77,9 +77,27 @@ pub struct VenueTime {
     /// The lead that most clerks have.
     venue_lead_ns: i64,
     is_known: bool,
+    /// Members go by what it has told them until they next ask.
+    has_answered: bool,
 }
 
 impl VenueTime {
+    /// Goes on from a setting of the node's last run. After a reboot, only the wall clock can say how long ago that was.
+    /// One that has gained half of the lead may have been slow until the reboot, so the lead is dropped.
+    pub fn resume(host: Now, saved: ClockSetting, is_same_boot: bool) -> Self {
+        if !is_same_boot && host.wall.nanos_after(saved.read.wall) >= saved.offset_ns / 2 {
+            return Self::default();
+        }
+        let moved_ns = if is_same_boot { saved.moved_ns(host) } else { 0 };
+        let faded_ns = host.wall.nanos_after(saved.read.wall).saturating_sub(moved_ns).max(0) / FADE;
+        let lead_ns = saved.offset_ns.saturating_sub(moved_ns).saturating_sub(faded_ns).max(0);
+        Self { lead_ns, ..Self::default() }
+    }
+
+    fn setting(&self, host: Now) -> ClockSetting {
+        self.setting.unwrap_or(ClockSetting { read: host, offset_ns: self.lead_ns })
+    }
+
     /// The clerks that are to be asked now.
     pub fn poll_asks(&mut self, now: Instant, me: NodeId, clerks: &[NodeId]) -> Vec<NodeId> {
         if now < self.next_ask {
@@ -97,8 +115,9 @@ impl VenueTime {
     }
 
     /// A clerk's answer to a question that came at `arrived`. `host` is a reading of this host's clocks.
-    pub fn answer(&self, host: Now, arrived: Instant, asked: u64) -> Note<'static> {
-        let setting = self.setting.unwrap_or(ClockSetting { read: host, offset_ns: 0 });
+    pub fn answer(&mut self, host: Now, arrived: Instant, asked: u64) -> Note<'static> {
+        self.has_answered = true;
+        let setting = self.setting(host);
         let (lead_ns, error_ns) = (self.lead_ns, self.lead_ns.saturating_sub(setting.offset_ns));
         let now = ClockSetting { offset_ns: lead_ns, ..setting }.time(host);
         let (arrived, answered) = (now.wall_at(arrived).as_nanos(), now.wall.as_nanos());
@@ -132,6 +151,11 @@ impl VenueTime {
         delays.get(most_false(clerks)).copied().unwrap_or_default()
     }
 
+    /// The same for each clerk that is heard, by its own word.
+    pub fn notice_delays(&self, now: Instant) -> Vec<(NodeId, Duration)> {
+        self.answers.iter().filter(|it| self.hears(now, *it.0)).map(|(&id, it)| (id, it.delay())).collect()
+    }
+
     /// Whether most clerks have been heard since the start.
     pub fn is_known(&self) -> bool {
         self.is_known
@@ -148,8 +172,8 @@ impl VenueTime {
 
     /// Sets the time anew. `host` is a reading of this host's clocks.
     pub fn review(&mut self, host: Now, me: NodeId, clerks: &[NodeId], tape_end: WallTime) -> ClockSetting {
-        let last = self.setting.unwrap_or(ClockSetting { read: host, offset_ns: 0 });
-        let step_ns = last.step_ns(host);
+        let last = self.setting(host);
+        let step_ns = last.step_ns(host).max(0) - last.fall_ns(host);
         if step_ns != 0 {
             // The clerks' clocks may have stepped too, or this host may have been suspended.
             (self.next_ask, self.eager_until) = (host.mono, host.mono + ASK_EVERY);
@@ -157,17 +181,24 @@ impl VenueTime {
         let faded_ns = self.venue_lead_ns.min(host.mono.nanos_after(last.read.mono) / FADE);
         let unbroken_ns = last.offset_ns.saturating_sub(step_ns).saturating_sub(faded_ns);
         let behind_ns = tape_end.nanos_after(host.wall);
-        let leads = clerks.contains(&me) && (self.lead_ns > 0 || behind_ns > LONGEST_FALL_NS);
+        let has_fallen = step_ns < 0 && self.has_answered || behind_ns > LONGEST_FALL_NS;
+        let leads = clerks.contains(&me) && (self.lead_ns > 0 || has_fallen);
         self.lead_ns = if leads { unbroken_ns.max(behind_ns).max(0) } else { 0 };
-        if leads {
+        // The others' leads may still be growing too, so they are nothing to go by yet.
+        let is_growing = self.lead_ns > 0 && host.mono < self.eager_until;
+        if leads && !is_growing {
             self.share_lead(host, me, clerks);
         }
 
         let offset_ns = match self.agreed_bounds_ns(host, me, clerks) {
             Some(bounds_ns) => {
                 (self.is_known, self.venue_lead_ns) = (true, self.agreed_lead_ns(host.mono, me, clerks));
-                let mut likeliest = [self.venue_lead_ns, unbroken_ns].into_iter();
-                likeliest.find(|&ns| fits(bounds_ns, ns)).unwrap_or(bounds_ns.0.midpoint(bounds_ns.1))
+                let mut likeliest = [self.venue_lead_ns, unbroken_ns];
+                likeliest.rotate_left(is_growing.into());
+                likeliest
+                    .into_iter()
+                    .find(|&ns| fits(bounds_ns, ns))
+                    .unwrap_or(bounds_ns.0.midpoint(bounds_ns.1))
             }
             None if leads => self.lead_ns,
             // Nobody can say which is right, and clocks are mostly stepped towards the truth.

@@ -49,6 +49,24 @@ fn three_fast_clocks_of_seven_yield_unless_two_right_ones_are_down() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 83.12")]
+fn three_fast_clocks_of_seven_yield_to_two_right_ones() {
+    assert_eq!(
+        offset_ms_beside(2, 0, false, &[900, 900, 900, 0, 0].map(|it| (it, 1, 1))),
+        0,
+        "open bug 83.12"
+    );
+}
+
+/// The two members get the very same answers, at the same times by their own clocks.
+#[test]
+#[should_panic(expected = "open bug 83.7")]
+fn a_slow_clock_is_told_from_a_lopsided_route() {
+    assert_eq!(offset_ms(0, false, &[(0, 60, 20); 4]), 0);
+    assert_eq!(offset_ms(-20, false, &[(0, 40, 40); 4]), 20, "open bug 83.7");
+}
+
+#[test]
 fn a_minority_of_clerks_moves_no_clock() {
     for lie in [-9_000, -40, 40, 9_000] {
         assert_eq!(offset_ms(0, false, &[(lie, 0, 0), (0, 50, 50), (0, 80, 80), (0, 150, 150)]), 0);
@@ -191,20 +209,50 @@ fn clerks_that_start_behind_the_tape_go_on_from_its_end() {
     assert!((HOUR_MS - 500..HOUR_MS).contains(&venue.ahead_ms()));
 }
 
-fn ahead_ms_after_a_stop_of(clerks: usize) -> i64 {
+/// Clocks that were an hour fast are set right before so many clerks of four stop for a minute, or else meanwhile.
+fn counts_a_stop(clerks: usize, is_same_boot: bool, is_set_first: bool) -> bool {
     let mut venue = Venue::new(4, HOUR_MS);
-    venue.set_all(0);
+    venue.set_all(if is_set_first { 0 } else { HOUR_MS });
     venue.run(5000);
-    venue.nodes[..clerks].iter_mut().for_each(|it| it.0 = VenueTime::default());
     venue.ms += 60_000;
-    venue.run(5000);
-    venue.time(0, 0).wall.nanos_after(venue.host(0, 0).wall) / MS
+    venue.set_all(0);
+    for node in 0..clerks {
+        let saved = venue.nodes[node].0.setting.unwrap();
+        venue.nodes[node].0 = VenueTime::resume(venue.host(node, 0), saved, is_same_boot);
+    }
+    venue.run(9000);
+    (HOUR_MS - 100..HOUR_MS).contains(&venue.ahead_ms())
+}
+
+/// 86.2.
+#[test]
+fn the_time_counts_a_stop_of_any_clerks_whose_clocks_were_fast() {
+    assert!(counts_a_stop(3, false, true) && counts_a_stop(4, false, true));
+    assert!(counts_a_stop(4, true, true) && counts_a_stop(4, true, false));
 }
 
 #[test]
 #[should_panic(expected = "open bug 38.1")]
-fn the_time_counts_a_stop_of_all_clerks_while_it_is_ahead_of_their_clocks() {
-    assert!(ahead_ms_after_a_stop_of(4) > HOUR_MS - 500, "open bug 38.1");
+fn the_time_counts_a_reboot_in_which_the_clocks_are_set_back() {
+    assert!(counts_a_stop(4, false, false), "open bug 38.1");
+}
+
+/// 98.1.
+#[test]
+fn a_reboot_that_mends_slow_clocks_leaves_no_lead() {
+    let mut venue = Venue::new(1, 0);
+    venue.set_all(-HOUR_MS);
+    venue.run(1000);
+    venue.set_all(-5000);
+    assert_eq!(VenueTime::resume(venue.host(0, 0), venue.nodes[0].0.setting.unwrap(), false).lead_ns, 0);
+}
+
+#[test]
+fn the_drift_of_a_long_stop_begins_no_lead() {
+    let mut venue = Venue::new(1, 0);
+    venue.ms += 48 * HOUR_MS;
+    venue.set_all(-48 * HOUR_MS / 2000);
+    assert_eq!(VenueTime::resume(venue.host(0, 0), venue.nodes[0].0.setting.unwrap(), true).lead_ns, 0);
 }
 
 #[test]
@@ -223,17 +271,16 @@ fn under_a_third_of_the_clerks_cannot_lengthen_a_notices_delay() {
     assert_eq!(venue.nodes[7].0.notice_delay(&venue.clerks).as_millis(), 9);
 }
 
+/// 86.1. chrony slews by 4 ms a turn. An answer can pass an order once two members' times are 25 ms apart.
 #[test]
-#[should_panic(expected = "open bug 86.1")]
-fn a_member_has_the_clerks_time_soon_after_their_clocks_are_set_back_a_little() {
-    let mut venue = Venue::new(4, 900);
-    venue.nodes[..4].iter_mut().for_each(|it| it.1 = 0);
-    venue.run(1000);
-    assert!(venue.time(4, 0).wall.nanos_after(venue.time(0, 0).wall).abs() < 50 * MS, "open bug 86.1");
-}
-
-#[test]
-#[should_panic(expected = "open bug 86.2")]
-fn the_time_counts_a_stop_of_most_clerks_while_it_is_ahead_of_their_clocks() {
-    assert!(ahead_ms_after_a_stop_of(3) > HOUR_MS - 500, "open bug 86.2");
+fn a_member_keeps_the_clerks_time_while_their_clocks_are_stepped_or_slewed_back() {
+    for (clerks, by_ms) in [(1, 900), (4, 900), (7, 900), (1, 4), (4, 4), (7, 4)] {
+        let mut venue = Venue::new(clerks, 900);
+        for turn in 0..600 {
+            venue.nodes[..clerks].iter_mut().for_each(|it| it.1 = (it.1 - by_ms).max(0));
+            venue.run(TURN_MS);
+            let apart_ns = venue.time(clerks, 0).wall.nanos_after(venue.time(0, 0).wall);
+            assert!(apart_ns.abs() < 10 * MS, "{apart_ns} ns in turn {turn}, with {clerks} by {by_ms} ms");
+        }
+    }
 }

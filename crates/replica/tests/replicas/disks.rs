@@ -260,3 +260,47 @@ fn every_node_ends_with_every_block_whatever_befalls_the_other_disks() {
         }
     }
 }
+
+#[test]
+fn disks_that_are_all_full_cost_no_block_even_across_a_start() {
+    let mut venue = Venue::new(2, 1);
+    for node in 0..2 {
+        venue.nodes[node].retention_bytes = 8 << 20;
+        venue.start(node);
+    }
+    while files(&venue.path(1)).len() < 2 {
+        venue.run(SECOND);
+    }
+    for (seconds, free) in [(3, 0), (15, 0), (15, 1000)] {
+        venue.nodes.iter().for_each(|it| it.disk.set_free(free));
+        venue.run(seconds * SECOND);
+        venue.start(1);
+        venue.run(seconds * SECOND);
+        assert!(venue.nodes.iter().all(|it| it.reader.entry(0).is_ok()));
+        assert_eq!(venue.behind(1) > 20, free == 0);
+        venue.nodes.iter().for_each(|it| it.disk.set_free(u64::MAX));
+        venue.run(5 * SECOND);
+    }
+    venue.assert_all_whole();
+}
+
+#[test]
+#[should_panic(expected = "open bug 90.6")]
+fn one_bad_bit_in_a_long_record_costs_one_block() {
+    let mut venue = Venue::new(1, 1);
+    venue.nodes[0].stretch = 20;
+    venue.run(4 * SECOND);
+    let end = venue.nodes[0].replica.as_ref().unwrap().ledger().clone();
+    let batch = venue.nodes[0].reader.entry(30).unwrap().as_final().links[0].batch.clone().unwrap();
+    edit(&files(&venue.path(0))[0], |bytes| {
+        let at = bytes.windows(batch.bytes().len()).position(|it| it == batch.bytes()).unwrap();
+        bytes[at + batch.bytes().len() - 1] ^= 1;
+    });
+    venue.start(0);
+    let now = venue.now();
+    venue.nodes[0].replica.as_mut().unwrap().skip_to(now, end);
+    venue.run(2 * SECOND);
+    let lost = venue.nodes[0].reader.missing().into_iter().flatten().count();
+    assert!((1..=20).contains(&lost), "{lost}");
+    assert_eq!(lost, 1, "open bug 90.6");
+}

@@ -2,7 +2,7 @@
 //! roster. A letter is a note that travels outside any session, tagged by a secret that its two keys agree on.
 //!
 //! A letter shows only which key wrote it, so anybody may bring rosters. They are taken once half of a sample of the
-//! members agree, or half of the clerks, each under a key that this node knows,
+//! members agree, or most of the clerks, each under a key that this node knows,
 //! or that the member's own signatures lead to from one.
 
 use std::collections::VecDeque;
@@ -108,7 +108,8 @@ impl Letters {
         // False rosters could move every honest member out of earshot, so less than half of the others is never enough.
         if let Some(Recall { step: Step::Polling(poll, voters), .. }) = ended
             && poll.is_over(now)
-            && (poll.has_half(voters.iter().any(|it| it.1.key == key).into()) || poll.has_clerks())
+            && let me = voters.iter().find(|it| it.1.key == key).map(|it| it.0)
+            && (poll.has_half(me.is_some().into()) || poll.has_clerks(me))
         {
             return gossip.adopt(&poll.amendments);
         }
@@ -287,7 +288,10 @@ impl Recall {
         let asked = Vec::from_iter(gossip.chain.terms().clerk_ids().chain(sample.iter().copied()));
         let voters = voters(&gossip.chain, &offered, &asked);
         let news = offered.amendments()[gossip.chain.number() as usize..].to_vec();
-        Ok(Some(Self { step: Step::Polling(Poll::new(now, news, sample, &gossip.chain), voters), ..self }))
+        Ok(Some(Self {
+            step: Step::Polling(Poll::new(now, news, sample, &gossip.chain, &[]), voters),
+            ..self
+        }))
     }
 }
 

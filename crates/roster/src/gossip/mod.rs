@@ -6,7 +6,7 @@ mod letters;
 mod poll;
 mod transfer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
@@ -31,9 +31,6 @@ const ROUND: Duration = Duration::from_secs(1);
 const NEWS_EVERY: Duration = Duration::from_millis(100);
 /// Longer than any round trip. A question that has no answer by then is asked again.
 const PATIENCE: Duration = Duration::from_millis(700);
-/// Signers who were in office so lately are believed, unless members say otherwise. A tape that has stopped leaves
-/// them this long to sign the roster that mends it.
-const RECENT: Duration = Duration::from_secs(24 * 3600);
 const MOST_LARGE_FETCHES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +83,8 @@ pub struct Gossip {
     /// The peer of this round. Only it may begin a large fetch, so peers cannot fill this node's memory at will.
     drawn: Option<NodeId>,
     trusts_peers: bool,
-    is_chain_recent: bool,
+    me: Option<NodeId>,
+    in_office: Vec<NodeId>,
     passed_on: u32,
     next_round: Instant,
     told_news: Option<Instant>,
@@ -108,7 +106,8 @@ impl Gossip {
             sample: Sample::default(),
             drawn: None,
             trusts_peers: false,
-            is_chain_recent: false,
+            me: None,
+            in_office: Vec::new(),
             passed_on: 0,
             next_round: now,
             told_news: None,
@@ -122,9 +121,14 @@ impl Gossip {
         self.trusts_peers = true;
     }
 
-    /// The last final block here is so old, and names the roster with this number.
-    pub fn handle_block(&mut self, age: Duration, roster: u32) {
-        self.is_chain_recent = age < RECENT && roster <= self.chain.number();
+    /// For a node. If it is a clerk, it counts as one in its own polls.
+    pub fn set_member(&mut self, me: NodeId) {
+        self.me = Some(me);
+    }
+
+    /// Those who have made the last block of this node's tape.
+    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
+        self.in_office = clerks;
     }
 
     pub fn chain(&self) -> &Chain {
@@ -202,7 +206,9 @@ impl Gossip {
                 false => (1, 0),
             };
             let mut drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, members).copied().collect();
-            let others = self.chain.terms().clerk_ids().filter(|it| !drawn.contains(it));
+            let all =
+                BTreeSet::from_iter(self.chain.terms().clerk_ids().chain(self.in_office.iter().copied()));
+            let others = all.into_iter().filter(|it| !drawn.contains(it));
             drawn.extend(others.choose_multiple(&mut self.rng, clerks));
             self.drawn = drawn.first().copied();
             drawn.into_iter().for_each(|peer| self.tell(peer, false));
@@ -311,7 +317,7 @@ impl Gossip {
             return self.adopt_from(from, &amendments);
         }
         let sample = self.sample.members(now, &self.chain, &mut self.rng);
-        let mut poll = Poll::new(now, amendments, sample, &self.chain);
+        let mut poll = Poll::new(now, amendments, sample, &self.chain, &self.in_office);
         if self.polls.values().all(|other| other.tip() != poll.tip()) {
             self.notes.extend(poll.ask(now));
             self.polls.insert(from, poll);
@@ -321,7 +327,7 @@ impl Gossip {
 
     fn close_polls(&mut self, now: Instant) -> Result<(), Refusal> {
         let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.is_over(now)).collect();
-        let close = |(from, poll): (NodeId, Poll)| match poll.is_won(self.is_chain_recent) {
+        let close = |(from, poll): (NodeId, Poll)| match poll.is_won(self.me) {
             true => self.adopt_from(from, &poll.amendments),
             false => Err(Refusal::Unbacked { number: poll.tip().number }),
         };

@@ -2,10 +2,10 @@
 //! that a node with an old chain believes, and can sign another history for it. So before a node takes rosters from
 //! a peer, it asks members whether they hold a different one.
 //!
-//! No member need be running for that. Most of the clerks can answer in their place, and a node whose tape shows that its
-//! signers were the venue's lately goes by those who answer at all.
+//! No ordinary member need be running for that, since the clerks can answer in their place. But those who agree must
+//! always be more than may collude: a node that is cut off cannot tell whether the signers have just been replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
@@ -45,7 +45,10 @@ pub(super) struct Poll {
     pub amendments: Vec<Amendment>,
     digests: Vec<Digest>,
     sample: Vec<NodeId>,
-    clerks: Vec<NodeId>,
+    /// The clerks that the roster names, and those in office, who stay until the named ones are ready.
+    committees: [Vec<NodeId>; 2],
+    /// Of both.
+    clerks: BTreeSet<NodeId>,
     /// Whether each member that has answered agrees.
     answers: BTreeMap<NodeId, bool>,
     pub due: Instant,
@@ -53,7 +56,13 @@ pub(super) struct Poll {
 }
 
 impl Poll {
-    pub fn new(now: Instant, mut amendments: Vec<Amendment>, sample: Vec<NodeId>, chain: &Chain) -> Self {
+    pub fn new(
+        now: Instant,
+        mut amendments: Vec<Amendment>,
+        sample: Vec<NodeId>,
+        chain: &Chain,
+        in_office: &[NodeId],
+    ) -> Self {
         let mut digests: Vec<_> = amendments.iter().map(Amendment::digest).collect();
         let follows = |(pair, digest): &(&[Amendment], &Digest)| {
             pair[1].previous == **digest && pair[0].number.checked_add(1) == Some(pair[1].number)
@@ -61,8 +70,18 @@ impl Poll {
         let linked = 1 + amendments.windows(2).zip(&digests).take_while(follows).count();
         amendments.truncate(linked);
         digests.truncate(linked);
-        let clerks = chain.terms().clerk_ids().collect();
-        Self { amendments, digests, sample, clerks, answers: BTreeMap::new(), due: now, began: now }
+        let committees = [chain.terms().clerk_ids().collect(), in_office.to_vec()];
+        let clerks = committees.iter().flatten().copied().collect();
+        Self {
+            amendments,
+            digests,
+            sample,
+            committees,
+            clerks,
+            answers: BTreeMap::new(),
+            due: now,
+            began: now,
+        }
     }
 
     pub fn tip(&self) -> Tip {
@@ -109,9 +128,14 @@ impl Poll {
         agreeing > objecting
     }
 
-    /// Half of the clerks include an honest one. A quorum has so many even without this node.
-    pub fn has_clerks(&self) -> bool {
-        2 * self.tally(&self.clerks).0 >= self.clerks.len().max(1) && self.do_most_answers_agree()
+    /// Whether as many clerks agree as could take the tape over from the rest. This node, `me`, never answers.
+    pub fn has_clerks(&self, me: Option<NodeId>) -> bool {
+        let has_enough = |clerks: &Vec<NodeId>| {
+            let (others, own) =
+                (self.tally(clerks).0, usize::from(me.is_some_and(|it| clerks.contains(&it))));
+            others > 0 && others + own + 1 >= 2 * clerks.len().div_ceil(3)
+        };
+        self.committees.iter().any(has_enough) && self.do_most_answers_agree()
     }
 
     /// Half of the sample settles it at once.
@@ -119,13 +143,14 @@ impl Poll {
         self.has_half(0) || now >= self.began + LONGEST || 2 * self.tally(&self.sample).1 >= self.sample.len()
     }
 
-    /// Where every member is asked, luck plays no part, so a third will do. The sample may hold this node, which never
-    /// answers.
-    pub fn is_won(&self, is_chain_recent: bool) -> bool {
-        let has_third =
-            self.sample.len() < SAMPLE && 3 * (self.tally(&self.sample).0 + 1) >= self.sample.len();
-        self.has_half(0)
-            || self.has_clerks()
-            || (has_third || is_chain_recent) && self.do_most_answers_agree()
+    /// Where every member is asked, luck plays no part, so a third will do. That counts this node, which never answers.
+    /// But one member of four may collude.
+    fn has_third(&self) -> bool {
+        let (agreeing, third) = (self.tally(&self.sample).0, self.sample.len().div_ceil(3));
+        self.sample.len() < SAMPLE && agreeing + 1 >= third && agreeing >= third.min(2)
+    }
+
+    pub fn is_won(&self, me: Option<NodeId>) -> bool {
+        self.has_half(0) || self.has_clerks(me) || self.has_third() && self.do_most_answers_agree()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_roster::{Chain, Change, Gossip, Rotation};
+use evencast_roster::{Chain, Change, Gossip, Refusal, Rotation};
 use evencast_types::{Anchor, Instant, NodeId, PrefixNote};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,17 +20,6 @@ fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
 /// How long until all have `newer`. Each node starts with the chain that `start_of` gives it, or is silent. A node
 /// that starts with a rival of `newer` colludes, and is right beside node 1.
 fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Option<&'a Chain>) -> Duration {
-    settle_after_a_block(Duration::MAX, newer, nodes, seed, start_of).expect("some nodes never heard")
-}
-
-/// Each node's last block has this `age`. None if a minute is not enough.
-fn settle_after_a_block<'a>(
-    age: Duration,
-    newer: &Chain,
-    nodes: u16,
-    seed: u64,
-    start_of: impl Fn(u16) -> Option<&'a Chain>,
-) -> Option<Duration> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let start = Instant::ZERO + Duration::from_secs(1);
     let is_rival = |chain: &Chain| !newer.amendments().starts_with(chain.amendments());
@@ -38,7 +27,7 @@ fn settle_after_a_block<'a>(
         .map(|id| {
             let began = start + Duration::from_millis(rng.random_range(0..1000));
             let mut gossip = start_of(id).map(|chain| Gossip::new(began, chain.clone(), rng.random()));
-            gossip.iter_mut().for_each(|it| it.handle_block(age, 0));
+            gossip.iter_mut().for_each(|it| it.set_member(NodeId(id)));
             (gossip, rng.random_range(0..150_000u64), Instant::NEVER)
         })
         .collect();
@@ -61,9 +50,7 @@ fn settle_after_a_block<'a>(
     let mut count = all.len();
     loop {
         let ((now, _), (node, note)) = events.pop_first().unwrap();
-        if now - start >= Duration::from_secs(60) {
-            return None;
-        }
+        assert!(now - start < Duration::from_secs(60), "{lacking} nodes never heard");
         let (Some(gossip), place_us, wake) = &mut all[node] else { continue };
         let had_it = has_it(gossip);
         note.iter().for_each(|(from, note)| drop(gossip.handle_note(now, *from, note)));
@@ -72,7 +59,7 @@ fn settle_after_a_block<'a>(
         assert!(!is_captured, "node {node} took the rival rosters");
         lacking -= usize::from(has_it(gossip) && !had_it);
         if lacking == 0 {
-            return Some(now - start);
+            return now - start;
         }
         let mut add = |at, event| {
             count += 1;
@@ -147,11 +134,7 @@ fn signers_who_have_been_replaced_cannot_capture_a_node_that_walks_the_chain_aga
                 &rival
             })
         };
-        for age in [Duration::ZERO, Duration::MAX] {
-            assert!(
-                settle_after_a_block(age, &venue, 100, seed, start_of).unwrap() < Duration::from_secs(10)
-            );
-        }
+        assert!(settle(&venue, 100, seed, start_of) < Duration::from_secs(10));
     }
 }
 
@@ -221,14 +204,56 @@ fn the_cost_of_a_want() {
     }
 }
 
+/// The members `ids` hear only each other, and 0 to 3 are the clerks. The last has a roster from signers whom the rest
+/// of the venue has replaced. Says whether the first takes it in five minutes.
+fn is_captured(members: u16, ids: &[u16]) -> bool {
+    let older = with_four_clerks(members);
+    let mut rival = older.clone();
+    amend(&mut rival, vec![Change::ReplaceKey { id: 0, key: key(666).public().into() }]);
+    let mut nodes = Vec::from_iter(ids.iter().map(|_| Gossip::new(Instant::ZERO, older.clone(), [0; 32])));
+    nodes.iter_mut().zip(ids).for_each(|(node, &id)| node.set_member(NodeId(id)));
+    nodes.last_mut().unwrap().adopt(rival.amendments()).unwrap();
+    let mut refusals = Vec::new();
+    for now in (0..600).map(|it| Instant::ZERO + Duration::from_millis(500 * it)) {
+        refusals.extend(nodes.iter_mut().filter_map(|it| it.handle_timeout(now).err()));
+        while let Some((from, (to, note))) =
+            nodes.iter_mut().zip(ids).find_map(|(it, &id)| Some((id, it.poll_note()?)))
+        {
+            if let Some(to) = ids.iter().position(|&it| it == to.0 && it != from) {
+                refusals.extend(nodes[to].handle_note(now, NodeId(from), &note).err());
+            }
+        }
+    }
+    let is_captured = nodes[0].chain().digest() == rival.digest();
+    assert!(is_captured || refusals.contains(&Refusal::Unbacked { number: 2 }), "it was never offered");
+    is_captured
+}
+
 #[test]
-fn the_last_survivor_takes_a_removal_on_its_signatures_only_if_its_tape_is_recent() {
-    let older = with_four_clerks(7);
-    let mut newer = older.clone();
-    amend(&mut newer, (2..7).map(|id| Change::Remove { id }).collect());
-    let spreads =
-        |hours: u64| settle_after_a_block(Duration::from_secs(hours * 3600), &newer, 2, 1, |_| Some(&older));
-    assert!(spreads(1).is_some_and(|it| it < Duration::from_secs(10)) && spreads(25).is_none());
+fn replaced_signers_and_one_colluder_cannot_capture_a_node_that_hears_nobody_else() {
+    for members in [40, 7, 6, 5, 4] {
+        for colluder in [2, members - 1] {
+            assert!(!is_captured(members, &[1, colluder]), "captured by {colluder} of {members}");
+        }
+    }
+    assert!(!is_captured(40, &[9, 1, 2]), "a clerk that was cut off with it vouched for the colluder");
+}
+
+#[test]
+#[should_panic(expected = "open bug 97.4")]
+fn replaced_signers_and_one_colluder_cannot_capture_a_third_of_the_members() {
+    assert!(!is_captured(10, &[6, 7, 8, 9]), "open bug 97.4");
+}
+
+#[test]
+fn a_removal_spreads_among_the_fewest_clerks_that_can_take_over() {
+    for (clerks, left) in [(3, 2), (4, 3), (5, 3), (6, 3), (7, 5), (9, 5), (12, 7)] {
+        let mut older = founded(40);
+        amend(&mut older, vec![Change::SetClerks { ids: (0..clerks).collect() }]);
+        let mut newer = older.clone();
+        amend(&mut newer, (left..40).map(|id| Change::Remove { id }).collect());
+        assert!(settle(&newer, left, 1, |_| Some(&older)) < Duration::from_secs(20), "{left} of {clerks}");
+    }
 }
 
 fn with_four_clerks(members: u16) -> Chain {

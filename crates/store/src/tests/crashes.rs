@@ -51,6 +51,7 @@ fn a_tail_torn_at_any_byte_is_cut_to_whole_records() {
     let bytes = fs::read(&path).unwrap();
     for length in 0..=bytes.len() {
         fs::write(&path, &bytes[..length]).unwrap();
+        remove_mirror(dir.path());
         within(&script, length).assert_whole(&open(dir.path(), AMPLE_BYTES));
     }
 }
@@ -60,8 +61,11 @@ proptest! {
 
     /// A power loss may keep later sectors of the last write and lose earlier ones. Nothing tells that from damage.
     #[test]
-    fn a_lost_sector_costs_only_its_own_records(before in steps(5..60), after in steps(0..20), at: Index) {
+    fn a_lost_sector_costs_only_its_own_records(before in steps(5..60), after in steps(0..20), at: Index, has_mirror: bool) {
         let (dir, mut script) = written(before, AMPLE_BYTES);
+        if !has_mirror {
+            remove_mirror(dir.path());
+        }
         let path = segment_files(dir.path()).remove(0);
         let whole = fs::read(&path).unwrap();
         let mut bytes = whole.clone();
@@ -71,7 +75,7 @@ proptest! {
         let is_sound = |record: &&Record| {
             let frame = end..end + frame_bytes(record);
             end = frame.end;
-            bytes[frame.clone()] == whole[frame]
+            bytes[frame.clone()] == whole[frame] || has_mirror && Entry::new(0, None, Record::clone(record)).publisher() == ME
         };
         let sound: Vec<_> = script.records.iter().filter(is_sound).cloned().collect();
 

@@ -278,6 +278,7 @@ fn the_signed_copy_of_an_own_batch_stands_in_for_its_damaged_hand_over() {
     for victims in [&[1][..], &[3], &[1, 3]] {
         let dir = tempfile::tempdir().unwrap();
         let script = noted(dir.path(), &[Step::Sign, Step::Send].repeat(3));
+        remove_mirror(dir.path());
         damage_records(dir.path(), &script, victims);
         let mut log = open(dir.path(), AMPLE_BYTES);
         script.assert_whole(&log);
@@ -290,6 +291,7 @@ fn a_signed_copy_stands_in_though_both_frames_of_a_neighbour_are_damaged() {
     for (victims, kept) in [(&[3, 4, 5][..], &[0, 1, 3, 4][..]), (&[2, 3, 5, 6, 7], &[0, 2, 4])] {
         let dir = tempfile::tempdir().unwrap();
         let script = noted(dir.path(), &[Step::Sign, Step::Send].repeat(5));
+        remove_mirror(dir.path());
         damage_records(dir.path(), &script, victims);
         let replayed = replay_among(&mut open(dir.path(), AMPLE_BYTES), &Script::default());
         let kept: Vec<_> = kept.iter().map(|&it| script.chain(ME)[it].clone()).collect();

@@ -177,3 +177,40 @@ proptest! {
         }
     }
 }
+
+/// As the tape does, before any peer has answered.
+fn restore_from(log: &Log, taped: &[Batch]) {
+    let lacking = log.reader().lacking().remove(&PUBLISHER).unwrap_or_default();
+    let is_lacking = |batch: &&Batch| lacking.iter().any(|it| it.contains(&(batch.header().end() - 1)));
+    assert!(taped.iter().rev().filter(is_lacking).all(|batch| log.reader().restore(batch, WallTime::ZERO)));
+}
+
+#[test]
+fn the_tape_is_enough_before_a_gap_that_has_no_note() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = without_a_note(dir.path(), &[EXTEND, EXTEND, EXTEND, AFRESH, EXTEND], 2);
+    let (mut log, all) = (open(dir.path(), AMPLE_BYTES), batches_of(&script.records, PUBLISHER));
+    log.reader().shared.look_into_damage(true);
+    restore_from(&log, &all[..3]);
+    assert!(batches_of(&replay_among(&mut log, &Script::default()), PUBLISHER) == all);
+}
+
+#[test]
+fn the_tape_fills_gaps_and_damage_with_no_peer_and_a_peers_late_copy_is_not_kept() {
+    let (whole, dir, mut venue) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Script::default());
+    venue.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 10, 10);
+    let (mut log, mut held, all) = (open(dir.path(), AMPLE_BYTES), Script::default(), venue.chain(PUBLISHER));
+    held.records = [2, 3, 6, 7, 8, 9].map(|it| venue.records[it].clone()).into();
+    held.records.iter().for_each(|record| log.append(record.clone()));
+    drop(log);
+    damage_records(dir.path(), &held, &[4]);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    log.reader().shared.look_into_damage(true);
+    restore_from(&log, all);
+    let end = log.reader().end();
+    log.fill(all[8].clone(), WallTime::ZERO);
+    assert!(log.reader().lacking().is_empty() && log.reader().end() == end);
+    assert!(batches_of(&drain(&mut log.reader().replay(|_| Sequence::ZERO)), PUBLISHER) == all);
+    assert!(chain(&log, PUBLISHER, Sequence::ZERO) == all);
+}

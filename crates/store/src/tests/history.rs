@@ -126,3 +126,67 @@ fn a_catch_up_keeps_only_young_orders_and_own_ones_beyond_twice_the_limit() {
         assert_eq!(chain(&log, ME, Sequence::ZERO), script.chain(ME));
     }
 }
+
+/// Fetches five times the log's limit of one chain, whose orders are so old. Says whether the log then sheds some soon.
+fn sheds(
+    patience: Patience,
+    publisher: NodeId,
+    age_s: u64,
+    aged_at_peers: Sequence,
+    limit: Duration,
+) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = Log::open_on(options(dir.path(), 256 << 10), patience, RealDisk, |_| ()).unwrap();
+    let mut script = Script::default();
+    (script.arrival, script.age) = (Some(Arrival::Replayed), Duration::from_secs(age_s));
+    log.confirm(Sequence::MAX);
+    log.note_aged_at_peers(aged_at_peers);
+    script.extend(&mut log, publisher.0, 2000, 600);
+    flush(&log);
+    let (until, has_shed) = (Instant::now() + limit, || log.reader().stats().retained_bytes < 600 << 10);
+    wait_until(|| has_shed() || Instant::now() > until);
+    has_shed()
+}
+
+#[test]
+fn a_catch_up_sheds_own_orders_only_if_peers_call_them_old() {
+    assert!(sheds(YOUNG, ME, 200, Sequence::MAX, Duration::from_secs(50)));
+    assert!(!sheds(YOUNG, ME, 200, Sequence(10), Duration::from_secs(2)));
+}
+
+#[test]
+fn fetched_orders_wait_only_for_the_rest_of_the_least_age() {
+    let patience = Patience { least_stay: Duration::ZERO, ..Patience::USUAL };
+    assert!(sheds(patience, NodeId(1), 88, Sequence::ZERO, Duration::from_secs(50)));
+}
+
+#[test]
+fn subscribers_get_time_to_read_old_orders_on_a_disk_that_has_room() {
+    assert!(!sheds(Patience::USUAL, NodeId(1), 200, Sequence::ZERO, Duration::from_secs(3)));
+}
+
+#[test]
+fn what_was_fetched_for_a_subscriber_stays_until_it_can_have_read_it() {
+    let (whole, dir, mut peers) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Script::default());
+    peers.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 2000, 600);
+    let mut log = Log::open_on(options(dir.path(), 256 << 10), YOUNG, RealDisk, |_| ()).unwrap();
+    log.append(peers.records[599].clone());
+    let (all, an_hour_later) = (peers.chain(NodeId(1)), WallTime::ZERO + Duration::from_secs(3600));
+    all[..599].iter().rev().for_each(|batch| log.fill(batch.clone(), an_hour_later));
+    drop(log);
+    assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(1), Sequence::ZERO) == all);
+}
+
+#[test]
+fn young_orders_stay_among_old_ones_on_a_disk_that_has_room() {
+    let (dir, mut script) = (tempfile::tempdir().unwrap(), Script::default());
+    let mut log = Log::open_on(options(dir.path(), 256 << 10), YOUNG, RealDisk, |_| ()).unwrap();
+    script.arrival = Some(Arrival::Replayed);
+    for (publisher, age_s, batches) in [(1, 100, 2), (2, 20, 1)].repeat(200) {
+        script.age = Duration::from_secs(age_s);
+        script.extend(&mut log, publisher, 2000, batches);
+    }
+    drop(log);
+    assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(2), Sequence::ZERO) == script.chain(NodeId(2)));
+}

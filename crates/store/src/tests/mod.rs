@@ -7,6 +7,7 @@ mod disks;
 mod format;
 mod gaps;
 mod history;
+mod mirror;
 mod model;
 mod power_cuts;
 mod readers;
@@ -31,9 +32,11 @@ use crate::{Log, Options, Tail};
 
 const ME: NodeId = NodeId(0);
 const AMPLE_BYTES: u64 = 1 << 30;
+const MIRROR: &str = "unconfirmed";
 /// Every record is old at once.
 const HASTY: Patience = Patience {
     least_age: Duration::ZERO,
+    least_stay: Duration::ZERO,
     heeds_history: true,
     ids: Duration::ZERO,
     reading: Duration::ZERO,
@@ -137,6 +140,11 @@ fn segment_files(dir: &Path) -> Vec<PathBuf> {
         files.filter(|path| path.extension().is_some_and(|suffix| suffix == "log")).collect();
     files.sort();
     files
+}
+
+/// As release 0.4.0 left its logs.
+fn remove_mirror(dir: &Path) {
+    fs::remove_file(dir.join(MIRROR)).unwrap();
 }
 
 fn copy_of(dir: &Path) -> tempfile::TempDir {

@@ -114,7 +114,7 @@ fn only_the_time_for_which_a_node_has_run_counts_towards_an_age() {
     let at = |seconds| began + Duration::from_secs(seconds);
     let mut ages = Ages::new(Patience::USUAL);
     (0..4000).for_each(|tick| ages.note(at(tick / 10), 1 + tick / 10));
-    let progress = Progress { confirmed: Sequence(7), start: 8, own_from: 9 };
+    let progress = Progress { confirmed: Sequence(7), start: 8, own_from: 9, is_mirrored: true };
     let saved = ages.encode(at(400), Salt(1), &progress);
     let (ages, read) = Ages::decode(at(5000), Salt(1), Patience::USUAL, &saved).unwrap();
     assert_eq!(read, progress);
@@ -158,7 +158,7 @@ fn a_large_log_gives_way_to_a_short_disk() {
 
 #[test]
 fn a_small_disk_keeps_fewer_unconfirmed_batches() {
-    assert_eq!([16, 1024].map(|room_mib| most_unconfirmed_bytes(Some(room_mib << 20)) >> 20), [4, 64]);
+    assert_eq!([16, 1024].map(|room_mib| most_unconfirmed_bytes(Some(room_mib << 20)) >> 20), [2, 64]);
 }
 
 #[test]

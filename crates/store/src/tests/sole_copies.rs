@@ -1,4 +1,4 @@
-//! A start passes over none of the node's unconfirmed orders that its disk may still hold.
+//! A start passes over none of the node's unconfirmed orders that its disk may still hold, even with no mirror.
 
 use nix::sys::stat::Mode;
 
@@ -6,11 +6,11 @@ use super::damage::flip;
 use super::script::{Script, Step};
 use super::*;
 
-const SMALL_BYTES: u64 = 64 << 10;
-const CHECKPOINTS: [&str; 2] = ["checkpoint", "checkpoint-spare"];
+pub(super) const SMALL_BYTES: u64 = 64 << 10;
+pub(super) const CHECKPOINTS: [&str; 2] = ["checkpoint", "checkpoint-spare"];
 
 /// Twenty own batches and a word, and then so many large batches of a peer.
-fn written(dir: &Path, later_batches: usize, is_confirmed: bool) -> Script {
+pub(super) fn written_with_mirror(dir: &Path, later_batches: usize, is_confirmed: bool) -> Script {
     let (mut log, mut script) = (open(dir, SMALL_BYTES), Script::default());
     [Step::Sign, Step::Send].repeat(20).into_iter().for_each(|step| script.play(&mut log, step));
     script.extend(&mut log, 2, 100, 1);
@@ -21,8 +21,14 @@ fn written(dir: &Path, later_batches: usize, is_confirmed: bool) -> Script {
     script
 }
 
+fn written(dir: &Path, later_batches: usize, is_confirmed: bool) -> Script {
+    let script = written_with_mirror(dir, later_batches, is_confirmed);
+    remove_mirror(dir);
+    script
+}
+
 /// Opens the log while every read of these files gives an error, and then makes them sound again.
-fn open_while_unreadable(dir: &Path, files: &[PathBuf]) -> Result<(), String> {
+pub(super) fn open_while_unreadable(dir: &Path, files: &[PathBuf]) -> Result<(), String> {
     let sound: Vec<_> = files.iter().map(|file| fs::read(file).unwrap()).collect();
     for file in files {
         fs::remove_file(file).unwrap();
@@ -67,7 +73,7 @@ fn a_sector_that_is_given_up_after_a_refused_start_is_not_taken_for_a_torn_write
     [Step::Sign, Step::Send].repeat(20).into_iter().for_each(|step| script.play(&mut log, step));
     drop(log);
     // No note covers the log's end, as after a crash.
-    ["ages", CHECKPOINTS[0], CHECKPOINTS[1]]
+    ["ages", MIRROR, CHECKPOINTS[0], CHECKPOINTS[1]]
         .iter()
         .for_each(|name| drop(fs::remove_file(dir.path().join(name))));
     let files = segment_files(dir.path());
@@ -115,7 +121,7 @@ fn a_batch_that_is_damaged_in_both_copies_takes_no_other_with_it() {
 
 #[test]
 #[should_panic(expected = "open bug 1.4")]
-fn own_batches_outlive_the_loss_of_both_files() {
+fn own_batches_outlive_the_loss_of_all_three_files() {
     let dir = tempfile::tempdir().unwrap();
     let script = written(dir.path(), 100, false);
     CHECKPOINTS.iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());

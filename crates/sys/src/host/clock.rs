@@ -21,6 +21,11 @@ pub fn mono() -> Instant {
     Instant::from_nanos(read(ClockId::CLOCK_MONOTONIC_RAW))
 }
 
+/// Two readings of [`mono`] can be compared only if this was the same for both. It is empty if the kernel hides it.
+pub fn boot_id() -> Vec<u8> {
+    std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
 #[inline]
 pub fn wall() -> WallTime {
     WallTime::from_nanos(read(ClockId::CLOCK_REALTIME))

@@ -190,7 +190,7 @@ fn any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats() {
         // Seats are alike, so they leave in turn. Each bit says whether the next one waits for another roster.
         for pauses in 0..1u32 << (seats - 1) {
             let left_at = |seat: usize| 1 + (pauses & ((1 << seat) - 1)).count_ones();
-            let mut is_quorum = vec![false; 1 << seats];
+            let (mut is_quorum, mut last) = (vec![false; 1 << seats], None);
             for number in 0..=left_at(seats - 1) {
                 let span = |seat: usize| KeySpan {
                     end: Some(KeyEnd {
@@ -206,10 +206,40 @@ fn any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats() {
                 for (set, is_so) in is_quorum.iter_mut().enumerate() {
                     *is_so |= bench.is_quorum((0..seats).filter(|seat| set >> seat & 1 == 1));
                 }
+                last = Some(bench);
             }
             let quorums = Vec::from_iter((0..1usize << seats).filter(|&set| is_quorum[set]));
             let shared = quorums.iter().flat_map(|a| quorums.iter().map(move |b| (a & b).count_ones())).min();
             assert!(shared >= Some(seats.div_ceil(3) as u32), "{seats} seats, {pauses:b}");
+            // In an epoch that began after some had left, those of them who sign are among the false.
+            for began in 1..=left_at(seats - 1) {
+                let gone: usize = (0..seats).filter(|&it| left_at(it) <= began).map(|it| 1 << it).sum();
+                let bench = last.clone().unwrap().since_roster(began);
+                let rests = (0..seats).filter(|&first| bench.is_quorum(first..seats));
+                for rest in rests.map(|first| (1usize << seats) - (1 << first)) {
+                    let false_ones =
+                        quorums.iter().chain([&rest]).map(|it| (it & rest | (it | rest) & gone).count_ones());
+                    assert!(
+                        false_ones.min() >= Some(seats.div_ceil(3) as u32),
+                        "{seats} seats, {pauses:b}, {began}"
+                    );
+                }
+            }
         }
     }
+}
+
+#[test]
+fn two_clerks_of_four_go_on_from_a_block_of_theirs_that_names_the_others_removal() {
+    let tape = Tape::new(4);
+    let mut spans = tape.roster.all_key_spans().to_vec();
+    spans[2..].iter_mut().for_each(|it| it.end = Some(KeyEnd { roster: 1, cause: Ending::Removed }));
+    let now = tape.roster.clone().with_history(1, spans).with_digests(vec![tape.roster.digest(); 2]);
+    let goes_on = [0, 1].map(|number| {
+        let mut proposal = one_block(&tape);
+        proposal.ballot.tip.roster.number = number;
+        let ledger = after_blocks(&tape, &tape.certify(&proposal, 0..2));
+        (ledger.is_conclusive(&now), !ledger.bench(&now).unwrap().is_stranded())
+    });
+    assert_eq!(goes_on, [(false, false), (true, true)]);
 }

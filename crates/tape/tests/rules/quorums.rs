@@ -163,3 +163,12 @@ fn a_leader_that_inherits_a_backlog_is_borne_only_while_it_gains() {
         .map(|ms| patience.bears(1, &proposal, at(ms), Duration::from_millis(500)));
     assert_eq!(borne, [true, true, true, true, false]);
 }
+
+#[test]
+#[should_panic(expected = "open bug 83.17")]
+fn a_leader_is_deposed_if_it_works_a_backlog_off_as_slowly_as_a_starved_one() {
+    let (tape, mut patience) = (Tape::new(1), Patience::default());
+    let proposal = tape.propose(tape.unanimous(&[], &[]), &Held::default()).unwrap();
+    let mut bears = |ms| patience.bears(1, &proposal, at(ms), Duration::from_millis(500));
+    assert!(!(0..100).all(|view| bears(5000 + 10 * view)), "open bug 83.17");
+}

@@ -200,6 +200,9 @@ fn print_lab_figures(report: &Report) {
             tape["nodes_without_last_block"],
             tape["nodes"],
         );
+        if let Some(why) = tape["reading_stopped"].as_str() {
+            println!("The tape was not read to its end, since {why}.");
+        }
     }
     if report.extra.contains_key("machines") {
         println!(

@@ -189,7 +189,7 @@ impl Args {
             }
             line.clear();
             match &event {
-                Event::Heartbeat { .. } => continue,
+                Event::Heartbeat { .. } => {}
                 _ if is_json => text::print_json(&event, &mut line)?,
                 Event::Order(order) if order.is_blank() => {}
                 // A repeat goes where its abandonment went, so that the orders alone come once each.
@@ -206,7 +206,11 @@ impl Args {
             );
             let is_last = self.until_live && event == Event::Live;
             // It is noted first, since the write may end in the middle of it.
-            let printed = || Printed { event, end_bytes: printed_bytes };
+            let printed = || {
+                let is_pause = matches!(event, Event::Heartbeat { .. } | Event::Live);
+                let confirmed = if is_pause { subscriber.cursor().confirmed() } else { Default::default() };
+                Printed { event, confirmed, end_bytes: printed_bytes }
+            };
             if log.as_ref().is_some_and(|log| log.send(printed()).is_err()) {
                 break;
             }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
 use anyhow::Context;
-use evencast_client::{Cursor, Event, Message};
+use evencast_client::{Cursor, Event, Message, Positions};
 use serde::Deserialize;
 
 use super::output::Output;
@@ -18,6 +18,8 @@ const LEAST_GROWTH_BYTES: u64 = 1 << 20;
 
 pub struct Printed {
     pub event: Event,
+    /// How far the orders up to this event are on the tape. It is filled in only now and then.
+    pub confirmed: Positions,
     /// How much this run has printed, up to the line's end.
     pub end_bytes: u64,
 }
@@ -65,7 +67,9 @@ impl Place {
         self.untaken.extend(self.printed.try_iter());
         while let Some(mut printed) = self.untaken.pop_front_if(|it| it.end_bytes <= taken_bytes) {
             self.cursor.admit(&mut printed.event);
-            (self.passed_bytes, self.has_moved) = (printed.end_bytes, true);
+            self.cursor.confirm(&printed.confirmed);
+            self.passed_bytes = printed.end_bytes;
+            self.has_moved |= !matches!(printed.event, Event::Heartbeat { .. });
         }
     }
 

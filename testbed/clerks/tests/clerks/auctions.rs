@@ -42,3 +42,9 @@ fn in_auctions_a_cheat_still_wins_on_outside_news_that_comes_during_the_hold() {
     let races = race(300, News::Outside);
     assert!((1..=8).contains(&races.won), "{races:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug 83.8")]
+fn in_auctions_every_answer_to_outside_news_ties() {
+    assert_eq!(race(300, News::Outside).won, 0, "open bug 83.8");
+}

@@ -260,3 +260,66 @@ fn a_restart_frees_a_clerk_that_waits_for_the_batch_of_a_block_that_is_given_up(
     venue.run(4000);
     assert!(venue.hosts[0].ledger.blocks() > end.next + 10);
 }
+
+/// Four clerks keep the tape for successors of whom one never runs, and the key of clerk 1 has been replaced.
+fn awaiting_successors(hosts_told: &[usize]) -> Venue {
+    let mut venue = running(43, 4, 4);
+    venue.signers.set_clerks([0, 9]);
+    venue.sign_roster();
+    venue.signers.replace_key(1);
+    venue.sign_roster_for(hosts_told.iter().copied());
+    venue.run(4000);
+    venue
+}
+
+#[test]
+fn clerks_that_await_their_successors_bear_one_revocation_after_another() {
+    let mut venue = awaiting_successors(&[0, 1, 2, 3]);
+    venue.signers.replace_key(2);
+    venue.sign_roster();
+    (1..3).for_each(|at| venue.start(at));
+    venue.run(1000);
+    assert_live(&mut venue, 4000);
+    venue.start_all();
+    assert_live(&mut venue, 6000);
+    assert!(venue.hosts.iter().all(|it| it.ledger.is_conclusive(venue.roster())));
+}
+
+#[test]
+fn one_false_clerk_makes_no_second_tape_with_two_that_never_hear_of_their_revocations() {
+    let mut venue = awaiting_successors(&[0, 2, 3]);
+    // Clerk 3 goes on with 1 and 2, and with 0, which alone hears of the second roster.
+    let twin = venue.add_twin(3);
+    (venue.hosts[3].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
+    (venue.hosts[twin].tape, venue.hosts[twin].side, venue.hosts[0].side) =
+        (venue.hosts[3].tape.clone(), 1, 1);
+    venue.hosts[twin].cut_tape(usize::MAX);
+    venue.swap_disk(twin, venue.hosts[3].disk.copy());
+    venue.signers.replace_key(2);
+    venue.sign_roster_for([0]);
+    venue.start(twin);
+    venue.run(15_000);
+    assert!(venue.hosts[0].ledger.blocks() > venue.hosts[2].ledger.blocks() + 10);
+}
+
+fn goes_on_after_a_revocation_while_another_is_down(clerks: usize) -> bool {
+    let mut venue = running(44, clerks, clerks);
+    venue.kill(3);
+    venue.signers.replace_key(0);
+    venue.sign_roster();
+    venue.swap_disk(0, Default::default());
+    venue.start(0);
+    venue.run(10_000);
+    committee(&venue, 0) == 1 && is_voting(&venue, 0) && venue.untaped(venue.now - 2000) == 0
+}
+
+#[test]
+fn five_or_six_clerks_go_on_when_one_key_is_revoked_while_another_clerk_is_down() {
+    assert_eq!([5, 6].map(goes_on_after_a_revocation_while_another_is_down), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug 7.2")]
+fn so_do_four() {
+    assert!(goes_on_after_a_revocation_while_another_is_down(4), "open bug 7.2");
+}

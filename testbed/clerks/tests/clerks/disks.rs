@@ -302,3 +302,29 @@ fn a_quorum_goes_on_though_one_of_it_has_a_new_disk() {
 fn a_lone_clerk_starts_though_a_member_is_away() {
     assert!(goes_on_without_the_last(running(13, 1, 3), None), "open bug 49.2");
 }
+
+#[test]
+fn four_clerks_of_five_go_on_though_one_of_them_has_a_new_disk() {
+    assert!(goes_on_without_the_last(running(14, 5, 5), Some(SimDisk::default())));
+}
+
+/// The most MiB that a lone clerk's file takes.
+fn largest_file(spare_mib: u64, orders_per_s: f64) -> usize {
+    let mut venue = venue(12, 1, 1);
+    (venue.spare_bytes, venue.tape_sync_ms) = (spare_mib << 20, 500);
+    venue = warm(venue);
+    venue.orders_per_s = orders_per_s;
+    (0..100).map(|_| (venue.run(50), venue.hosts[0].disk.size() >> 20).1).max().unwrap()
+}
+
+#[test]
+fn a_clerks_file_grows_only_by_the_room_that_it_is_given() {
+    let sizes = [1, 32].map(|spare_mib| largest_file(spare_mib, 6000.0));
+    assert!(sizes[0] < 3 && sizes[1] > 5, "{sizes:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.20")]
+fn a_clerks_file_stays_small_under_any_load() {
+    assert!(largest_file(1, 40_000.0) < 3, "open bug 83.20");
+}

@@ -9,7 +9,7 @@ mod disks;
 mod hostile;
 mod outages;
 mod overload;
-mod returns;
+mod witnesses;
 
 use std::ops::Range;
 

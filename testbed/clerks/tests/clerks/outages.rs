@@ -200,3 +200,11 @@ fn the_tape_goes_on_when_a_sync_takes_longer_than_the_engines_timeouts() {
         assert_live(&mut venue, ms);
     }
 }
+
+/// 77.9.
+#[test]
+fn the_tape_keeps_up_though_every_sync_takes_a_second_and_a_half() {
+    let mut venue = warm(Venue::new(Plan { sync_ms: 1500, ..plan(17, 4, 4) }));
+    venue.run(150_000);
+    assert_eq!(venue.untaped(venue.now - 45_000), 0);
+}

@@ -104,3 +104,9 @@ fn a_slow_hop_on_every_route_out_is_no_queue() {
 fn a_route_that_enters_a_border_by_a_longer_link_is_credited_in_full() {
     assert_eq!(errors(31082, 8), [""; 0], "open bug 53.1");
 }
+
+#[test]
+#[should_panic(expected = "open bug 83.23")]
+fn the_venue_that_had_a_late_member_on_real_routers_has_none() {
+    assert_eq!(errors(41019, 8), [""; 0], "open bug 83.23");
+}

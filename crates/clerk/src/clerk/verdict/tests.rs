@@ -180,3 +180,17 @@ fn once_everyone_is_back_a_quorum_votes_unless_a_removed_clerk_may_hold_more() {
         }
     });
 }
+
+#[test]
+fn a_clerk_that_knows_of_its_loss_votes_without_everyone_only_if_a_false_one_could_not_use_that() {
+    for_each_world(|world| {
+        let has_lost = |it: &Fate| it.disk == Disk::Damaged;
+        if world.stage == Stage::UnderWay && world.count(|it| it.place == Place::Away) > 0 {
+            let voting = world.verdicts(false).iter().filter(|it| has_lost(&it.0) && it.1.is_ok()).count();
+            assert!(
+                voting == 0 || world.clerks.len() + voting + world.third() <= 2 * world.quorum(),
+                "{world:?}"
+            );
+        }
+    });
+}

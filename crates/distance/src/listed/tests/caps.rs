@@ -43,3 +43,34 @@ fn a_route_that_returns_to_its_anchor_is_not_held_to_the_gateways_old_flows() {
         assert_eq!(bench.run_fairly(20), [Some(60)]);
     }
 }
+
+/// The far site's anchor answers 200 ms late, and only its gateway shows that.
+fn with_a_slow_anchor() -> impl Iterator<Item = Bench> {
+    (0..8).map(|seed| {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, seed);
+        (bench.gateway_answers, bench.added) = (true, |router| if router == 8 { 200_000 } else { 0 });
+        assert_eq!(bench.run(90).last(), Some(&Some(60)));
+        bench
+    })
+}
+
+#[test]
+fn a_site_that_has_exposed_its_anchor_leaves_no_lasting_doubt_and_gains_nothing_by_slowing_its_gateway() {
+    for mut bench in with_a_slow_anchor() {
+        assert_eq!(bench.watch(30, Listed::readiness), [Readiness::Fair]);
+        bench.added = |router| if [8, 108].contains(&router) { 200_000 } else { 0 };
+        bench.renew_roster();
+        assert_eq!(bench.run(300), [Some(60)]);
+    }
+}
+
+#[test]
+fn such_a_site_is_credited_a_longer_route_whether_or_not_its_anchor_has_been_mended() {
+    for mut bench in with_a_slow_anchor() {
+        bench.added =
+            |router| 20_000 * u64::from([6, 7, 8, 108].contains(&router)) + 200_000 * u64::from(router == 8);
+        assert_eq!(bench.run(120).last(), Some(&Some(70)));
+        bench.detour::<20_000>(60_000);
+        assert_eq!(bench.run(1), [Some(70)]);
+    }
+}

@@ -23,7 +23,8 @@ impl<S: Suite> Fleet<S> {
 
     /// Books the way of `batch` to each post that serves a peer. `instant` has the name by which posts know it.
     pub fn load(&mut self, now: Now, me: NodeId, planner: &mut Planner, batch: &Batch, instant: Now) {
-        if self.posts.is_empty() || !self.clock.observe(now).is_usable() {
+        self.heed_own_step(now);
+        if self.posts.is_empty() || !self.clock.state().is_usable() {
             return;
         }
         let payload = |frames| {

@@ -1,6 +1,6 @@
 //! What an owner keeps of its fleet across a restart: how near each post was to each peer.
 //!
-//! A post that is down at a start cannot say where it is. It would count as the nearest host of every peer, and so make
+//! A post that is down or deaf at a start cannot say where it is. It would count as the nearest host of every peer, and so make
 //! every other host a stand-in.
 
 use std::net::SocketAddrV4;
@@ -9,6 +9,7 @@ use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Fleet;
+use super::search::UNJOINED_US;
 use crate::context::Context;
 use crate::crypto::Suite;
 
@@ -27,9 +28,8 @@ impl<S: Suite> Fleet<S> {
         let peer = |&id: &NodeId| {
             let ward = self.wards.get(id.index())?;
             let nearness = ward.search.nearness_us(&prospects, &self.geometry, ward.bearing_us());
-            // A post that has yet to join makes no host a stand-in.
             let counted =
-                nearness.zip(&self.posts).map(|(us, post)| if post.is_joining { u32::MAX } else { us });
+                nearness.zip(&self.posts).map(|(us, post)| if post.is_joining { UNJOINED_US } else { us });
             Some((id, context.roster.member(id)?.address, counted.collect()))
         };
         self.has_posts().then(|| {

@@ -199,6 +199,8 @@ impl<S: Suite> Fleet<S> {
         let is_same = |a: &Delegation, b: &Delegation| (a.key, a.address) == (b.key, b.address);
         let is_revoked = |post: &mut Outpost<S>| !plan.posts.iter().any(|it| is_same(it, &post.delegation));
         let loses_a_post = self.posts.iter_mut().any(|it| it.standing == Fitness::Expired || is_revoked(it));
+        let leaves_a_gap =
+            self.posts.iter_mut().any(|it| (!it.is_joining || it.is_replacement) && is_revoked(it));
         let fresh_key = self.rng.random();
         if self.posts.is_empty() || loses_a_post || (self.plan.lends && !plan.lends) {
             self.fleet_key = fresh_key;
@@ -219,8 +221,9 @@ impl<S: Suite> Fleet<S> {
                 None => {
                     let pair =
                         Pair::new::<S>(context.roster.name(), context.me, &self.secret, delegation.key);
-                    self.posts
-                        .extend(free.map(|it| Outpost::new(now, it, delegation.clone(), pair, is_sending)));
+                    let mut post = free.map(|it| Outpost::new(now, it, delegation.clone(), pair, is_sending));
+                    post.iter_mut().for_each(|post| post.is_replacement = leaves_a_gap);
+                    self.posts.extend(post);
                 }
             }
         }
@@ -346,6 +349,7 @@ impl<S: Suite> Fleet<S> {
     }
 
     pub fn handle_timeout(&mut self, now: Now, context: &mut Context, estimator: &mut dyn Estimator) {
+        self.heed_own_step(now);
         if now.mono < self.wake {
             return;
         }
@@ -415,6 +419,17 @@ impl<S: Suite> Fleet<S> {
         }
         self.is_ailing = now.mono < self.ails_until;
         self.go_on_with_lap(now.mono, context);
+    }
+
+    /// The delays would show a step back only after a second, in which the posts' peers would be early.
+    fn heed_own_step(&mut self, now: Now) {
+        self.clock.observe(now);
+        let loss_ns = self.clock.take_loss_ns();
+        for post in self.posts.iter_mut().take_while(|_| loss_ns != 0) {
+            if post.handle_owners_step(now.mono, loss_ns) {
+                (self.wake, self.tick_at, self.beat_at) = (now.mono, now.mono, now.mono);
+            }
+        }
     }
 
     /// Whichever host has moved ahead waits for the rest. If the owner has fallen behind, all its posts wait for it.

@@ -13,7 +13,7 @@ use crate::crypto::Suite;
 use crate::post::channel::Channel;
 use crate::post::clock::{ClockState, MOST_CLOCK_ERROR, TIGHT_CLOCK_ERROR, micros, span_of};
 use crate::post::detour::DetourKey;
-use crate::post::drift::{Crossing, Drift};
+use crate::post::drift::{Crossing, Drift, MIXED_FOR};
 use crate::post::handshake::{Call, Pair, is_handshake};
 use crate::post::message::{Duty, Pulse};
 use crate::post::timings::Timings;
@@ -33,6 +33,8 @@ const CALM_KEPT: Duration = Duration::from_secs(60);
 const CALM_WITHIN_NS: i64 = 300_000;
 /// A shorter queue costs little, since a post is fed with some time to spare.
 const LEAST_SURGE_NS: i64 = 7_000_000;
+/// For a beat that is due at once to leave ahead of the next batch.
+const BEAT_START: Duration = Duration::from_millis(1);
 const CALL_EVERY: Duration = Duration::from_millis(700);
 /// How much longer than the venue's longest delay a haul may take.
 const HAUL_ALLOWANCE: Duration = Duration::from_millis(50);
@@ -50,6 +52,8 @@ pub(super) struct Outpost<S: Suite> {
     pub channel: Option<Channel<S, Duty>>,
     pub standing: Fitness,
     pub is_joining: bool,
+    /// It came as another was revoked, whose peers have longer legs until this one has joined.
+    pub is_replacement: bool,
     /// Set once it has tried every peer that may be near it.
     pub joins_at: Instant,
     /// What the roster says of its subnet, as of the last lap.
@@ -102,6 +106,7 @@ impl<S: Suite> Outpost<S> {
             channel: None,
             standing: Fitness::Silent,
             is_joining,
+            is_replacement: false,
             joins_at: Instant::NEVER,
             site: None,
             neighbour: None,
@@ -201,6 +206,17 @@ impl<S: Suite> Outpost<S> {
         if let Some(ns) = haul_ns.filter(|&ns| self.surge.is_none_or(|it| ns >= it.0 - CALM_WITHIN_NS)) {
             self.surge = Some((ns, now + CALM_KEPT));
         }
+    }
+
+    /// The owner's clock has stepped back by this much. Returns whether the post must be told at once.
+    pub fn handle_owners_step(&mut self, now: Instant, ns: i64) -> bool {
+        let is_move = self.drift.handle_step(now, ns);
+        if is_move {
+            self.fed_at = self.fed_at.max(now + BEAT_START);
+            // The haul is as much longer by the clocks, which pulses have yet to show.
+            self.surge = self.surge.max(Some((self.calm.0.saturating_add(ns), now + MIXED_FOR)));
+        }
+        is_move
     }
 
     /// How long before its instant a batch must be there.

@@ -8,7 +8,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::search::{Nearest, Search, Terms};
 use super::ward::{Placing, Ward};
-use super::{Fleet, TICK};
+use super::{Fallback, Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::Fitness;
@@ -71,6 +71,7 @@ impl<S: Suite> Fleet<S> {
             roster: &roster,
             plan: &plan,
             is_dense: self.is_dense,
+            is_surely_dense: self.is_dense && self.was_dense && plan.fallback == Fallback::Late,
             is_searching: self.is_searching,
             own_queue_us: micros(self.own_queue),
             posts: &prospects,
@@ -105,14 +106,15 @@ impl<S: Suite> Fleet<S> {
             }
         }
         let ward = &mut self.wards[peer.index()];
-        if lead.is_some() && ward.lead != lead {
-            ward.search.begin_again();
-            ward.lead = lead;
+        let address = terms.roster.member(peer).map(|it| *it.address.ip());
+        if lead.is_some() && (&ward.lead, ward.address) != (&lead, address) {
+            ward.search.begin_again(ward.address.is_some() && ward.address != address);
+            (ward.lead, ward.address) = (lead, address);
         }
         (ward.is_timed, ward.own_us) = (is_timed, own_us);
-        ward.falls_short = own_us
-            .zip(context.peers[peer.index()].rtt())
-            .is_some_and(|(us, rtt)| micros(rtt / 2) > 2 * us + SHORTFALL_US);
+        let session_us = context.peers[peer.index()].rtt().map(|rtt| micros(rtt / 2));
+        ward.shortfall_us =
+            session_us.filter(|&way_us| own_us.is_some_and(|us| way_us > 2 * us + SHORTFALL_US));
         if is_timed {
             let own = own_us.map(|us| Leg { us, is_lopsided: estimator.is_lopsided(peer), is_rough: false });
             return ward.place(terms, peer, own, &mut self.rng);

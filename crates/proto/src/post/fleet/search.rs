@@ -31,12 +31,15 @@ const WIDEST_MISS_US: u32 = 15_000;
 pub(super) const TIE_US: u32 = 500;
 /// A leg inside a metro is no longer than this.
 pub(super) const METRO_US: u32 = 1500;
-/// A post whose echo is no longer than this may serve before it has timed the anchor. It credits nothing.
+/// A post whose echo is no longer than this may serve before it has timed the anchor. It credits nothing. In a dense
+/// fleet no post credits much, so the soonest echo is the best however long it is.
 const CLOSE_ECHO_US: u32 = 5000;
 /// A scout that has failed gets longer each time, up to this many times as long.
 const MOST_PATIENCE: u8 = 8;
 /// A post keeps its place until another is nearer by this much.
 const LOYALTY_US: u32 = 300;
+/// What is saved of a post that has yet to join, which makes no host a stand-in.
+pub(super) const UNJOINED_US: u32 = u32::MAX;
 
 /// So many posts share the budget at a peer's anchor.
 pub(super) fn timers(is_searching: bool) -> usize {
@@ -59,6 +62,8 @@ pub(super) struct Terms<'a> {
     pub own_queue_us: u32,
     /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
     pub is_dense: bool,
+    /// It caps every credit for that, and not only because the search has yet to show otherwise.
+    pub is_surely_dense: bool,
 }
 
 impl Terms<'_> {
@@ -92,15 +97,19 @@ struct Sighting {
     is_lopsided: bool,
     is_rough: bool,
     tries: u8,
-    /// How near the post may have been before the owner's start. It counts while the post is silent, and has no figure.
+    /// How near the post may have been before the search began. It counts until the post has timed the peer.
     recalled_us: Option<u32>,
 }
 
 impl Sighting {
     /// How near the post is, if the peer is honest. A flood can cut a trace short, and so make a far post seem near.
-    fn seeming_us(self) -> Option<u32> {
-        let untimed = || Some(self.echo_us.filter(|&us| us <= CLOSE_ECHO_US)? + METRO_US);
+    fn seeming_us(self, is_dense: bool) -> Option<u32> {
+        let untimed = || Some(self.close_echo_us(is_dense)?.saturating_add(METRO_US));
         self.last_us.map(|us| us.max(self.echo_us.unwrap_or(0))).or_else(untimed)
+    }
+
+    fn close_echo_us(self, is_dense: bool) -> Option<u32> {
+        self.echo_us.filter(|&us| is_dense || us <= CLOSE_ECHO_US)
     }
 }
 
@@ -118,6 +127,8 @@ pub(super) struct Search {
     pub is_bellwether: bool,
     /// Only such posts are left to try.
     is_at_leisure: bool,
+    /// The fleet has been shown to be, and was at the last look.
+    is_dense: bool,
 }
 
 pub(super) struct Found {
@@ -141,8 +152,8 @@ impl Search {
 
     /// A post with no figure of the moment credits nothing, which is still best from the peer's own metro.
     pub fn figure_us(&self, post: PostNumber) -> Option<u32> {
-        let Sighting { last_us, is_current, echo_us, .. } = self.sighting(post);
-        last_us.filter(|&us| is_current || us <= METRO_US).or(echo_us.filter(|&us| us <= CLOSE_ECHO_US))
+        let sighting @ Sighting { last_us, is_current, .. } = self.sighting(post);
+        last_us.filter(|&us| is_current || us <= METRO_US).or(sighting.close_echo_us(self.is_dense))
     }
 
     pub fn echo_us(&self, post: PostNumber) -> Option<u32> {
@@ -160,7 +171,7 @@ impl Search {
         let sighting = self.sighting_mut(post);
         (sighting.is_current, sighting.echo_us) = (leg.is_some(), figure.echo_us);
         if let Some(Leg { us, is_lopsided, is_rough }) = leg {
-            *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, ..*sighting };
+            *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, recalled_us: None, ..*sighting };
         }
     }
 
@@ -177,8 +188,15 @@ impl Search {
     ) -> impl Iterator<Item = u32> {
         let bearings = self.bearings(|_, _| true);
         posts.iter().map(move |post| {
-            self.last_us(post.number).unwrap_or_else(|| self.guess_us(post, geometry, own_us, &bearings))
+            let untimed = || self.untimed_us(post, self.guess_us(post, geometry, own_us, &bearings));
+            self.last_us(post.number).unwrap_or_else(untimed)
         })
+    }
+
+    /// How near a rival with no figure may be. What is recalled never keeps a post from trying the peer.
+    fn untimed_us(&self, post: &Prospect, guess_us: u32) -> u32 {
+        let recalled_us = self.sighting(post.number).recalled_us;
+        recalled_us.filter(|&us| us != UNJOINED_US || !post.is_linked).unwrap_or(0).max(guess_us)
     }
 
     pub fn is_timed_by(&self, post: PostNumber) -> bool {
@@ -208,10 +226,12 @@ impl Search {
         *self.sighting_mut(post) = Sighting::default();
     }
 
-    /// The peer's anchor has changed, so what is only remembered may be of another place.
-    pub fn begin_again(&mut self) {
+    /// The peer is now timed in another way, so every post must try it again. Unless it `has_moved` to another address, a post
+    /// that cannot is no nearer than it was.
+    pub fn begin_again(&mut self, has_moved: bool) {
         self.sightings.iter_mut().filter(|it| !it.is_current).for_each(|it| {
-            *it = Sighting { echo_us: it.echo_us, recalled_us: it.recalled_us, ..Sighting::default() }
+            let recalled_us = it.last_us.or(it.recalled_us).filter(|_| !has_moved);
+            *it = Sighting { echo_us: it.echo_us, recalled_us, ..Sighting::default() }
         });
     }
 
@@ -254,13 +274,17 @@ impl Search {
     /// `own_us` is the owner's own figure, if that can place the peer.
     pub fn advance(&mut self, terms: &Terms<'_>, own_us: Option<u32>) -> Found {
         let Terms { posts, geometry, .. } = *terms;
+        self.is_dense = terms.is_surely_dense;
         let loyalty_us = |post: PostNumber| match self.nearest.iter().position(|&near| near == post) {
             Some(place) => LOYALTY_US * place as u32 / 2,
             None => LOYALTY_US,
         };
         let rank = |post: &Prospect| {
             let handicap_us = loyalty_us(post.number).saturating_add(post.queue_us);
-            Some((self.sighting(post.number).seeming_us()?.saturating_add(handicap_us), post.number))
+            Some((
+                self.sighting(post.number).seeming_us(self.is_dense)?.saturating_add(handicap_us),
+                post.number,
+            ))
         };
         let mut ranked: SmallVec<[_; 64]> = posts.iter().filter(|it| it.is_fit).filter_map(rank).collect();
         ranked.sort_unstable();
@@ -275,7 +299,7 @@ impl Search {
         // With nothing else to go by, as for a peer behind a queue, the post that it answers soonest tries first.
         let soonest_us = || self.sighting(*self.closest(posts).first()?).echo_us;
         let [first_us, best_us] = [self.nearest.first(), self.nearest.last()].map(|post| {
-            post.and_then(|&post| self.sighting(post).seeming_us())
+            post.and_then(|&post| self.sighting(post).seeming_us(self.is_dense))
                 .or(own_us)
                 .or_else(soonest_us)
                 .unwrap_or(0)
@@ -296,7 +320,8 @@ impl Search {
         self.send_scouts(terms, worth_trying.iter().copied());
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
-        let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| post.counts);
+        let untimed = guesses.iter().map(|&(us, post)| (self.untimed_us(post, us), post));
+        let counted = seen.chain(untimed).filter(|(_, post)| post.counts);
         let by_echo = |(us, post): (u32, &Prospect)| us.max(self.sighting(post.number).echo_us.unwrap_or(0));
         Found {
             ready,
@@ -372,7 +397,51 @@ impl Search {
             .iter()
             .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
         let by_owner = post.distance_us.zip(own_us).map(|(us, own_us)| us.abs_diff(own_us));
-        let recalled_us = self.sighting(post.number).recalled_us.filter(|_| !post.is_linked);
-        recalled_us.unwrap_or(0).max(by_posts.chain(by_owner).max().unwrap_or(0) / 2)
+        by_posts.chain(by_owner).max().unwrap_or(0) / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{Member, NodeId, PublicKey, Rules};
+
+    use super::*;
+
+    /// A queue on the peer's way out adds 15 ms to every echo, and a finding against its site cuts every figure short.
+    #[test]
+    fn a_dense_fleet_serves_a_peer_from_the_post_that_hears_it_soonest_though_far_ones_timed_it_first() {
+        let (keys, address) = (vec![PublicKey([1; 32])], "192.0.2.1:7400".parse().unwrap());
+        let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let posts = [0, 1, 2].map(|number| Prospect {
+            number: PostNumber(number),
+            is_linked: true,
+            is_fit: true,
+            counts: true,
+            distance_us: None,
+            inside_us: None,
+            queue_us: 0,
+        });
+        let first_choice = |is_dense| {
+            let (mut search, leg) =
+                (Search::default(), Some(Leg { us: 750, is_lopsided: false, is_rough: false }));
+            for (post, (leg, echo_us)) in posts.iter().zip([(leg, 25_000), (leg, 50_000), (None, 16_000)]) {
+                search.set_figure(post.number, Figure { leg, echo_us: Some(echo_us) });
+            }
+            let terms = Terms {
+                now: Instant::ZERO,
+                roster: &roster,
+                plan: &FleetPlan::default(),
+                posts: &posts,
+                geometry: &Geometry::default(),
+                patience: Duration::from_secs(5),
+                is_searching: false,
+                own_queue_us: 0,
+                is_dense,
+                is_surely_dense: is_dense,
+            };
+            search.advance(&terms, None).ready[0].0
+        };
+        assert_eq!([true, false].map(first_choice), [2, 0]);
     }
 }

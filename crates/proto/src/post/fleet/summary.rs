@@ -23,11 +23,16 @@ impl<S: Suite> Fleet<S> {
         let has_spare = |out: &Outpost<S>| {
             let fit =
                 self.posts.iter().filter(|it| it.standing == Fitness::Fit && !it.is_set_aside(self.is_dense));
-            fit.filter_map(|post| self.geometry.between_us(post.number, out.number)).any(|us| us <= METRO_US)
+            fit.filter(|post| post.number != out.number)
+                .filter_map(|post| self.geometry.between_us(post.number, out.number))
+                .any(|us| us <= METRO_US)
         };
         let is_at_fault = |post: &Outpost<S>| match post.serves() {
             true => post.is_impaired() || post.sends_late(),
-            false => (post.is_out(now) || post.is_set_aside(self.is_dense)) && !has_spare(post),
+            false => {
+                let is_awaited = post.is_joining && post.is_replacement;
+                (post.is_out(now) || is_awaited || post.is_set_aside(self.is_dense)) && !has_spare(post)
+            }
         };
         self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
     }

@@ -5,6 +5,8 @@
 //! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
 //! make it later.
 
+use std::net::Ipv4Addr;
+
 use evencast_types::{Instant, NodeId, PrefixNote};
 use rand::Rng;
 use smallvec::SmallVec;
@@ -79,12 +81,14 @@ pub(super) struct Placing {
 #[derive(Default)]
 pub(super) struct Ward {
     pub lead: Option<Vec<u8>>,
+    /// Where it was when that was given.
+    pub address: Option<Ipv4Addr>,
     /// It is up, and has a distance that posts can time.
     pub is_timed: bool,
     /// The owner's own figure.
     pub own_us: Option<u32>,
-    /// The peer's session is far slower than that, as when floods have cut the owner's trace short.
-    pub falls_short: bool,
+    /// Half the round trip of the peer's session, if that is far more, as when floods have cut the owner's trace short.
+    pub shortfall_us: Option<u32>,
     pub search: Search,
     pub grants: Grants,
     pub ready: Nearest,
@@ -98,7 +102,7 @@ pub(super) struct Ward {
 
 impl Ward {
     pub fn bearing_us(&self) -> Option<u32> {
-        self.own_us.filter(|_| !self.falls_short)
+        self.own_us.filter(|_| self.shortfall_us.is_none())
     }
 
     /// Whether its server has timed it.
@@ -118,7 +122,8 @@ impl Ward {
         let Found { mut ready, nearest_us, seems_us } = self.search.advance(terms, self.bearing_us());
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US).saturating_add(terms.own_queue_us);
         // A peer can feign a shortfall, so a post that takes it over for that is still a stand-in.
-        let farthest_us = own_rank_us.max(if self.falls_short { NEAR_US } else { 0 });
+        let beats_a_shortfall_us = if terms.is_surely_dense { u32::MAX } else { NEAR_US };
+        let farthest_us = own_rank_us.max(self.shortfall_us.map_or(0, |us| us.min(beats_a_shortfall_us)));
         let queue_us = |post| terms.posts.iter().find(|it| it.number == post).map_or(0, |it| it.queue_us);
         let is_sooner = |post, us: u32| us.saturating_add(queue_us(post)) <= farthest_us;
         ready.retain(|&mut post| self.search.figure_us(post).is_some_and(|us| is_sooner(post, us)));

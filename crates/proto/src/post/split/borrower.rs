@@ -11,13 +11,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
 
-use super::audit::Audit;
+use super::audit::{Audit, AuditNote, Waits};
 use super::lender::{Lender, MOST_UNANSWERED, bounds};
 use super::nearest::Nearest;
 use super::soundings::Soundings;
 use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::fairness::audit_frame;
 use crate::post::clock::{ClockWatch, micros, span_of};
 use crate::post::drift::own_gain_ns;
 use crate::post::feed::{self, Feeding};
@@ -57,7 +58,9 @@ pub(crate) struct Borrower<S: Suite> {
     most: Duration,
     /// How far this node's clock has moved ahead of most lenders'.
     pub ahead_us: u32,
-    /// Most lenders lend in full, and one could be spared, so that most peers can open a batch on time.
+    /// What the quickest lenders that lend in full need, if they are enough to open a batch.
+    whole_needs: Option<Duration>,
+    /// Enough lend in full, one could be spared, and the peers do not say otherwise.
     pub is_served: bool,
     /// Most of those that have answered lend only their own hosts.
     pub lacks_posts: bool,
@@ -86,6 +89,7 @@ impl<S: Suite> Borrower<S> {
             rng,
             most,
             ahead_us,
+            whole_needs: None,
             is_served,
             lacks_posts: false,
         }
@@ -153,6 +157,7 @@ impl<S: Suite> Borrower<S> {
         }
         let is_pressed = self.lenders.iter().any(|lender| lender.unanswered <= MOST_UNANSWERED);
         (self.asked, self.ask_at) = (now, now.mono + ASK_EVERY[usize::from(!is_pressed)]);
+        self.audit.review(now.mono);
         self.most = 2 * context.roster.rules().max_delay;
         for lender in &mut self.lenders {
             let is_named = |id: &NodeId| context.roster.member(*id).is_some_and(|it| it.name == lender.name);
@@ -194,8 +199,9 @@ impl<S: Suite> Borrower<S> {
             .handle_answer(volley, (place, count), |left| lender.quickest.rise([left, came], arrived, bounds))
     }
 
-    /// While there are orders, a lender's loss must be seen soon.
+    /// While there are orders, the loss of a lender or of a post must be seen soon.
     pub fn handle_batch(&mut self) {
+        self.lenders.iter_mut().for_each(|lender| lender.is_wanted = true);
         if self.has_lenders() {
             self.ask_at = self.ask_at.min(self.asked.mono + ASK_EVERY[0]);
         }
@@ -247,50 +253,69 @@ impl<S: Suite> Borrower<S> {
         Some(())
     }
 
-    pub fn handle_audited(&mut self, from: NodeId, print: u64, places: u16) {
-        self.audit.handle_answer(from, print, places);
+    pub fn handle_waits(&mut self, from: NodeId, print: u64, waits: Waits) {
+        self.audit.handle_waits(from, print, waits);
+    }
+
+    pub fn handle_audited(&mut self, now: Instant, from: NodeId, print: u64, places: u16) {
+        self.audit.handle_answer(now, from, print, places, needed(self.lenders.len()));
         self.take_stock();
     }
 
+    pub fn finds_late_peers(&self) -> bool {
+        self.audit.finds_late_peers
+    }
+
     fn take_stock(&mut self) {
-        let mut whole = 0;
+        let mut whole = SmallVec::<[_; MOST_LENDERS]>::new();
         for (place, lender) in self.lenders.iter().enumerate() {
-            if lender.needs(self.most, self.swing).is_none() {
-                self.audit.excuse(place);
+            let state = lender.state(self.most, self.swing, self.audit.withholds(place));
+            match lender.needs(self.most, self.swing) {
+                None => self.audit.excuse(place),
+                Some(needs) => whole.extend((state == Lending::Lends).then_some(needs)),
             }
-            whole += usize::from(
-                lender.state(self.most, self.swing, self.audit.withholds(place)) == Lending::Lends,
-            );
         }
+        let needed = needed(self.lenders.len());
+        whole.sort_unstable();
+        self.whole_needs = whole.get(needed - 1).copied();
         let usable = self.lenders.iter().filter(|it| it.needs(self.most, self.swing).is_some()).count();
-        self.is_served = whole >= needed(self.lenders.len()) && usable > needed(self.lenders.len());
+        self.is_served = self.whole_needs.is_some() && usable > needed && !self.audit.finds_late_peers;
         let count = |has_posts| self.lenders.iter().filter(|it| it.has_posts() == Some(has_posts)).count();
         self.lacks_posts = count(false) > count(true);
         let answering = self.lenders.iter().filter(|lender| lender.loan().is_some());
         self.ahead_us = micros(span_of(own_gain_ns(answering.map(|lender| lender.drift.moved_ns()))));
     }
 
-    /// What the lenders need, but for the slowest, so that no one lender can delay every order. With none to spare, a lost
-    /// share makes a peer late. That is still better than halved round trips, which one lender could otherwise bring about by
-    /// ceasing to lend. None if too few shares would be sent.
+    /// How long before its instant a batch must leave. With no lender to spare, a lost share makes a peer late. That is still
+    /// better than halved round trips, which one lender could otherwise bring about by ceasing to lend. None if too few shares
+    /// would reach the peers.
     pub fn lead(&self) -> Option<Duration> {
+        let (needs, spare) = self.shares_need()?;
+        (spare > 0 || !self.has_withholder()).then(|| needs.max(self.audit.body_needs.min(self.most)))
+    }
+
+    fn has_withholder(&self) -> bool {
+        (0..self.lenders.len()).any(|place| self.audit.withholds(place))
+    }
+
+    /// What the lenders need, and how many of them are spare. The slowest is left out while enough others lend in full, so that
+    /// no one lender can delay every order.
+    fn shares_need(&self) -> Option<(Duration, usize)> {
         let mut needs: SmallVec<[_; MOST_LENDERS]> =
             self.lenders.iter().filter_map(|lender| lender.needs(self.most, self.swing)).collect();
         needs.sort_unstable();
-        match needs.len().checked_sub(needed(self.lenders.len()))? {
-            0 if (0..self.lenders.len()).any(|place| self.audit.withholds(place)) => None,
-            0 => needs.last().copied(),
-            _ => Some(needs[needs.len() - 2]),
-        }
+        let spare = needs.len().checked_sub(needed(self.lenders.len()))?;
+        Some((needs[needs.len() - 1 - spare.min(1)].max(self.whole_needs.unwrap_or_default()), spare))
     }
 
-    /// How many peers the lenders' fleets would miss, though one of the best withheld its shares.
+    /// How many peers the lenders' fleets would miss, though one of the best withheld its shares, if one is spare.
     pub fn missed(&self) -> Option<usize> {
         let usable = self.lenders.iter().filter(|lender| lender.needs(self.most, self.swing).is_some());
         let mut missed: SmallVec<[_; MOST_LENDERS]> =
             usable.filter_map(|it| Some(it.loan()?.missed)).collect();
         missed.sort_unstable();
-        missed.get(needed(self.lenders.len())).map(|&peers| peers.into())
+        let needed = needed(self.lenders.len());
+        missed.get(needed).or(missed.get(needed - 1)).map(|&peers| peers.into())
     }
 
     /// What the loans ask of a batch, for a node whose clock makes it this late. It takes two crowded lenders to slow it.
@@ -314,6 +339,23 @@ impl<S: Suite> Borrower<S> {
             .collect()
     }
 
+    /// Call it for each batch that is not borrowed. While a finding against a lender is the cause, shares that open nothing
+    /// follow the batch's `instant`, so that the finding ends with the fault.
+    pub fn try_lenders(
+        &mut self,
+        now: Now,
+        context: &Context,
+        planner: &mut Planner,
+        instant: Instant,
+    ) -> Option<Burst<S>> {
+        let (needs, _) =
+            self.shares_need().filter(|_| self.audit.is_due(now.mono) && self.lead().is_none())?;
+        let shares: Vec<u128> = self.lenders.iter().map(|_| self.rng.random()).collect();
+        let trial = audit_frame(AuditNote::Trial { prints: shares.iter().copied().map(print).collect() });
+        let tick = instant + needs + feed::SLACK + TICK + self.swing;
+        self.send_shares(now, context, planner, tick, shares, Some((instant, trial)))
+    }
+
     /// Books each share's way to its lender, and to that lender's posts.
     pub fn load(
         &mut self,
@@ -323,12 +365,26 @@ impl<S: Suite> Borrower<S> {
         instant: Instant,
         shares: Vec<u128>,
     ) -> Option<Burst<S>> {
+        self.send_shares(now, context, planner, instant, shares, None)
+    }
+
+    /// Each peer that will be asked about the shares is first sent the `herald`, at its time.
+    fn send_shares(
+        &mut self,
+        now: Now,
+        context: &Context,
+        planner: &mut Planner,
+        instant: Instant,
+        shares: Vec<u128>,
+        herald: Option<(Instant, Bytes)>,
+    ) -> Option<Burst<S>> {
         self.counter += 1;
         let (tick, print) = (tick_of(planner.stamp(now, instant)), print(*shares.first()?));
         let feed_time = |needs| feed::time(instant, needs + planner.clock_lateness + self.swing);
-        let asked = self.audit.draw(now.mono, context, print, &mut self.rng);
+        let asked = self.audit.draw((now.mono, instant), context, print, &mut self.rng);
         let question = |peer| (instant + AUDIT_AFTER, peer, Frame::Audit { print }.to_bytes());
-        let mut later: Vec<_> = asked.into_iter().map(question).collect();
+        let mut later: Vec<_> = asked.iter().copied().map(question).collect();
+        later.extend(asked.iter().filter_map(|&peer| herald.clone().map(|(at, frames)| (at, peer, frames))));
         let (mut links, mut payloads, mut feedings) = (Vec::new(), Vec::new(), Vec::new());
         for (lender, share) in self.lenders.iter().zip(shares) {
             let Some(((_, cipher), id)) = lender.loan.as_ref().zip(lender.id) else { continue };

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 use smallvec::SmallVec;
 
+use super::audit::Waits;
 use super::{MOST_LENDERS, needed_of, print, shamir};
+use crate::post::clock::micros;
 use crate::stream::assembly::BODY_LIFE;
 use crate::stream::shelf::Shelf;
 use crate::wire::{BodyKey, Shard, Share, Split};
@@ -24,7 +26,10 @@ struct SplitKey {
     shares: SmallVec<[(u8, u128); 4]>,
     /// A bit for each place whose share has come, even after the key was whole.
     places: u16,
-    /// When the last of its first shard and the shares in use reached this host.
+    /// When its first shard reached this host, and the later of the first two shares.
+    body_at: Instant,
+    second_share_at: Instant,
+    /// When the last of that shard and the shares in use did.
     came_at: Instant,
 }
 
@@ -48,26 +53,52 @@ impl Gathering {
         prints: &[u64],
         shard: &Shard<'_>,
     ) -> Option<BodyKey> {
-        let name = (shard.publisher, shard.body);
+        self.expect(now, (shard.publisher, shard.body), split, prints, needed_of(prints.len()))
+    }
+
+    /// Notes whose shares come, though they open nothing.
+    pub fn handle_trial(&mut self, now: Instant, borrower: NodeId, prints: &[u64]) {
+        if let Some(&name) = prints.first() {
+            self.expect(
+                now,
+                (borrower, name),
+                Split { end: Sequence::ZERO, batch_bytes: 0 },
+                prints,
+                usize::MAX,
+            );
+        }
+    }
+
+    fn expect(
+        &mut self,
+        now: Instant,
+        name: Name,
+        split: Split,
+        prints: &[u64],
+        needed: usize,
+    ) -> Option<BodyKey> {
+        let (publisher, body) = name;
         if prints.len() > MOST_LENDERS || self.keys.get_mut(&name).is_some() {
             return None;
         }
         let new = || SplitKey {
             split,
-            needed: needed_of(prints.len()),
+            needed,
             shares: SmallVec::new(),
             places: 0,
+            body_at: now,
+            second_share_at: Instant::ZERO,
             came_at: now,
         };
-        let key = self.keys.grow(now, shard.publisher, name, size_of::<SplitKey>(), new);
+        let key = self.keys.grow(now, publisher, name, size_of::<SplitKey>(), new);
         for (&print, place) in prints.iter().zip(0..) {
-            let print = (shard.publisher, print);
+            let print = (publisher, print);
             let has_come = self.early.remove(&print).map(|(share, at)| key.add(at, place, share)).is_some();
             if !has_come || place == NAMING_PLACE {
-                self.awaited.grow(now, shard.publisher, print, 0, || (shard.body, place));
+                self.awaited.grow(now, publisher, print, 0, || (body, place));
             }
         }
-        key.join(shard.body)
+        key.join(body)
     }
 
     /// The key that this share completes. It came `from` a lender or its post, or so that member says.
@@ -97,10 +128,15 @@ impl Gathering {
         Now { mono, wall: arrived.wall_at(mono) }
     }
 
-    /// Whose shares came for the body that lists this print, a bit for each lender.
-    pub fn places(&mut self, publisher: NodeId, print: u64) -> Option<u16> {
+    /// Whose shares came for the body that lists this print, a bit for each lender, and how long its opening took.
+    pub fn account(&mut self, publisher: NodeId, print: u64) -> Option<(u16, Option<Waits>)> {
         let &mut (body, _) = self.awaited.get_mut(&(publisher, print))?;
-        Some(self.keys.get_mut(&(publisher, body))?.places)
+        let key = self.keys.get_mut(&(publisher, body))?;
+        let waits = (key.shares.len() == key.needed).then(|| Waits {
+            for_body_ns: key.body_at.nanos_after(key.second_share_at),
+            to_read_us: micros(key.came_at - key.second_share_at),
+        });
+        Some((key.places, waits))
     }
 }
 
@@ -112,6 +148,9 @@ impl SplitKey {
         if is_wanted {
             self.shares.push((place, share));
             self.came_at = self.came_at.max(arrived);
+            if self.shares.len() <= 2 {
+                self.second_share_at = self.second_share_at.max(arrived);
+            }
         }
         is_wanted
     }
@@ -124,7 +163,7 @@ impl SplitKey {
 
 #[cfg(test)]
 mod tests {
-    use evencast_types::{Sequence, WallTime};
+    use evencast_types::WallTime;
 
     use super::*;
 

@@ -13,7 +13,7 @@ use crate::post::drift::{Crossing, Drift};
 use crate::post::{LenderStatus, Lending, MOST_POSTS, PostNumber, siblings};
 use crate::wire::{Loan, PostAddress};
 
-/// A lender is out once this many askings in a row have had no answer.
+/// A lender is out once more than this many askings in a row have had no answer, and so is a post.
 pub(super) const MOST_UNANSWERED: u8 = 2;
 /// A little under the time between an idle borrower's askings.
 const HAIL_EVERY: Duration = Duration::from_secs(9);
@@ -33,6 +33,8 @@ pub(super) struct LentPost {
     /// How long before its tick a share must leave for it. Until it has said, it gets none.
     pub needs: Option<Duration>,
     answered: Instant,
+    /// The hails since then.
+    unanswered: u8,
     /// It is to be hailed.
     is_due: bool,
     /// Its last answer named a longer need, which may have been a stall of this node's.
@@ -46,6 +48,8 @@ pub(super) struct Lender<S: Suite> {
     pub unanswered: u8,
     pub loan: Option<(Loan, S::Cipher)>,
     pub posts: Vec<LentPost>,
+    /// There have been orders since its posts were last hailed.
+    pub is_wanted: bool,
     /// The way to the lender's node, when it was last asked.
     there_ns: i64,
     /// How long before its tick a share must leave for the slowest of its posts, if enough have answered.
@@ -65,6 +69,7 @@ impl<S: Suite> Lender<S> {
             unanswered,
             loan,
             posts,
+            is_wanted: false,
             there_ns,
             needs,
             drift,
@@ -116,13 +121,24 @@ impl<S: Suite> Lender<S> {
             self.hailed_ns = self.drift.moved_ns();
         }
 
+        let is_wanted = std::mem::take(&mut self.is_wanted);
         let lent = |&PostAddress { number, ip, port }| {
             let address = SocketAddrV4::new(ip.into(), port);
-            let known = self.posts.iter().find(|it| it.address == address && now < it.answered + NEED_LIFE);
-            let (needs, answered, has_risen) =
-                known.map(|it| (it.needs, it.answered, it.has_risen)).unwrap_or_default();
-            let is_due = has_moved || has_risen || needs.is_none() || now >= answered + HAIL_EVERY;
-            LentPost { number, address, needs, answered, is_due, has_risen: has_risen || has_moved }
+            let known = self.posts.iter().find(|it| it.address == address);
+            let (needs, answered, unanswered, has_risen) =
+                known.map(|it| (it.needs, it.answered, it.unanswered, it.has_risen)).unwrap_or_default();
+            let needs = needs.filter(|_| now < answered + NEED_LIFE);
+            let is_due =
+                is_wanted || has_moved || has_risen || needs.is_none() || now >= answered + HAIL_EVERY;
+            LentPost {
+                number,
+                address,
+                needs,
+                answered,
+                unanswered,
+                is_due,
+                has_risen: has_risen || has_moved,
+            }
         };
         self.posts = posts.iter().take(MOST_POSTS).map(lent).collect();
         (self.loan, self.unanswered) = (Some((loan, LoanKey(loan.key).cipher::<S>())), 0);
@@ -140,9 +156,11 @@ impl<S: Suite> Lender<S> {
             return Vec::new();
         };
         let hail = siblings::hail(&LoanKey(loan.key).for_hails(), me, PostNumber(0), now.wall);
-        let due =
-            self.posts.iter_mut().filter_map(|post| std::mem::take(&mut post.is_due).then_some(post.address));
-        due.take(HAILS_AT_ONCE).map(|address| (address, hail.clone())).collect()
+        let send = |post: &mut LentPost| {
+            (post.is_due, post.unanswered) = (false, post.unanswered.saturating_add(1));
+            (post.address, hail.clone())
+        };
+        self.posts.iter_mut().filter(|post| post.is_due).take(HAILS_AT_ONCE).map(send).collect()
     }
 
     /// None if it is not from one of this lender's posts. While a queue in this node's link comes and goes, only the
@@ -155,7 +173,7 @@ impl<S: Suite> Lender<S> {
         let rise = needs.saturating_sub(old);
         let is_news = rise > swing + LEAST_RISE;
         let is_believed = rise <= LEAST_RISE || (is_news && post.has_risen);
-        (post.has_risen, post.answered) = (is_news && !is_believed, now);
+        (post.has_risen, post.answered, post.unanswered) = (is_news && !is_believed, now, 0);
         post.needs = Some(if is_believed { needs } else { old });
         self.take_stock();
         Some(())
@@ -174,6 +192,7 @@ impl<S: Suite> Lender<S> {
             Some(_) if self.needs(most, swing).is_none() => Lending::PostsUnheard,
             Some(_) if withholds => Lending::Withholds,
             Some(loan) if loan.is_late => Lending::Late,
+            Some(_) if self.posts.iter().any(|post| post.unanswered > MOST_UNANSWERED) => Lending::Late,
             Some(_) => Lending::Lends,
         }
     }

@@ -4,7 +4,7 @@
 //! host's `desk` holds all borrowers' shares until their tick, and sends them together. A peer can `gather`
 //! the key from the shares of most lenders, so no minority of them reads early, or holds anyone back.
 
-mod audit;
+pub(crate) mod audit;
 pub(crate) mod borrower;
 pub(crate) mod desk;
 pub(crate) mod gather;

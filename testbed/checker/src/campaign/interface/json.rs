@@ -58,7 +58,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             repeat: object["repeat"] == true,
             expired: false,
             firm: None,
-            context: Default::default(),
+            other_firms: Vec::new(),
             conditions: Default::default(),
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),

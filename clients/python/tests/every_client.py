@@ -1,0 +1,141 @@
+"""The four ways to trade, behind one face. Each tells of outcomes and events in the WebSocket's form."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import time
+from itertools import takewhile
+
+from test_other_interfaces import hear, stream
+from venue import PATIENCE_S
+
+import evencast
+
+# The Rust library's example `one_step`, which CI always names.
+RUST_CLIENT = os.environ.get("EVENCAST_RUST_CLIENT")
+
+
+class Client:
+    """A program that follows docs/trading.md as release 0.4.0 had it, so it knows nothing of `superseded`."""
+
+    def __init__(self, venue):
+        self.venue, self.cursor = venue, venue.directory / f"{type(self).__name__}.cursor"
+        self.used, self.undone = {}, set()
+
+    def publish(self, node, text, id, retry=False, timeout_s=60, expires_in_s=None):
+        told = self.send(node, text=text, id=id, retry=retry, timeout_s=timeout_s, expires_in_s=expires_in_s)
+        return told["type"], None if told["type"] == "unknown" else told.get("sequence") or told["reason"]
+
+    def read(self, node):
+        """Resumes at that node, and gives the orders that it holds once the replay is over."""
+        for event in self.events(node):
+            self.handle(event)
+        return sorted(self.used.values())
+
+    def handle(self, event):
+        if (text := event.get("text")) and (not event.get("repeat") or text in self.undone):
+            self.used[event["publisher"], event["sequence"]] = text
+            self.undone.discard(text)
+        elif event["type"] == "abandoned":
+            low, high = ((event["publisher"], event[it]) for it in ("from", "to"))
+            self.undone |= {self.used.pop(it) for it in list(self.used) if low <= it < high}
+
+
+def lines_of(*command):
+    done = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, timeout=2 * PATIENCE_S)
+    return [json.loads(line) | {"exit": done.returncode} for line in done.stdout.splitlines()]
+
+
+class Rust(Client):
+    def send(self, node, **order):
+        return lines_of(RUST_CLIENT, self.venue.unix(node), json.dumps({"publish": order}))[0]
+
+    def events(self, node):
+        return lines_of(RUST_CLIENT, self.venue.unix(node), json.dumps({"read": str(self.cursor)}))
+
+
+class Commands(Client):
+    def run(self, node, *words):
+        return lines_of(self.venue.binary, *words, "--json", "--api", self.venue.unix(node))
+
+    def send(self, node, text, id, retry, timeout_s, expires_in_s):
+        words = ["--retry" if retry else "--id", f"{id:x}", "--timeout", timeout_s]
+        [told] = self.run(
+            node, "publish", text, *words, *(["--expires-in", expires_in_s] if expires_in_s else [])
+        )
+        assert told["exit"] == {"confirmed": 0, "unknown": 3}.get(told["type"], 1)
+        return told
+
+    def events(self, node):
+        return self.run(node, "subscribe", "--from", "beginning", "--until-live", "--cursor", self.cursor)
+
+
+class Python(Client):
+    def send(self, node, text, id, retry, **terms):
+        with evencast.Publisher(self.venue.unix(node)) as publisher:
+            try:
+                terms["retry_of" if retry else "id"] = id
+                return {"type": "confirmed", "sequence": publisher.publish(text.encode(), **terms)}
+            except evencast.Expired as error:
+                return {"type": "expired", "sequence": error.sequence}
+            except evencast.Refused as error:
+                return {"type": "refused", "reason": error.reason}
+            except evencast.OutcomeUnknown:
+                return {"type": "unknown"}
+
+    def events(self, node):
+        start = json.loads(self.cursor.read_text()) if self.cursor.exists() else "beginning"
+        with evencast.Subscriber(self.venue.unix(node), start=start) as subscriber:
+            for event in takewhile(lambda it: not isinstance(it, evencast.Live), subscriber):
+                it = dataclasses.asdict(event) | {"type": type(event).__name__.lower()}
+                yield it | {
+                    "text": it.get("data", b"").decode(),
+                    "from": it.get("start"),
+                    "to": it.get("end"),
+                }
+            self.cursor.write_text(json.dumps(subscriber.save(brief=True)))
+
+
+class WebSocket(Client):
+    """It follows crates/client/README.md: an order stands while any of its copies does."""
+
+    def __init__(self, venue):
+        super().__init__(venue)
+        self.positions, self.turns = {}, {}
+
+    def send(self, node, text, id, retry, timeout_s, expires_in_s):
+        with stream(self.venue, node) as socket:
+            now_ns = hear(socket, "heartbeat")["time_ns"]
+            terms = {"type": "terms", "retry": retry, "deadline_ns": now_ns + int(timeout_s * 1e9)}
+            terms |= {"expires_ns": now_ns + int(expires_in_s * 1e9)} if expires_in_s else {}
+            told = {"reason": "catching_up"}
+            while told.get("time_ns", 0) < terms["deadline_ns"]:
+                if told.get("reason") == "catching_up":
+                    time.sleep(0.05)
+                    socket.send(json.dumps(terms))
+                    socket.send(json.dumps({"type": "publish", "id": f"{id:x}", "text": text}))
+                elif told["type"] != "heartbeat":
+                    return told
+                told = hear(socket, "confirmed", "expired", "unknown", "refused", "heartbeat")
+        return {"type": "unknown"}
+
+    def events(self, node):
+        with stream(self.venue, node) as socket:
+            socket.send(json.dumps({"type": "subscribe", "cursor": self.positions}))
+            moves = {"order": "sequence", "gap": "to", "restart": "next", "abandoned": "from"}
+            while (kind := (event := hear(socket, "live", *moves))["type"]) != "live":
+                self.positions[event["publisher"]] = event[moves[kind]] + (kind == "order")
+                if "writer" in event:
+                    self.turns[event["publisher"], event["sequence"]] = (
+                        event["firm"],
+                        *event["writer"].values(),
+                    )
+                yield event
+
+    def read(self, node):
+        super().read(node)
+        return sorted({self.turns.get(copy, copy): text for copy, text in self.used.items()}.values())
+
+
+KINDS = [Python, Commands, WebSocket, *([Rust] if RUST_CLIENT else [])]

@@ -1,0 +1,119 @@
+"""One set of cases, through both libraries, the commands and a plain WebSocket. The tape is the judge."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
+
+from every_client import KINDS
+from secure import wait_until
+from test_other_interfaces import hear, stream
+from venue import Venue
+
+from evencast import Tape
+
+
+def each(clients, step):
+    """What `step(client, name, id)` gives for all the clients at once, by name."""
+    names = [type(it).__name__ for it in clients]
+    with ThreadPoolExecutor() as pool:
+        return dict(zip(names, pool.map(step, clients, names, range(1, 10)), strict=True))
+
+
+def taped(venue):
+    """The outcome that the tape gives each text. No text may count twice."""
+    venue.run(f"publish end --timeout 60 --api {venue.unix(0)}")
+    with Tape(venue.unix(0), start=0) as tape:
+        orders = takewhile(lambda it: it.data != b"end", (it for block in tape for it in block.orders))
+        outcomes = [(it.data.decode(), (it.void or "confirmed", it.sequence)) for it in orders if it.data]
+    assert len(dict(outcomes)) == len(outcomes)
+    return dict(outcomes)
+
+
+def start_again(venue, *nodes):
+    for node in nodes:
+        venue.start(node)
+    for node in nodes:
+        venue.await_ready(node)
+
+
+def test_a_retry_gets_the_tapes_number_through_a_restart_and_a_lost_disk(venue):
+    clients = [it(venue) for it in KINDS]
+    first = each(clients, lambda it, name, id: it.publish(0, name, id))
+    for reason, text in ("id_reused", "other"), ("too_large", "x" * 4097):
+        assert {it.publish(0, text, id) for id, it in enumerate(clients, 1)} == {("refused", reason)}
+    for fault in None, "restart", "lost disk":
+        if fault:
+            venue.kill(0)
+            if fault == "lost disk":
+                venue.wipe(0)
+            start_again(venue, 0)
+        assert each(clients, lambda it, name, id: it.publish(0, name, id, retry=True)) == first
+    assert taped(venue) == first
+
+
+def test_an_order_that_is_void_on_the_tape_is_expired_at_every_attempt():
+    venue = Venue(2)
+    file = venue.directory / "venue.toml"
+    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 4000\n\n[rules]"))
+    with venue:
+        clients = [it(venue) for it in KINDS]
+        first = each(clients, lambda it, name, id: it.publish(0, name, id, expires_in_s=3.5))
+        assert {outcome for outcome, _ in first.values()} == {"expired"}
+        assert each(clients, lambda it, name, id: it.publish(0, name, id)) == first
+        assert each(clients, lambda it, name, id: it.publish(0, name, id, retry=True)) == first
+        assert taped(venue) == first
+
+
+def accept(socket, id, text, **writer):
+    socket.send(json.dumps({"type": "terms"} | ({"writer": {"name": "maker", **writer}} if writer else {})))
+    socket.send(json.dumps({"type": "publish", "id": id, "text": text}))
+    assert hear(socket, "accepted", "refused", "invalid")["type"] == "accepted"
+
+
+def open_writer(venue):
+    with stream(venue, 0) as socket, Tape(venue.unix(0)) as tape:
+        accept(socket, "f0", "", since=tape.cursor, lease_ms=60_000)
+        return next(block.number for block in tape if block.orders)
+
+
+def test_a_subscriber_ends_with_the_tapes_orders_once_each_after_a_failover_and_a_lost_disk():
+    venue = Venue(4)
+    venue.run("venue clerks node-2 node-3")
+    venue.name_firm(0, 1)
+    with venue:
+        clients, number = [it(venue) for it in KINDS], open_writer(venue)
+
+        def read_up_to(text, node):
+            each(clients, lambda it, *_: wait_until(lambda: text in it.read(node)))
+
+        # With the clerks down, orders are shown and never confirmed. Then every copy of them is lost.
+        for clerk in 2, 3:
+            venue.kill(clerk)
+        with stream(venue, 0) as socket:
+            accept(socket, "f1", "never retried")
+            accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
+            for id, client in enumerate(clients, 1):
+                accept(socket, f"{id:x}", type(client).__name__)
+            accept(socket, "f3", "nor this")
+        read_up_to("nor this", 0)
+        in_doubt = each(clients, lambda it, name, id: it.publish(0, name, id, retry=True, timeout_s=1))
+        assert set(in_doubt.values()) == {("unknown", None)}
+        for node in 0, 1:
+            venue.kill(node)
+            venue.wipe(node)
+
+        start_again(venue, 1, 2, 3)
+        with stream(venue, 1) as socket:
+            accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
+            accept(socket, "f4", "after the failover")
+        read_up_to("after the failover", 2)
+        start_again(venue, 0)
+        told = each(clients, lambda it, name, id: it.publish(0, name, id, retry=True))
+        tape = taped(venue)
+        read_up_to("end", 3)
+
+        assert told.items() <= tape.items() and tape.keys() - told.keys() == {
+            "the writer's",
+            "after the failover",
+        }
+        assert each(clients, lambda it, *_: it.read(3)) == dict.fromkeys(told, sorted([*tape, "end"]))

@@ -1,0 +1,105 @@
+//! Tells a subscriber how far the orders that it has been shown are on the tape. See `journal/brief-cursors.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use evencast_client::{Message, Positions};
+use evencast_proto::Final;
+use evencast_store::Reader;
+use evencast_types::{NodeId, Sequence};
+use rustc_hash::FxHashMap;
+
+/// By publisher, where its chain ends on the tape.
+pub struct FinalEnds(Box<[AtomicU64]>);
+
+impl Default for FinalEnds {
+    fn default() -> Self {
+        Self((0..=u16::MAX).map(|_| AtomicU64::new(0)).collect())
+    }
+}
+
+impl FinalEnds {
+    pub fn handle_final(&self, news: &Final) {
+        news.links.iter().for_each(|it| self.0[it.publisher.index()].store(it.place.end.0, SeqCst));
+    }
+}
+
+pub struct Finality {
+    ends: Arc<FinalEnds>,
+    told: FxHashMap<NodeId, u64>,
+}
+
+impl Finality {
+    pub fn new(ends: Arc<FinalEnds>) -> Self {
+        Self { ends, told: FxHashMap::default() }
+    }
+
+    /// What a subscriber at these positions has yet to be told.
+    pub fn news(&mut self, positions: impl Iterator<Item = (NodeId, u64)>, log: &Reader) -> Option<Message> {
+        let mut cursor = Positions::new();
+        for (publisher, next) in positions {
+            let (end, told) =
+                (self.ends.0[publisher.index()].load(SeqCst), self.told.entry(publisher).or_default());
+            if end.min(next) != *told && is_on_the_tapes_chain(publisher, Sequence(next), Sequence(end), log)
+            {
+                *told = end.min(next);
+                cursor.insert(publisher, *told);
+            }
+        }
+        (!cursor.is_empty()).then_some(Message::Final { cursor })
+    }
+}
+
+/// The tape's chain, which ends at `end`, may have passed over the position, or have taken another branch.
+fn is_on_the_tapes_chain(publisher: NodeId, next: Sequence, end: Sequence, log: &Reader) -> bool {
+    let has_reached_it = || {
+        log.last(publisher).is_some_and(|it| it.header().end() >= end)
+            && log.jump_over(publisher, next).is_none()
+    };
+    (end <= next || has_reached_it())
+        && log.refused(publisher).is_none_or(|(it, _)| !(it.first..=it.end).contains(&next))
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::batch::{Batch, Draft, Header, Place};
+    use evencast_proto::{Link, Production, Record, SecretKey, Store};
+    use evencast_store::{Log, Options};
+    use evencast_types::{Arrival, OrderId, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn an_order_that_the_tape_has_passed_over_is_not_called_final() {
+        let (dir, publisher) = (tempfile::tempdir().unwrap(), NodeId(1));
+        let options = Options {
+            dir: dir.path().into(),
+            venue: "test".into(),
+            node: NodeId(0),
+            retention_bytes: 1 << 30,
+        };
+        let mut log = Log::open(options, |_| ()).unwrap();
+        let [stands, stray, opening] = [(0, 0), (1, 1), (1, 1 << 20)].map(|(after, first)| {
+            let (mut draft, previous) =
+                (Draft::default(), Place { end: Sequence(after), ..Place::default() });
+            draft.push(OrderId(first.into()), b"buy");
+            let header =
+                Header { publisher, previous, first: Sequence(first), count: 0, instant: WallTime::ZERO };
+            draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test")
+        });
+        let (reader, ends) = (log.reader(), Arc::<FinalEnds>::default());
+        let told = |last: &Batch| {
+            let links = vec![Link { publisher, place: last.receipt().place(), batch: None }];
+            ends.handle_final(&Final { links, ..Final::default() });
+            [1, 2].map(|next| Finality::new(ends.clone()).news([(publisher, next)].into_iter(), &reader))
+        };
+        let mut append =
+            |batch| log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
+        let first = Some(Message::Final { cursor: [(publisher, 1)].into() });
+        append(stands.clone());
+        append(stray);
+        assert_eq!((told(&stands), told(&opening)), ([first.clone(), first.clone()], [None, None]));
+        append(opening.clone());
+        assert_eq!(told(&opening), [first, None]);
+    }
+}

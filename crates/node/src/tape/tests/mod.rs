@@ -1,0 +1,113 @@
+//! The real keeper, replica and clerk together, on faulty disks and a modelled network, in virtual time.
+//! `TAPE_SEEDS=100..200` tries other seeds.
+
+mod campaign;
+mod forger;
+mod host;
+mod operators;
+mod plots;
+mod process;
+mod signers;
+mod stream;
+mod venue;
+
+use std::ops::Range;
+
+use rand::Rng;
+
+use campaign::{AMPLE, WRAPPING};
+use host::Backup;
+use venue::Venue;
+
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("TAPE_SEEDS") else { return usual };
+    let (from, to) = text.split_once("..").expect("FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn there_is_one_whole_tape_through_random_faults_and_it_goes_on_after_them() {
+    seeds(0..4).for_each(campaign::run);
+}
+
+#[test]
+fn a_tape_that_is_restarted_with_one_clerk_waits_for_no_absent_member() {
+    let mut venue = Venue::found(0, 3, AMPLE);
+    venue.name_clerks(&[0]);
+    venue.admit();
+    venue.run(3000);
+    venue.hosts[0].process = None;
+    venue.name_clerks(&[1]);
+    venue.remove(0);
+    assert!(venue.run_until(10, Venue::restart_as_advised));
+    venue.assert_trades(10);
+}
+
+#[test]
+fn three_nodes_of_four_return_on_empty_disks_while_the_clerks_are_short_of_cores() {
+    for seed in seeds(0..6) {
+        let mut venue = Venue::found(seed, 4, AMPLE);
+        (1..4).for_each(|at| venue.hosts[at].restore(&Backup::empty(&venue.roster)));
+        venue.run(15_000);
+        for at in [1, 2, 3, 2, 3] {
+            venue.start(at);
+            venue.starve_clerks(1 + seed as u32 % 20);
+            let ms = venue.rng.random_range(0..2000);
+            venue.run(ms);
+        }
+        venue.assert_trades(20);
+        assert!(venue.run_until(10, |it| it.have_all_what_any_has()));
+    }
+}
+
+#[test]
+fn the_clerks_take_a_joiners_first_orders_at_once_on_a_tape_that_has_wrapped() {
+    for seed in seeds(0..2) {
+        let mut venue = Venue::found(seed, 4, WRAPPING);
+        let joiner = venue.admit();
+        assert!(venue.run_until(60, |it| it.running().all(|(_, it)| it.reader.numbers().start > 0)));
+        venue.start(joiner);
+        assert!(venue.run_until(10, |it| it.running().all(|(_, it)| it.stream.has_opened())));
+        venue.assert_trades(10);
+    }
+}
+
+#[test]
+fn a_tape_that_is_far_behind_goes_on_after_a_clerks_key_has_ended() {
+    for seed in seeds(0..4) {
+        let mut venue = Venue::found(seed, 5, AMPLE);
+        venue.starve_clerks(200);
+        assert!(venue.run_until(120, |venue| {
+            venue.running().all(|(_, it)| it.reader.lag(venue.now().mono).as_secs() >= 15)
+        }));
+        if seed % 2 == 0 {
+            venue.revoke(1)
+        } else {
+            venue.rotate(1)
+        }
+        for _ in 0..3 {
+            venue.start(2);
+            venue.starve_clerks(10);
+            let ms = venue.rng.random_range(0..4000);
+            venue.run(ms);
+        }
+        venue.starve_clerks(1);
+        venue.assert_trades(30);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.1")]
+fn no_block_is_made_again_when_every_disk_that_had_it_is_restored_from_a_backup() {
+    let mut venue = Venue::found(0, 4, AMPLE);
+    let backups = Vec::from_iter(venue.hosts.iter().map(|it| it.back_up()));
+    venue.run(3000);
+    let shown = std::mem::take(&mut venue.shown);
+    venue.hosts.iter_mut().zip(&backups).for_each(|(host, backup)| host.restore(backup));
+    (0..4).for_each(|at| venue.start(at));
+    venue.run(10_000);
+    assert!(
+        shown.iter().all(|(number, hash)| venue.shown.get(number).is_none_or(|it| it == hash)),
+        "open bug 83.1"
+    );
+}

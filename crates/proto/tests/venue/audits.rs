@@ -1,0 +1,97 @@
+//! A borrower finds out what becomes of its batches, mends what it can, and says `fair` only while peers open them on time.
+
+use evencast_proto::fairness::Claim;
+use evencast_proto::post::{FleetPlan, Lending};
+use evencast_proto::wire::Lane;
+
+use crate::loans::{BORROWER, borrowing_from, lend, states};
+use crate::net::ms;
+use crate::posts::assert_fair;
+use crate::posts_net::*;
+
+/// The lenders `apart` have the spare post in the far town, and the others have the far post.
+fn borrowing_with(first_lender: usize, apart: &[usize]) -> Line {
+    let mut line = borrowing_from(first_lender, |_| {});
+    for &lender in apart {
+        line.set_fleet(lender, FleetPlan { lends: true, ..plan(&[NEAR_POST, MIDDLE_POST, SPARE_POST]) });
+    }
+    line.run(ms(5000));
+    line.trade(BORROWER, ms(2000));
+    assert_eq!(line.nodes[BORROWER].claim(), Claim::Fair);
+    line
+}
+
+fn drop_shares_of(line: &mut Line, lender: u8) {
+    line.passes = Box::new(move |_, _, bytes| bytes[1..3] != [Lane::Share as u8, lender]);
+}
+
+fn mend(line: &mut Line) {
+    line.passes = Box::new(|_, _, _| true);
+    line.trade(BORROWER, ms(4000));
+    assert_fair(line.try_out(BORROWER));
+}
+
+#[test]
+fn a_borrower_with_no_spare_lender_borrows_again_once_the_lost_shares_come_and_no_sooner() {
+    let mut line = borrowing_from(2, |_| {});
+    lend(&mut line, 5, false);
+    drop_shares_of(&mut line, 2);
+    line.trade(BORROWER, ms(5000));
+    let split = line.nodes[BORROWER].counters().batches_split;
+    line.trade(BORROWER, ms(5000));
+    assert_eq!(line.nodes[BORROWER].counters().batches_split, split);
+    mend(&mut line);
+}
+
+#[test]
+fn a_borrower_is_degraded_within_seconds_of_losing_its_way_to_the_posts_of_a_town() {
+    let mut line = borrowing_with(1, &[1, 2, 3]);
+    line.passes = Box::new(|from, to, _| (from, to) != (BORROWER, SPARE_POST));
+    line.trade(BORROWER, ms(2000));
+    assert_eq!(line.nodes[BORROWER].claim(), Claim::Degraded);
+    line.trade(BORROWER, ms(2000));
+    assert_eq!(states(&line)[..3], [Lending::Late; 3]);
+    mend(&mut line);
+    assert_eq!(line.nodes[BORROWER].claim(), Claim::Fair);
+}
+
+#[test]
+fn a_borrower_is_degraded_if_only_its_peers_know_that_shares_are_lost_but_not_for_good() {
+    let mut line = borrowing_with(1, &[1, 2, 3]);
+    line.passes = Box::new(|from, _, bytes| (from, bytes[1]) != (SPARE_POST, Lane::Share as u8));
+    line.trade(BORROWER, ms(2000));
+    assert_eq!(line.nodes[BORROWER].claim(), Claim::Degraded);
+    assert!(line.nodes[BORROWER].fleet().peers_open_late);
+    line.run(ms(41_000));
+    assert!(!line.nodes[BORROWER].fleet().peers_open_late);
+}
+
+#[test]
+fn a_borrower_follows_a_longer_way_to_some_posts_within_seconds() {
+    let mut line = borrowing_with(1, &[1, 2, 3]);
+    line.change(|it| _ = it.routes.insert((BORROWER, SPARE_POST), ms(130)));
+    line.trade(BORROWER, ms(2600));
+    assert_fair(line.try_out(BORROWER));
+}
+
+#[test]
+fn a_borrower_waits_for_its_slowest_lender_only_when_the_others_are_too_few() {
+    let mut line = borrowing_with(2, &[2]);
+    line.change(|it| _ = it.routes.insert((BORROWER, SPARE_POST), ms(160)));
+    line.run(ms(21_000));
+    let orders = line.trade(BORROWER, ms(100));
+    assert!(line.soonest_read(&FAR_PEERS, &orders) < ms(130));
+    drop_shares_of(&mut line, 3);
+    line.trade(BORROWER, ms(4000));
+    assert_fair(line.try_out(BORROWER));
+}
+
+#[test]
+fn a_borrowers_bodies_come_in_time_on_routes_that_are_far_slower_outward() {
+    let mut line = borrowing_from(1, |line| {
+        let ways = |peer| [((BORROWER, peer), ms(160)), ((peer, BORROWER), ms(40))];
+        line.change(|it| it.routes.extend(FAR_PEERS.into_iter().flat_map(ways)));
+    });
+    line.trade(BORROWER, ms(1000));
+    assert_fair(line.try_out(BORROWER));
+}

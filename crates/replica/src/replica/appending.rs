@@ -1,0 +1,163 @@
+//! How a replica takes the next entry, from its clerk, its own disk or a peer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::Suite;
+use evencast_proto::batch::Batch;
+use evencast_tape::Certified;
+use evencast_types::{Instant, NodeId};
+
+use super::{BUSY_PATIENCE, IDLE_PATIENCE, Replica, Stream, Trouble};
+use crate::Entry;
+use crate::note::Form;
+
+/// How long the stream has to bring a final batch, before the tape fetches it too.
+const STREAM_PATIENCE: Duration = Duration::from_millis(100);
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
+
+struct Malformed;
+
+impl<S: Suite> Replica<S> {
+    /// What this node's own clerk has seen become final. If blocks before it are lacking, peers bring them all.
+    pub fn handle_final(&mut self, now: Instant, certified: Certified, batches: Vec<Batch>) {
+        if let Some(entry) = Entry::new(certified, batches) {
+            let is_news = self.unwritten.back().is_none_or(|last| last.numbers().end < entry.numbers().end);
+            self.unwritten.extend(is_news.then_some(entry));
+            if self.unwritten.len() == 1 {
+                self.take_unwritten(now);
+            }
+        }
+    }
+
+    /// True if the tape has grown.
+    fn take_unwritten(&mut self, now: Instant) -> bool {
+        while let Some(entry) = self.unwritten.front() {
+            let is_next = entry.numbers().contains(&self.ledger.blocks());
+            let has_grown = is_next && self.append(now, entry.clone(), None);
+            if is_next && now < self.rest_until && matches!(self.trouble, Some(Trouble::Disk(_))) {
+                break;
+            }
+            self.unwritten.pop_front();
+            if has_grown {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// True if the tape has grown.
+    pub(super) fn take_next(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        if self.take_unwritten(now) {
+            return true;
+        }
+        // It lay behind a damaged block.
+        if let Ok((entry, _)) = self.archive.reader().held_entry(self.ledger.blocks())
+            && self.append(now, entry, None)
+        {
+            return true;
+        }
+        if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
+            if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
+                self.follower.want_briefs();
+                return self.append(now, entry, Some(peer));
+            }
+            self.kept_brief = Some((bytes, peer, now + STREAM_PATIENCE));
+        }
+        let mut unread = None;
+        for (peer, form, bytes) in self.follower.ready() {
+            match self.read_entry(form, bytes.clone(), stream) {
+                Ok(Some(entry)) => {
+                    let mut places =
+                        entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
+                    if form == Form::Whole && places.peek().is_some() {
+                        if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
+                            self.follower.want_briefs();
+                        } else {
+                            self.foresight.is_needed = true;
+                        }
+                    }
+                    return self.append(now, entry, Some(peer));
+                }
+                Ok(None) => unread = unread.or(Some((bytes, peer, now + STREAM_PATIENCE))),
+                Err(Malformed) => self.follower.shun(now, peer),
+            }
+        }
+        let since = *self.lacking_since.get_or_insert(now);
+        if unread.is_none() {
+            self.lacking_since = None;
+        } else if now >= since + STREAM_PATIENCE && stream.has_room() {
+            (self.foresight.is_needed, self.kept_brief) = (true, unread);
+            self.follower.want_batches(now, &mut self.out);
+        } else {
+            self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
+        }
+        false
+    }
+
+    /// None if the stream lacks some of its batches.
+    fn read_entry(&self, form: Form, bytes: Bytes, stream: &impl Stream) -> Result<Option<Entry>, Malformed> {
+        if form == Form::Whole {
+            return Entry::decode(bytes).map(Some).ok_or(Malformed);
+        }
+        let brief =
+            Entry::decode_brief(bytes).filter(|it| it.0.first() == self.ledger.blocks()).ok_or(Malformed)?;
+        Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
+    }
+
+    fn append(&mut self, now: Instant, mut entry: Entry, source: Option<NodeId>) -> bool {
+        let (first, mut after) = (self.ledger.blocks(), self.ledger.clone());
+        let trouble = match after.append::<S>(&entry.certified, &self.roster) {
+            Ok([.., last]) => {
+                let hold_us = last.hold_us;
+                entry.start_at(first);
+                match self.keep(now, &entry) {
+                    Ok(()) => {
+                        let is_idle = entry.certified.blocks.iter().all(|it| it.entries.is_empty());
+                        (self.hold_us, self.is_fed_here) = (Some(hold_us), source.is_none());
+                        self.appended.push(Arc::new(entry.certified));
+                        self.move_to(now, after, source, if is_idle { IDLE_PATIENCE } else { BUSY_PATIENCE });
+                        return true;
+                    }
+                    Err(error) => {
+                        self.fail(now, &error);
+                        return false;
+                    }
+                }
+            }
+            Ok([]) => None,
+            Err(why) => Trouble::of(why, first),
+        };
+        match source {
+            Some(peer) if trouble == Some(Trouble::RosterBehind) => self.follower.drop_source(peer),
+            Some(peer) => self.follower.shun(now, peer),
+            None => {}
+        }
+        self.trouble = trouble.or(self.trouble.take());
+        false
+    }
+
+    fn keep(&mut self, now: Instant, entry: &Entry) -> io::Result<()> {
+        // A joiner believes only a checkpoint of recent clerks, so the last segment always begins with one.
+        if self.archive.wants_segment() || self.base_committee != self.ledger.tip().committee {
+            self.begin_segment()?;
+        }
+        let (numbers, (bytes, bare_bytes)) =
+            (self.ledger.blocks()..entry.certified.tip().blocks, entry.encode_after(&self.ledger));
+        self.archive.append(numbers.clone(), bare_bytes, &bytes)?;
+        self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);
+        Ok(())
+    }
+
+    /// The last segment must not wait for the next block, since the clerks may be waiting for this node.
+    pub(super) fn tend_segment(&mut self) -> io::Result<()> {
+        self.archive.recover()?;
+        if self.archive.is_last_damaged() { self.begin_segment() } else { Ok(()) }
+    }
+
+    fn begin_segment(&mut self) -> io::Result<()> {
+        self.archive.begin_segment(&self.ledger).map(|()| self.base_committee = self.ledger.tip().committee)
+    }
+}

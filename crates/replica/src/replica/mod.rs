@@ -1,0 +1,350 @@
+//! One member's copy of the tape: it takes entries from its clerk and its peers, checks them, and keeps them.
+
+mod appending;
+mod leaping;
+mod trouble;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::Suite;
+use evencast_proto::batch::Batch;
+use evencast_tape::{Certified, Ledger, Rejection, Tip};
+use evencast_types::{Instant, NodeId, Roster, Sequence};
+
+use crate::archive::{Archive, Reader, Resumed};
+use crate::bearings::Bearings;
+use crate::feeder::{Ask, Feeder};
+use crate::follower::{Follower, Peer};
+use crate::foresight::{Foresight, LEAP_BLOCKS};
+use crate::mender::Tape;
+use crate::note::{Form, Note, PRESENT};
+use crate::repairs::Repairs;
+use crate::roll_call::{Answer, RollCall};
+use crate::second_copy::{SecondCopy, lone_signer};
+use crate::transfer::Piece;
+use crate::{Entry, Outbox};
+use leaping::Jump;
+pub use trouble::Trouble;
+
+/// How soon the next entry is due, after one with orders and after one without. An idle tape makes fewer blocks.
+const BUSY_PATIENCE: Duration = Duration::from_millis(200);
+const IDLE_PATIENCE: Duration = Duration::from_millis(650);
+const DISK_REST: Duration = Duration::from_secs(1);
+const OTHERS_CALLED: usize = 8;
+const ENTRIES_PER_TURN: usize = 64;
+
+/// What the replica needs of the node's stream.
+pub trait Stream {
+    fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch>;
+
+    /// It has met its peers since the node started.
+    fn has_started(&self) -> bool;
+
+    /// False while the node cannot keep up with the orders. Fetching them twice would only make that worse.
+    fn has_room(&self) -> bool;
+}
+
+pub struct Replica<S> {
+    me: NodeId,
+    roster: Arc<Roster>,
+    ledger: Ledger,
+    archive: Archive,
+    /// The committee of the last segment's base.
+    base_committee: u32,
+    follower: Follower,
+    feeder: Feeder,
+    second_copy: SecondCopy,
+    bearings: Bearings,
+    foresight: Foresight,
+    foreseen: Option<Ledger>,
+    roll_call: Option<RollCall>,
+    jump: Option<Jump>,
+    /// The last checkpoint that each peer has given under this roster.
+    offered: BTreeMap<NodeId, Tip>,
+    repairs: Repairs,
+    is_caught_up: bool,
+    /// It has asked for checkpoints since the tape last grew.
+    has_tried_offers: bool,
+    grown_at: Instant,
+    is_fed_here: bool,
+    has_jumped: bool,
+    /// The feed has said since the start that it has no more.
+    is_level_with_feed: bool,
+    /// Since when the next entry has waited for the stream.
+    lacking_since: Option<Instant>,
+    /// Its brief while the whole entry is being fetched, with who gave it, and when to try it again.
+    kept_brief: Option<(Bytes, NodeId, Instant)>,
+    rest_until: Instant,
+    hold_us: Option<u32>,
+    trouble: Option<Trouble>,
+    has_other_roster: bool,
+    /// What its clerk has given, and the disk has yet to take. No peer may have it.
+    unwritten: VecDeque<Entry>,
+    appended: Vec<Arc<Certified>>,
+    out: Outbox,
+    suite: std::marker::PhantomData<S>,
+}
+
+impl<S: Suite> Replica<S> {
+    pub fn open(
+        now: Instant,
+        me: NodeId,
+        reader: Reader,
+        retention_bytes: u64,
+        roster: Arc<Roster>,
+        seed: [u8; 32],
+    ) -> io::Result<Self> {
+        reader.withhold(0);
+        let mut archive = Archive::open(reader, retention_bytes, Arc::clone(&roster))?;
+        let Resumed { ledger, base_committee, hold_us } = archive.resume(&roster)?;
+        archive.keep_spare(&ledger);
+        let mut replica = Self {
+            follower: Follower::new(now, ledger.blocks(), seed),
+            second_copy: SecondCopy::new(me, ledger.blocks()),
+            has_other_roster: is_of_other_roster::<S>(&ledger, &roster),
+            me,
+            roster,
+            ledger,
+            archive,
+            base_committee,
+            feeder: Feeder::new(seed),
+            bearings: Bearings::default(),
+            foresight: Foresight::default(),
+            foreseen: None,
+            roll_call: None,
+            jump: None,
+            offered: BTreeMap::new(),
+            repairs: Repairs::new(now, me),
+            is_caught_up: false,
+            has_tried_offers: false,
+            grown_at: now,
+            is_fed_here: false,
+            has_jumped: false,
+            is_level_with_feed: false,
+            lacking_since: None,
+            kept_brief: None,
+            rest_until: now,
+            hold_us,
+            trouble: None,
+            unwritten: VecDeque::new(),
+            appended: Vec::new(),
+            out: Vec::new(),
+            suite: std::marker::PhantomData,
+        };
+        replica.show(now);
+        Ok(replica)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The venue's reach, by the last block.
+    pub fn reach(&self) -> Option<Duration> {
+        self.hold_us.map(|us| Duration::from_micros(us.into()))
+    }
+
+    /// Since its start it has had every block that the members whom it could reach had.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    pub fn trouble(&self) -> Option<&Trouble> {
+        if self.ledger.tip().is_given_up(&self.roster) {
+            Some(&Trouble::GivenUp)
+        } else if self.has_other_roster {
+            Some(&Trouble::OtherRoster)
+        } else {
+            self.trouble.as_ref()
+        }
+    }
+
+    pub fn feed(&self) -> Option<NodeId> {
+        self.follower.feed()
+    }
+
+    /// Whether [`Self::advance`] has work that no note will announce.
+    pub fn is_waiting(&self) -> bool {
+        self.lacking_since.is_some()
+            || self.kept_brief.is_some()
+            || !self.is_caught_up
+            || self.repairs.is_busy()
+    }
+
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        if !Arc::ptr_eq(&self.roster, &roster) {
+            self.has_other_roster = is_of_other_roster::<S>(&self.ledger, &roster);
+            self.offered.clear();
+        }
+        self.archive.set_roster(Arc::clone(&roster));
+        self.roster = roster;
+    }
+
+    /// The peers that have a session.
+    pub fn set_peers(&mut self, peers: Vec<Peer>) {
+        self.follower.set_peers(peers);
+    }
+
+    pub fn take_notes(&mut self) -> Outbox {
+        std::mem::take(&mut self.out)
+    }
+
+    /// Whether it has taken a checkpoint since the last call. That is the last thing that [`Self::advance`] does.
+    pub fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
+    }
+
+    /// A certified ledger that the replica has yet to reach. The blocks of a lone clerk may be on one disk, so never its.
+    pub fn take_foresight(&mut self) -> Option<Ledger> {
+        self.foreseen
+            .take()
+            .filter(|it| it.blocks() > self.ledger.blocks() && lone_signer(it, &self.roster).is_none())
+    }
+
+    /// They are not yet synced.
+    pub fn take_appended(&mut self) -> Vec<Arc<Certified>> {
+        std::mem::take(&mut self.appended)
+    }
+
+    /// Whether blocks are kept from readers only because they are not synced.
+    pub fn awaits_sync(&self) -> bool {
+        self.second_copy.awaits_sync
+    }
+
+    /// For a node that is stopping.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.archive.sync()
+    }
+
+    /// Give it the result of each [`Reader::sync`].
+    pub fn handle_synced(&mut self, next: u64) {
+        self.second_copy.synced = self.second_copy.synced.max(next);
+    }
+
+    pub fn handle_note(&mut self, now: Instant, from: NodeId, note: Note<'_>) {
+        let (wanted, out) = (self.ledger.blocks(), &mut self.out);
+        let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
+        match note {
+            Note::Ask { number, offset, form, follow } => {
+                let (ask, members) = (Ask { number, offset, form, follow }, self.roster.ids().len());
+                self.feeder.handle_ask(now, (self.archive.reader(), &self.ledger), members, from, ask, out);
+            }
+            Note::Piece { first, next, form, total, offset, bytes } => {
+                let piece = Piece { numbers: first..next, form, total, offset, bytes };
+                match jump {
+                    Some(jump) if form == Form::Start => jump.transfer.handle_piece(0, piece),
+                    _ if form != Form::Start => {
+                        if form == Form::Whole && first < wanted {
+                            self.repairs.handle_piece(from, piece.clone());
+                        }
+                        self.follower.handle_piece(from, piece)
+                    }
+                    _ => {
+                        self.bearings.handle_piece(from, piece.clone());
+                        self.foresight.handle_piece(from, piece)
+                    }
+                }
+            }
+            Note::End { next, will_feed } => {
+                if let Some(jump) =
+                    jump.filter(|it| it.transfer.has_progress && it.transfer.checkpoint().is_none())
+                {
+                    jump.transfer.ask(now, jump.number, Form::Start, false, out);
+                }
+                self.repairs.handle_end(from);
+                self.foresight.handle_end(now, from, next, out);
+                self.is_level_with_feed |= next <= wanted && self.follower.feed() == Some(from);
+                self.follower.handle_end(now, from, next, will_feed, out);
+                let called =
+                    self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::EndsAt(next)));
+                if let Some(peer) = called.filter(|_| next > wanted && self.follower.feed().is_none()) {
+                    self.follower.try_peer(now, peer, out);
+                }
+            }
+            Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from, first),
+            Note::TooOld { first } => {
+                self.repairs.handle_too_old(from, first);
+                if let Some(jump) = jump.filter(|it| it.number < first && it.number != PRESENT) {
+                    jump.number = PRESENT;
+                    jump.transfer.ask(now, PRESENT, Form::Start, false, out);
+                }
+                self.follower.drop_source(from);
+                if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
+                    self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
+                }
+                self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
+            }
+            Note::AskSynced => {
+                let (next, awaited) = (self.second_copy.synced, self.archive.reader().awaited());
+                out.push((
+                    from,
+                    Note::Synced { next, awaited: (awaited.start, awaited.end) }.encode().into(),
+                ));
+            }
+            Note::Synced { next, awaited } => {
+                self.second_copy.handle_synced(next.min(wanted), awaited.0..awaited.1)
+            }
+            Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
+        }
+    }
+
+    /// Call it after each group of notes, and at least twenty times a second. True if it has more to do at once.
+    pub fn advance(&mut self, now: Instant, stream: &impl Stream) -> bool {
+        self.archive.watch_disk(now);
+        if now >= self.rest_until
+            && let Err(error) = self.tend_segment()
+        {
+            self.fail(now, &error);
+        }
+        if self.lacks_bearings(now) {
+            self.take_bearings(now, stream);
+            self.show(now);
+            return false;
+        }
+        let has_more = now >= self.rest_until && (0..ENTRIES_PER_TURN).all(|_| self.take_next(now, stream));
+        self.follower.handle_timeout(now, self.is_fed_here, &mut self.out);
+        self.call_the_roll(now, stream);
+        self.fetch_checkpoint(now);
+        let tape = Tape { archive: &mut self.archive, ledger: &self.ledger, roster: &self.roster };
+        self.repairs.advance::<S>(now, tape, || self.follower.sample(OTHERS_CALLED), &mut self.out);
+        self.foresight.look(now, self.ledger.blocks(), || self.follower.pick(now), &mut self.out);
+        match self.foresight.take::<S>(&self.ledger, &self.roster) {
+            Some(end) if end.blocks() > self.ledger.blocks() + LEAP_BLOCKS && self.trouble().is_none() => {
+                self.skip_to(now, end)
+            }
+            end => self.foreseen = end.or(self.foreseen.take()),
+        }
+        self.show(now);
+        has_more
+    }
+
+    fn show(&mut self, now: Instant) {
+        let tape = (&self.ledger, &*self.roster);
+        self.archive.reader().withhold(self.second_copy.withheld(
+            now,
+            tape,
+            self.archive.reader().awaited(),
+            &mut self.follower,
+            &mut self.out,
+        ));
+    }
+
+    fn move_to(&mut self, now: Instant, ledger: Ledger, source: Option<NodeId>, patience: Duration) {
+        self.follower.advance(now, ledger.blocks(), source, patience);
+        (self.ledger, self.grown_at, self.kept_brief, self.has_tried_offers) = (ledger, now, None, false);
+        (self.trouble, self.lacking_since, self.jump) = (None, None, None);
+    }
+
+    fn fail(&mut self, now: Instant, error: &io::Error) {
+        (self.trouble, self.rest_until) = (Some(Trouble::Disk(error.to_string())), now + DISK_REST);
+    }
+}
+
+/// The signers have signed two rosters of one number, and the tape has taken the clerks of the other.
+fn is_of_other_roster<S: Suite>(ledger: &Ledger, roster: &Roster) -> bool {
+    ledger.blocks() > 0 && ledger.check::<S>(roster) == Err(Rejection::Uncertified)
+}

@@ -1,0 +1,17 @@
+# 91.2: A node with a new disk gave a `gap` over orders that were 50 s old
+
+The developer of the clients' fixes, a model, met it once in [seven records of clients under faults](91-leads.md), on real daemons at 2a71da4c.
+
+**The promise.** Every log keeps at least 90 s, and confirmed orders are a `gap` only if they are too old for the peers' logs.
+
+**How it showed.** Five nodes had logs of 2 MiB, on seed 9107. Node 1 lost its disk eight times in two minutes, and node 4 once. A replay from the beginning at node 1, 27 s after its last start, got a `gap` over node 3's orders. The last of those was 50 s old. No fault had been in force for 14 s, and replays at the other four nodes gave that order.
+
+**Cause.** The order after the gap was the first record in node 1's log, and was followed by other members' orders that were up to 180 s older. So the log had retired its first segments, though its files were not kept to prove that. The fix of [80.8](80.8-catch-up-fills-a-small-disk.md) let a fetched segment go once most of it was old, and a catch-up fetches all chains side by side.
+
+**Fix.** All of a segment must now be old, while the disk has room.
+
+**Test.** `young_orders_stay_among_old_ones_on_a_disk_that_has_room` in `crates/store/src/tests/history.rs` failed without the fix.
+
+## State
+
+It is fixed. A log that takes over a quarter of its room still goes by most of a segment, since it would otherwise fill its disk. A subscriber that resumes there gets those orders from peers.

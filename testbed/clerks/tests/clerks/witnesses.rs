@@ -1,0 +1,47 @@
+//! The clerks that did not have an order on time can make a quorum before the reports of the others have come.
+
+use super::*;
+
+/// How many batches are late of those that land while all but a third of the clerks are away, and of later ones. One
+/// clerk that stays is far from the rest.
+fn late_after_an_outage(seed: u64, clerks: usize) -> [usize; 2] {
+    let away = clerks - (clerks - 1) / 3 - 1;
+    let far = NodeId(clerks as u16 - 1);
+    let delay_ms = Box::new(move |a, b| if a != b && (a == far || b == far) { 140.0 } else { 2.0 });
+    let mut venue =
+        warm(Venue::new(Plan { loss: 0.0, delay_ms, hold_ms: 155, ..plan(seed, clerks, clerks) }));
+    venue.run(2000 + seed * 530);
+    let left = venue.now;
+    (0..away).for_each(|at| venue.kill(at));
+    venue.run(1000 + seed * 700);
+    (0..away).for_each(|at| venue.start(at));
+    let returned = venue.now;
+    assert_live(&mut venue, 15_000);
+    let batches = venue.record.batches.values().filter(|it| it.is_late);
+    [left..returned, returned..u64::MAX]
+        .map(|span| batches.clone().filter(|it| span.contains(&it.lands)).count())
+}
+
+#[test]
+fn orders_that_two_clerks_of_four_had_on_time_keep_their_instants_when_the_rest_return() {
+    assert_eq!(std::array::from_fn(|seed| late_after_an_outage(seed as u64, 4)), [[0, 0]; 12]);
+}
+
+#[test]
+fn so_do_those_that_four_of_ten_had() {
+    assert_eq!(std::array::from_fn(|seed| late_after_an_outage(seed as u64, 10)), [[0, 0]; 12]);
+}
+
+/// 77.8. The other publishers' orders in the same slots are on time at every clerk.
+#[test]
+fn so_do_those_that_only_a_third_had_on_time_of_whom_one_is_far() {
+    let delay_ms = Box::new(|a: NodeId, b: NodeId| match (a.0.min(b.0), a.0.max(b.0)) {
+        (0..4, 10) => 110.0,
+        (0..6, 6) => 90.0,
+        _ => 2.0,
+    });
+    let mut venue = warm(Venue::new(Plan { loss: 0.0, delay_ms, ..plan(1, 7, 7) }));
+    venue.run(30_000);
+    assert_live(&mut venue, 1000);
+    assert_eq!(late(&venue), 0);
+}
