@@ -59,4 +59,6 @@ Only the 0.3 s after the burst from all stood out, with 64 ms. Nodes were then 1
 
 - The tape's lag is now bounded, and running nodes left no order unknown, also at ten times the capacity from the first order. [The door](75.9-a-tape-that-is-behind-refuses-nothing.md) fixed that.
 - Fewer than 99% of orders are timely after a fault at that load. Four changes were built and run, and none mended it.
-- A node that is no clerk refuses nothing while no block comes at all, since it cannot tell starved clerks from a lost quorum. No run left an order unknown by that, and no fix was tried. It needs a word from the clerks on the wire. `a_member_refuses_orders_while_starved_clerks_make_no_block` in `crates/proto/tests/venue/confirmations.rs` is expected to fail.
+- A node that is no clerk refused nothing while no block came, since it could not tell starved clerks from a lost quorum. That is fixed. A starved clerk now says so in answer to each claim of reach, which comes every 4 s, and the door goes by the word of a third of them. It costs no datagram while the tape keeps up. `a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost_quorum` in `crates/node` shows the word, and `a_member_refuses_orders_while_starved_clerks_make_no_block` in `crates/proto` the door. It was not played on daemons.
+
+`at_its_capacity_it_recovers_within_ten_seconds_of_a_pause` in `testbed/sim` shows the second point, and is expected to fail.

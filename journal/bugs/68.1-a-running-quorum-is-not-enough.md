@@ -21,10 +21,10 @@ If the empty disk voted, it and one clerk that had missed the last block would b
 
 ## Five or six clerks
 
-That argument holds only where two quorums share just a third of the seats. Among five they share three, which is one more than the false clerk and the empty disk. So a clerk that has lost votes now goes on with a quorum, wherever the committee has a seat to spare for each such clerk. `four_clerks_of_five_go_on_though_one_of_them_has_a_new_disk` shows it.
+That argument holds only where two quorums share just a third of the seats. Among five they share three, which is one more than the false clerk and the empty disk. So we let a clerk that had lost votes go on with a quorum, wherever the committee had a seat to spare for each such clerk. That ended the stall, but [it could fork the tape](107.1-new-disks-use-a-seat-that-is-not-spare.md), and is undone. `four_clerks_of_five_go_on_though_one_of_them_has_a_new_disk` is expected to fail.
 
 ## State
 
-It is fixed for five and six clerks. No fix is possible for four, seven, ten and so on. Say that A has a new disk, D is away, and B and C know of no further block. A cannot tell that from a world in which it made one with B and D, and B is false.
+The fix for five and six clerks failed. No fix is possible for four, seven, ten and so on. Say that A has a new disk, D is away, and B and C know of no further block. A cannot tell that from a world in which it made one with B and D, and B is false.
 
 Nor can a new venue start without a clerk. Its disks and messages are those of a quorum that has lost its disks, while the absent clerk holds the tape.

@@ -49,7 +49,7 @@ None of 66 seeds with ten members broke a promise.
 
 We then argued that the three who run could be no quorum, since two sets of three among five seats can share just one. That was wrong. The revoked seat is in no such set, so they are three of four, and share two seats with each other and with any four of the five.
 
-So the rest of a committee now go on without as many of their own as may be false, as long as they are over twice that many. They do so only once the tape has stood still for 2.5 s and that clerk is silent, because 0.4.0 refuses such certificates. A node or an archive of that release stops at such a block, where the whole tape would have stopped before.
+So the rest of a committee now go on without as many of their own as may be false, as long as they are over twice that many. They do so only once the tape has stood still for 2.5 s and that clerk is silent, and [never while a member runs 0.4.0](107.3-short-handed-clerks-stop-an-upgrade.md), which refuses such certificates.
 
 `five_or_six_clerks_go_on_when_one_key_is_revoked_while_another_clerk_is_down` in `testbed/clerks` shows it, and the test above is turned round. `any_two_quorums_under_any_two_rosters_share_a_third_of_the_seats` tries the rule for up to ten seats.
 

@@ -11,7 +11,7 @@ A tester, a model, found this in the fix of [73.7](73.7-one-false-clerk-forks-a-
 
 A seat that had left before an epoch began [no longer counts against the rest](../seats-that-are-gone.md), and the clerks begin an epoch as soon as a block names the roster that ended a seat.
 
-`clerks_that_await_their_successors_bear_one_revocation_after_another` in `testbed/clerks` replaces the script. The test after it plays a false clerk against the new rule.
+`clerks_that_await_their_successors_bear_one_revocation_after_another` in `testbed/clerks` replaces the script. The test after it plays a false clerk against the new rule, and fails if a clerk enters an epoch without its roster. A second reading found [107.2](107.2-false-clerks-among-few-decide-alone.md).
 
 ## State
 

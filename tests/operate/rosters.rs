@@ -33,6 +33,31 @@ fn mending_a_split_at_the_wrong_node_keeps_the_roster_whose_clerks_have_made_blo
 }
 
 #[test]
+fn a_split_is_mended_to_its_shorter_side_only_once_that_is_as_long_and_the_venue_trades_meanwhile() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.ok("venue found");
+    venue.shell("cp venue.toml other.toml && cp venue.toml.key other.toml.key");
+    (0..2).for_each(|_| drop(venue.ok("venue reseed")));
+    ["a", "b"].iter().for_each(|name| venue.start(name));
+    ["a", "b"].iter().for_each(|name| venue.wait_until_healthy(name));
+    wait_until(|| ["a", "b"].iter().all(|it| venue.path(format!("{it}/tape/named-rosters.toml")).exists()));
+
+    for is_as_long in [false, true] {
+        venue.ok("venue --venue other.toml reseed");
+        ["a", "b"].iter().for_each(|name| venue.stop(name, "TERM"));
+        venue.shell("rm a/rosters.toml b/rosters.toml && cp other.toml venue.toml");
+        if !is_as_long {
+            assert!(venue.fails("validate --config a.toml").contains("have made the other as long"));
+        }
+        ["a", "b"].iter().for_each(|name| venue.start(name));
+        wait_until(|| venue.status("a")["health"]["caught_up"] == true);
+        venue.publish("a", "order");
+        let [kept, other] = ["a/rosters.toml", "other.toml"].map(|it| read_venue(&venue.path(it)).unwrap());
+        assert_eq!(kept.digest() == other.digest(), is_as_long);
+    }
+}
+
+#[test]
 fn a_founder_that_loses_its_disk_knows_of_the_members_that_it_heard_of_from_a_peer() {
     let mut venue = Venue::new(&["a", "b"]);
     venue.ok("venue found");

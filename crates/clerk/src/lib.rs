@@ -75,6 +75,9 @@ pub enum Input {
     /// Every other member has just said that it has no more blocks than this node. It matters only while the clerk's
     /// standing is [`Standing::AwaitingMembers`].
     HearsEveryone(bool),
+    /// Whether the members' releases take the blocks of [short-handed](evencast_tape::Bench::short_handed) clerks. The
+    /// clerk remembers it, since a member that is down cannot say so again.
+    MayGoShortHanded(bool),
     /// The hold that this clerk asks for.
     Hold {
         us: u32,

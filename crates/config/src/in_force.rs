@@ -8,9 +8,10 @@ use evencast_roster::{Chain, Founding, History, Refusal, differing_member, diffe
 use evencast_types::Roster;
 
 use crate::file::{self, FileError, beside};
-use crate::node::{log_dir_in, tape_dir_in};
+use crate::node::log_dir_in;
 use crate::old_members;
 use crate::signed::write_bare_chain;
+use crate::tape_rosters;
 use crate::venue::{Venue, check_first_sight, fingerprint, parse_file, read_venue_file, write_venue};
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
@@ -21,27 +22,6 @@ pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
 pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
     write_bare_chain(&kept_venue_file(data_dir), chain)
         .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
-}
-
-/// It lies among the blocks, so that it is given up only with them.
-fn tape_venue_file(data_dir: &Path) -> PathBuf {
-    tape_dir_in(data_dir).join("rosters.toml")
-}
-
-/// Keeps the rosters that prove the tape's blocks, which are those up to the one that named their `committee`.
-pub fn keep_chain_of_tape(data_dir: &Path, chain: &Chain, committee: u32) -> Result<(), FileError> {
-    let (path, mut proof) = (tape_venue_file(data_dir), Chain::found(chain.founding().clone()));
-    let rosters = &chain.amendments()[..committee.min(chain.number()) as usize];
-    proof.extend(rosters).map_err(|cause| FileError::new(&path, cause))?;
-    write_bare_chain(&path, &proof)
-}
-
-/// The tape's own rosters, if `venue` lacks clerks that have made its blocks. A damaged copy is passed over.
-fn rosters_that_the_tape_needs(data_dir: &Path, venue: &Venue) -> Option<Chain> {
-    let Venue { roster, chain } = read_venue_file(&tape_venue_file(data_dir)).ok()?;
-    let (chain, founding) = (chain?, venue.chain.as_ref()?.founding_digest());
-    let has_the_clerks = venue.roster.committees().contains(roster.committees().last()?);
-    (chain.founding_digest() == founding && !has_the_clerks).then_some(chain)
 }
 
 /// As `keep_chain`, in a venue that has named no signers.
@@ -109,7 +89,7 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 /// file, and run on the signed rosters that it has kept.
 pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
     let (venue, passed_over) = read_with_kept(path, data_dir)?;
-    let Some(mut chain) = rosters_that_the_tape_needs(data_dir, &venue) else {
+    let Some(mut chain) = tape_rosters::lacked_by(data_dir, &venue) else {
         return Ok((venue, passed_over));
     };
     let merged = history_for(&chain, &venue, path).and_then(|history| take_in(&mut chain, &history, path));

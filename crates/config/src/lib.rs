@@ -17,6 +17,7 @@ mod request;
 mod signed;
 mod site;
 mod tape;
+mod tape_rosters;
 mod token;
 mod venue;
 mod written;
@@ -27,8 +28,8 @@ pub use edit::VenueEdit;
 pub use file::{FileError, beside, replace};
 pub use fleet::{NewPosts, read_fleet, write_fleet_entry};
 pub use in_force::{
-    check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_chain_of_tape,
-    keep_founding, kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
+    check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_founding,
+    kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
     with_offered_rosters,
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
@@ -42,6 +43,7 @@ pub use posts::{
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
+pub use tape_rosters::TapeRosters;
 pub use token::{Scope, Token, TokenEdit, TokenHash, read_tokens};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

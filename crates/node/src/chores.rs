@@ -169,10 +169,11 @@ impl Chores {
             }
             return;
         };
-        let committee = self.shared.tape_committee.load().as_deref().copied();
+        let of_tape = self.shared.tape_rosters.load().as_deref().copied();
+        let committee = of_tape.map(|it| it.committee);
         let in_office = roster.committees().iter().filter(|it| Some(it.from) == committee);
         succession.set_clerks_in_office(in_office.flat_map(|it| &it.clerks).map(|it| it.id).collect());
-        let unkept = succession.keep(committee.unwrap_or(0)).err().map(|error| format!("{error:#}"));
+        let unkept = succession.keep(of_tape.unwrap_or_default()).err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));
         self.shared.roster_number.store(Some(Arc::new(succession.number())));

@@ -33,8 +33,8 @@ pub struct Shared {
     pub roster_passed_on: ArcSwapOption<u32>,
     /// See [`evencast_roster::Letters::signed`].
     pub signed_roster: AtomicU32,
-    /// The roster that named the clerks of the tape's last block.
-    pub tape_committee: ArcSwapOption<u32>,
+    /// None before the first block.
+    pub tape_rosters: ArcSwapOption<evencast_config::TapeRosters>,
     /// Where the roster lists this node, if it was started elsewhere.
     pub moved_to: ArcSwapOption<SocketAddrV4>,
     /// Proof of a fork among signed rosters, or why they cannot be kept.
@@ -69,7 +69,7 @@ impl Shared {
             roster_number: Default::default(),
             roster_passed_on: Default::default(),
             signed_roster: Default::default(),
-            tape_committee: Default::default(),
+            tape_rosters: Default::default(),
             moved_to: Default::default(),
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_config::{Venue, history_for, keep_chain, keep_chain_of_tape};
+use evencast_config::{TapeRosters, Venue, history_for, keep_chain};
 use evencast_roster::{Chain, Change, Gossip, Letters, Refusal};
 use evencast_types::{Instant, NodeId, Roster};
 
@@ -20,7 +20,7 @@ pub struct Succession {
     number: u32,
     is_kept: bool,
     /// How much of it has been kept with the tape.
-    kept_with_tape: u32,
+    kept_with_tape: TapeRosters,
     has_told_unbacked: bool,
     farewell_until: Option<Instant>,
     /// The last proof that signers signed two rosters of one number. The next roster settles it.
@@ -33,7 +33,7 @@ impl Succession {
             data_dir: data_dir.to_owned(),
             number: chain.number(),
             is_kept: false,
-            kept_with_tape: 0,
+            kept_with_tape: TapeRosters::default(),
             has_told_unbacked: false,
             farewell_until: None,
             alarm: None,
@@ -154,18 +154,14 @@ impl Succession {
     }
 
     /// Writes the chain to disk, unless it is there. A node that loses it walks the chain again from its peers.
-    /// The clerks of the roster `committee` have made the tape's last block.
-    pub fn keep(&mut self, committee: u32) -> anyhow::Result<()> {
+    pub fn keep(&mut self, of_tape: TapeRosters) -> anyhow::Result<()> {
         if !self.is_kept {
             keep_chain(&self.data_dir, self.gossip.chain()).context("cannot keep the roster")?;
             self.is_kept = true;
         }
-        if committee > self.kept_with_tape {
-            keep_chain_of_tape(&self.data_dir, self.gossip.chain(), committee)
-                .context("cannot keep the roster")?;
-            self.kept_with_tape = committee;
-        }
-        Ok(())
+        self.kept_with_tape
+            .raise(of_tape, &self.data_dir, self.gossip.chain())
+            .context("cannot keep the roster")
     }
 }
 

@@ -45,11 +45,18 @@ pub enum Note<'a> {
         offsets: Offsets,
     },
     /// To a clerk: the longest one-way delay from the sender to any member.
-    Reach { micros: u32 },
+    Reach {
+        micros: u32,
+        /// The sender takes the blocks of [short-handed](evencast_tape::Bench::short_handed) clerks.
+        #[serde(deserialize_with = "or_zero")]
+        takes_short_handed: bool,
+    },
     /// From a clerk that signs alone.
     AskSynced,
     /// The sender's disk has the blocks before `next`, but for this range, which it is still fetching.
     Synced { next: u64, awaited: (u64, u64) },
+    /// A clerk's answer to `Reach`, while its tape is far behind though it hears a quorum.
+    Starved,
 }
 
 /// What a clerk's answer adds to its host's clock, and how far it is then ahead of the venue's time.
@@ -59,9 +66,9 @@ pub struct Offsets {
     pub error_ns: i64,
 }
 
-/// Release 0.4.0 neither sends them nor reads that far.
-fn or_zero<'de, D: serde::Deserializer<'de>>(bytes: D) -> Result<Offsets, D::Error> {
-    Ok(Offsets::deserialize(bytes).unwrap_or_default())
+/// Release 0.4.0 neither sends such a field nor reads that far.
+fn or_zero<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(bytes: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(bytes).unwrap_or_default())
 }
 
 impl<'a> Note<'a> {

@@ -35,7 +35,8 @@ pub enum Refusal {
     Unproven { number: u32, key: Key },
     #[error(
         "the signers have signed two rosters numbered {number}; this node keeps the one that it saw first, until it is \
-         started without the rosters.toml in its data directory; but one whose clerks have made blocks must stand"
+         started without the rosters.toml in its data directory; but one whose clerks have made blocks must stand, \
+         and so must the longer chain until the signers have made the other as long"
     )]
     Forked { number: u32 },
     #[error("roster {number} is not valid: {cause}")]

@@ -116,7 +116,8 @@ impl Bundle {
             && is_named.iter().all(|it| *it)
     }
 
-    /// So many of the reports include an honest one. It is less than a third of the bench only when clerks have left.
+    /// So many of the reports decide a row or the hold. It is less than a third of the bench only when so few clerks are
+    /// left that one could otherwise censor an order.
     fn third(&self, bench: &Bench) -> usize {
         bench.third().min(self.reports.len().div_ceil(2))
     }
@@ -144,7 +145,7 @@ impl Bundle {
         self.reports.iter().take(evencast_types::MAX_CLERKS).filter(names).map(|it| it.seat.into()).collect()
     }
 
-    /// The values that a third of the reports give, in rising order.
+    /// The values that a third of all the seats give, in rising order. However few are left, an honest one is among them.
     fn agreed<T: Ord, I: IntoIterator<Item = T>>(
         &self,
         bench: &Bench,
@@ -154,7 +155,7 @@ impl Bundle {
         for value in self.reports.iter().flat_map(|it| values(&it.stance)) {
             *votes.entry(value).or_insert(0) += 1;
         }
-        votes.into_iter().filter(|it| it.1 >= self.third(bench)).map(|it| it.0).collect()
+        votes.into_iter().filter(|it| it.1 >= bench.third()).map(|it| it.0).collect()
     }
 
     /// The heads that its block inherits after `cut`. Numbers rise from epoch to epoch, so the highest is no stray.

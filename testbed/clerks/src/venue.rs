@@ -148,9 +148,12 @@ impl Venue {
     }
 
     pub fn start(&mut self, at: usize) {
+        self.start_with(at, self.roster.clone());
+    }
+
+    pub fn start_with(&mut self, at: usize, roster: Arc<Roster>) {
         let (host, now) = (&mut self.hosts[at], self.now);
-        (host.roster, host.synced, host.due, host.has_missed_batches) =
-            (self.roster.clone(), host.tape.len(), now, true);
+        (host.roster, host.synced, host.due, host.has_missed_batches) = (roster, host.tape.len(), now, true);
         for (publisher, handed) in self.publishers.iter().zip(&mut host.handed) {
             *handed = (
                 publisher.chain.partition_point(|it| it.place.end <= host.ledger.cut().end(publisher.id)),
@@ -169,6 +172,7 @@ impl Venue {
         };
         host.inbox.clear();
         host.clerk = Some(Clerk::new(setup, host.disk.clone(), host.clocks(now)));
+        self.post(at, now + 1, Event::Input(Input::MayGoShortHanded(true)));
         self.post(at, now + 2 * self.plan.hold_ms + 100, Event::Input(Input::CaughtUp(true)));
     }
 

@@ -116,6 +116,14 @@ fn it_recovers_from_a_partition() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 2.16")]
+fn at_its_capacity_it_recovers_within_ten_seconds_of_a_pause() {
+    let pause = r#"do = "pause", nodes = "all", for_s = 4"#;
+    let report = on_slow_hosts(&[(3.0, 1.0, ""), (4.0, 1.0, pause), (10.0, 1.0, ""), (3.0, 1.0, "")]);
+    assert!(report.phases[3].timely_share > 0.99, "open bug 2.16");
+}
+
+#[test]
 fn at_twice_its_capacity_it_shows_fresh_orders_fairly_and_refuses_the_rest_evenly() {
     let report = on_slow_hosts(&[(2.0, 2.0, ""), (12.0, 2.0, "")]);
     let steady = &report.phases[1];

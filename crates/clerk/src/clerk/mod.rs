@@ -208,6 +208,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             Input::Stored(certified) => self.take_stored(&certified, now.mono),
             Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
             Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
+            Input::MayGoShortHanded(is_so) => self.recall.allow_short_handed(is_so),
             Input::Hold { us } => self.hold_us = us,
         }
     }

@@ -110,6 +110,16 @@ impl Recall {
         self.store.put(FOLDER, b"roster", &encode(&number));
     }
 
+    pub fn may_go_short_handed(&self) -> bool {
+        self.store.get(FOLDER, b"short").and_then(|it| decode(&it)).unwrap_or(false)
+    }
+
+    pub fn allow_short_handed(&self, is_allowed: bool) {
+        if is_allowed != self.may_go_short_handed() {
+            self.store.put(FOLDER, b"short", &encode(&is_allowed));
+        }
+    }
+
     /// For a clerk whose node may be the only one to have the tape.
     pub fn keep_end(&self, ledger: &Ledger) {
         self.store.put(FOLDER, b"end", &ledger.encode());

@@ -227,10 +227,17 @@ impl Clerking {
         }
     }
 
-    pub fn ask_for_hold(&mut self, now: Instant, reach: impl FnOnce() -> Duration) {
+    /// Passes on what follows from the members' claims.
+    pub fn tell_claims(
+        &mut self,
+        now: Instant,
+        reach: impl FnOnce() -> Duration,
+        may_go_short_handed: Option<bool>,
+    ) {
         if let Some(office) = self.office.as_mut().filter(|it| now >= it.asked_hold_at + ASK_HOLD_EVERY) {
             office.asked_hold_at = now;
             office.clerk.tell(ToClerk::Hold { us: reach().as_micros() as u32 });
+            may_go_short_handed.into_iter().for_each(|it| office.clerk.tell(ToClerk::MayGoShortHanded(it)));
         }
     }
 

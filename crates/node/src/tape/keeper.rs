@@ -13,6 +13,7 @@ use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
+use super::hearsay::Hearsay;
 use super::herald::Herald;
 use super::lateness::Lateness;
 use super::machine::Machine;
@@ -68,6 +69,7 @@ pub(super) struct Keeper {
     time: VenueTime,
     time_awaited_since: Option<Instant>,
     claims: Claims,
+    hearsay: Hearsay,
     /// This node's last claim, when it was made, and how many peers were up.
     claimed: (Duration, Instant, usize),
     unsynced: VecDeque<Arc<Certified>>,
@@ -124,6 +126,7 @@ impl Keeper {
             desk,
             replica,
             claims: Claims::default(),
+            hearsay: Hearsay::default(),
             claimed: Default::default(),
             unsynced: VecDeque::new(),
             machine,
@@ -210,7 +213,14 @@ impl Keeper {
                 self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
             }
             Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
-            Note::Reach { micros } => self.claims.handle_claim(from, Duration::from_micros(micros.into())),
+            Note::Reach { micros, takes_short_handed } => {
+                self.claims.handle_claim(from, Duration::from_micros(micros.into()));
+                self.hearsay.handle_release(from, takes_short_handed);
+                if **self.desk.pace.load() == TapePace::Starved {
+                    self.desk.send(Voice::Replica, [(from, Note::Starved.encode().into())]);
+                }
+            }
+            Note::Starved => self.hearsay.handle_starved(arrived.mono, from),
             note => self.replica.handle_note(self.machine.now().mono, from, note),
         }
     }
@@ -285,9 +295,13 @@ impl Keeper {
     }
 
     fn pace(&self, now: Instant) -> TapePace {
+        let bench = || self.replica.ledger().bench(&self.outlook.roster);
         match self.setup.reader.lag(now) {
             lag if lag < LEVEL_WITHIN => TapePace::Level,
             lag if lag > STARVED_AFTER && self.clerking.hears_quorum() => TapePace::Starved,
+            lag if lag > STARVED_AFTER && bench().is_some_and(|it| self.hearsay.is_starved(now, &it)) => {
+                TapePace::StarvedElsewhere
+            }
             _ => TapePace::Unclear,
         }
     }
@@ -350,10 +364,12 @@ impl Keeper {
         if now >= claimed_at + if is_news { CLAIM_EVERY / 16 } else { CLAIM_EVERY } {
             self.claimed = (own_reach, now, peers.len());
             self.claims.handle_claim(self.setup.me, own_reach);
-            let claim = Note::Reach { micros: own_reach.as_micros() as u32 };
+            self.hearsay.handle_release(self.setup.me, true);
+            let claim = Note::Reach { micros: own_reach.as_micros() as u32, takes_short_handed: true };
             self.desk.send(Voice::Replica, terms.clerks.iter().map(|&to| (to, claim.encode().into())));
         }
-        self.clerking.ask_for_hold(now, || self.claims.venue_reach(roster));
+        let may_go_short_handed = self.hearsay.may_go_short_handed(roster, &terms.bench);
+        self.clerking.tell_claims(now, || self.claims.venue_reach(roster), may_go_short_handed);
         if terms != self.terms {
             self.desk.terms.store(Some(Arc::new(terms.clone())));
             (self.desk.wake_core)();
@@ -376,7 +392,7 @@ impl Keeper {
 
     fn publish_status(&mut self, now: Instant) {
         if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
-            self.machine.note_committee(self.replica.ledger().tip().committee);
+            self.machine.note_tip(self.replica.ledger().tip());
         }
         let bench = self.replica.ledger().bench(&self.outlook.roster);
         // With no bench, a restart has named a block that no peer has.

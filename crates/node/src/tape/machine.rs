@@ -7,8 +7,10 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use evencast_clerk::{FileDisk, Hooks, Running};
+use evencast_config::TapeRosters;
 use evencast_replica::{Reader, Replica, Scrubber};
 use evencast_sys::host::{clock, lower_priority};
+use evencast_tape::Tip;
 use evencast_types::Now;
 
 use super::keeper::{Keeper, TURN};
@@ -33,8 +35,8 @@ pub(super) trait Machine {
     /// The clerk gives its outputs to [`Desk::carry`]. Attempts to start it have been `failing_for` so long.
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>>;
 
-    /// The roster that named the clerks of the last block.
-    fn note_committee(&self, _: u32) {}
+    /// The node must keep the rosters that it names.
+    fn note_tip(&self, _: &Tip) {}
 }
 
 /// Dropping it stops the clerk.
@@ -85,8 +87,9 @@ impl Machine for Threads {
         Ok(Box::new(Running::start(setup, FileDisk::open(&self.clerk_dir, failing_for)?, hooks)?))
     }
 
-    fn note_committee(&self, committee: u32) {
-        self.shared.tape_committee.store(Some(Arc::new(committee)));
+    fn note_tip(&self, tip: &Tip) {
+        let rosters = TapeRosters { committee: tip.committee, named: tip.roster.number };
+        self.shared.tape_rosters.store(Some(Arc::new(rosters)));
     }
 }
 

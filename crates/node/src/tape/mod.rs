@@ -5,6 +5,7 @@ mod clerking;
 mod clock_file;
 mod conveyor;
 mod gleaning;
+mod hearsay;
 mod herald;
 mod keeper;
 mod lateness;

@@ -34,7 +34,8 @@ impl Door {
     /// Every order below `confirmed` is final.
     pub fn is_shut(&mut self, now: Instant, confirmed: Sequence, pace: TapePace) -> bool {
         while self.marks.pop_front_if(|it| it.0 < confirmed).is_some() {}
-        let had_quorum_at = if pace == TapePace::Starved { now } else { self.last_block_at };
+        let has_quorum = matches!(pace, TapePace::Starved | TapePace::StarvedElsewhere);
+        let had_quorum_at = if has_quorum { now } else { self.last_block_at };
         now < had_quorum_at + MOST_BEHIND
             && self.marks.front().is_some_and(|it| had_quorum_at >= it.1 + MOST_BEHIND)
     }

@@ -27,6 +27,8 @@ pub enum TapePace {
     Unclear,
     /// It is far behind, though a quorum is there.
     Starved,
+    /// The same, by the word of other nodes' clerks.
+    StarvedElsewhere,
 }
 
 #[derive(Default)]

@@ -288,7 +288,7 @@ impl<S: Suite> Replica<S> {
             Note::Synced { next, awaited } => {
                 self.second_copy.handle_synced(next.min(wanted), awaited.0..awaited.1)
             }
-            Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } => {}
+            Note::AskTime { .. } | Note::Time { .. } | Note::Reach { .. } | Note::Starved => {}
         }
     }
 

@@ -127,6 +127,25 @@ fn a_roster_a_hold_and_a_handover_each_need_a_third() {
 }
 
 #[test]
+fn false_clerks_name_no_roster_or_successor_and_bar_nobody_however_few_are_left() {
+    let stance = Stance {
+        roster: RosterMark { number: u32::MAX, digest: [3; 32] },
+        wish: Some(Wish { epoch: 0, committee: 3 }),
+        closing: vec![(NodeId(50), evencast_proto::Closure::Barred)],
+        ..Stance::default()
+    };
+    for (seats, left, false_ones) in [(4, 2, 1), (7, 3, 2), (7, 4, 2)] {
+        let (tape, sighting) = (Tape::new(seats), Sighting { slot: SLOT, ..Sighting::default() });
+        let lie =
+            |seat| Report::sign::<Production>(sighting.clone(), stance.clone(), &tape.bench, &key(seat));
+        let reports = (0..false_ones).map(lie).chain((false_ones..left).map(|it| tape.report(it, &[], &[])));
+        let bundle = Bundle::of(&Vec::from_iter(Vec::from_iter(reports).iter().enumerate()));
+        let (before, after) = (tape.ledger.tip(), tape.propose(bundle, &Held::default()).unwrap().ballot.tip);
+        assert_eq!((after.roster, after.next, after.cut), (before.roster, None, before.cut));
+    }
+}
+
+#[test]
 fn a_leader_leaves_out_a_stuffed_report_if_it_can() {
     let (tape, mut tray) = (Tape::new(4), Tray::default());
     let junk: Vec<_> = (0..400).map(|it| first(it % 200, it.into())).collect();

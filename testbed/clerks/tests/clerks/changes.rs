@@ -208,16 +208,22 @@ fn a_clerk_that_is_cut_off_does_not_go_on_alone_when_its_signers_remove_the_othe
     assert_needs_restart(&mut venue, 0);
 }
 
+/// That clerk is false, and has a copy of itself for side 1. Returns the copy, which is not yet started.
+fn twin_beyond_the_cut(venue: &mut Venue, at: usize) -> usize {
+    let twin = venue.add_twin(at);
+    (venue.hosts[at].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
+    (venue.hosts[twin].tape, venue.hosts[twin].side) = (venue.hosts[at].tape.clone(), 1);
+    venue.hosts[twin].cut_tape(usize::MAX);
+    venue.swap_disk(twin, venue.hosts[at].disk.copy());
+    twin
+}
+
 #[test]
 fn one_false_clerk_of_four_makes_no_second_tape_while_two_are_removed() {
     let mut venue = running(40, 4, 4);
     // Clerk 1 goes on with 2 and 3, who never hear of the roster, and with 0, who does.
     venue.hosts[0].side = 1;
-    let twin = venue.add_twin(1);
-    (venue.hosts[1].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
-    (venue.hosts[twin].tape, venue.hosts[twin].side) = (venue.hosts[1].tape.clone(), 1);
-    venue.hosts[twin].cut_tape(usize::MAX);
-    venue.swap_disk(twin, venue.hosts[1].disk.copy());
+    let twin = twin_beyond_the_cut(&mut venue, 1);
     (2..4).for_each(|id| venue.signers.remove(id));
     venue.sign_roster_for([0]);
     venue.start(twin);
@@ -287,19 +293,46 @@ fn clerks_that_await_their_successors_bear_one_revocation_after_another() {
 
 #[test]
 fn one_false_clerk_makes_no_second_tape_with_two_that_never_hear_of_their_revocations() {
-    let mut venue = awaiting_successors(&[0, 2, 3]);
-    // Clerk 3 goes on with 1 and 2, and with 0, which alone hears of the second roster.
-    let twin = venue.add_twin(3);
-    (venue.hosts[3].conduct, venue.hosts[twin].conduct) = (Conduct::Honest, Conduct::Slow(0));
-    (venue.hosts[twin].tape, venue.hosts[twin].side, venue.hosts[0].side) =
-        (venue.hosts[3].tape.clone(), 1, 1);
-    venue.hosts[twin].cut_tape(usize::MAX);
-    venue.swap_disk(twin, venue.hosts[3].disk.copy());
-    venue.signers.replace_key(2);
-    venue.sign_roster_for([0]);
-    venue.start(twin);
-    venue.run(15_000);
-    assert!(venue.hosts[0].ledger.blocks() > venue.hosts[2].ledger.blocks() + 10);
+    // The false clerk may also pretend not to have heard of the first.
+    for hosts_told in [&[0, 2, 3][..], &[0, 2]] {
+        let mut venue = awaiting_successors(hosts_told);
+        // Clerk 3 goes on with 1 and 2, and with 0, which alone hears of the second roster.
+        venue.hosts[0].side = 1;
+        let twin = twin_beyond_the_cut(&mut venue, 3);
+        venue.signers.replace_key(2);
+        venue.sign_roster_for([0]);
+        venue.start(twin);
+        venue.run(15_000);
+        assert!(venue.hosts[0].ledger.blocks() > venue.hosts[2].ledger.blocks() + 10);
+        assert!(!is_voting(&venue, 1));
+    }
+}
+
+#[test]
+fn new_disks_make_no_second_tape_with_clerks_that_never_heard_of_their_removal() {
+    // Clerks 0 to 2 go on without the rest. Among five, clerk 2 is false. Among six, none is.
+    for (clerks, lost) in [(6, 1..3), (5, 1..2)] {
+        let mut venue = running(45, clerks, clerks);
+        let old = std::sync::Arc::new(venue.roster().clone());
+        (0..lost.end).for_each(|at| venue.hosts[at].side = 1);
+        let twin = (clerks == 5).then(|| twin_beyond_the_cut(&mut venue, 2));
+        // The others make no block meanwhile.
+        venue.kill(3);
+        (3..clerks).for_each(|id| venue.signers.remove(id as u16));
+        venue.sign_roster_for(0..lost.end);
+        twin.into_iter().for_each(|at| venue.start(at));
+        venue.run(8000);
+        assert_eq!(committee(&venue, 0), 1);
+        for at in lost {
+            venue.swap_disk(at, Default::default());
+            venue.hosts[at].cut_tape(0);
+            venue.hosts[at].side = 0;
+            venue.start_with(at, old.clone());
+        }
+        venue.start_with(3, old);
+        venue.run(10_000);
+        assert_eq!(venue.status(1).unwrap().standing, Standing::AwaitingEveryone);
+    }
 }
 
 fn goes_on_after_a_revocation_while_another_is_down(clerks: usize) -> bool {

@@ -60,21 +60,17 @@ impl Case {
             self.stage == Stage::NoBlock && !(is_everyone && self.hears_named),
             Standing::AwaitingFounders,
         )?;
-        // Two quorums may share more than the false clerks and those that have lost their disks, as among five.
-        let forgetful = self.answers - self.witnesses + usize::from(self.health != Health::Whole);
-        let shared = (2 * self.quorum).saturating_sub(self.others + 1);
-        let is_borne = !self.has_vacancy && forgetful + self.third <= shared;
-        let are_enough = is_everyone || is_borne && self.is_level && 1 + self.answers >= self.quorum;
         if self.health == Health::Forgetful {
             wait_if(self.witnesses >= self.quorum, Standing::AwaitingEpoch)?;
-            wait_if(!are_enough, Standing::AwaitingEveryone)?;
-        } else if !are_enough {
+            wait_if(!is_everyone, Standing::AwaitingEveryone)?;
+        } else if !is_everyone {
             wait_if(1 + self.answers < self.quorum, Standing::AwaitingQuorum)?;
             wait_if(1 + self.witnesses < self.quorum && !is_new, Standing::AwaitingEveryone)?;
         }
 
         // One quorum may have signed a block, and another may have no clerk that remembers it. Any member could hold it, and
         // so could a clerk that has left, whom nobody can ask. With no other clerk, only a member can show that this disk is old.
+        let forgetful = self.answers - self.witnesses + usize::from(self.health != Health::Whole);
         let are_few = forgetful + self.third > self.quorum && !(is_new && self.health == Health::Fresh);
         wait_if(are_few && self.has_vacancy, Standing::AwaitingSigners)?;
         wait_if((are_few || self.others == 0) && !self.hears_members, Standing::AwaitingMembers)

@@ -182,13 +182,11 @@ fn once_everyone_is_back_a_quorum_votes_unless_a_removed_clerk_may_hold_more() {
 }
 
 #[test]
-fn a_clerk_that_knows_of_its_loss_votes_without_everyone_only_if_a_false_one_could_not_use_that() {
+fn a_clerk_that_knows_of_its_loss_never_votes_without_everyone() {
     for_each_world(|world| {
-        let has_lost = |it: &Fate| it.disk == Disk::Damaged;
         if world.stage == Stage::UnderWay && world.count(|it| it.place == Place::Away) > 0 {
-            let voting = world.verdicts(false).iter().filter(|it| has_lost(&it.0) && it.1.is_ok()).count();
             assert!(
-                voting == 0 || world.clerks.len() + voting + world.third() <= 2 * world.quorum(),
+                world.verdicts(false).iter().all(|it| it.0.disk != Disk::Damaged || it.1.is_err()),
                 "{world:?}"
             );
         }

@@ -13,11 +13,16 @@ mod venue;
 
 use std::ops::Range;
 
+use evencast_proto::TapePace;
+use evencast_replica::Note;
+use evencast_types::NodeId;
 use rand::Rng;
 
 use campaign::{AMPLE, WRAPPING};
 use host::Backup;
 use venue::Venue;
+
+use super::Voice;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var("TAPE_SEEDS") else { return usual };
@@ -94,6 +99,49 @@ fn a_tape_that_is_far_behind_goes_on_after_a_clerks_key_has_ended() {
         venue.starve_clerks(1);
         venue.assert_trades(30);
     }
+}
+
+#[test]
+fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
+    for has_old_member in [true, false] {
+        let mut venue = Venue::found(0, 6, AMPLE);
+        venue.name_clerks(&[0, 1, 2, 3, 4]);
+        venue.run(5000);
+        (4..6).for_each(|at| venue.hosts[at].process = None);
+        for (_, process) in venue.running().filter(|_| has_old_member) {
+            // A claim of reach from release 0.4.0.
+            process.receive(venue.now(), Voice::Replica, NodeId(5), vec![6, 1].into());
+        }
+        venue.run(1000);
+        (0..4).for_each(|at| venue.start(at));
+        venue.assert_trades(10);
+        venue.revoke(3);
+        venue.run(2000);
+        let since = venue.now().wall;
+        assert_eq!(venue.run_until(10, |it| it.have_all_traded(since)), !has_old_member);
+        venue.start(4);
+        venue.assert_trades(20);
+    }
+}
+
+#[test]
+fn a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost_quorum() {
+    let mut venue = Venue::found(0, 5, AMPLE);
+    venue.name_clerks(&[0, 1, 2, 3]);
+    venue.run(5000);
+    let knows = |it: &mut Venue| {
+        **it.hosts[4].process.as_ref().unwrap().desk.pace.load() == TapePace::StarvedElsewhere
+    };
+    venue.starve_clerks(100);
+    assert!(venue.run_until(10, knows));
+    venue.starve_clerks(1);
+    (2..4).for_each(|at| venue.hosts[at].process = None);
+    venue.run(8000);
+    assert!(!venue.run_until(10, |venue| {
+        let member = venue.hosts[4].process.as_ref().unwrap();
+        member.receive(venue.now(), Voice::Replica, NodeId(0), Note::Starved.encode().into());
+        knows(venue)
+    }));
 }
 
 #[test]
