@@ -133,7 +133,7 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
 
     venue.edit_blocks("away", |bytes| {
         let order = bytes.windows(5).position(|it| it == b"first").unwrap();
-        bytes[order] ^= 1;
+        bytes[order] ^= 0xff;
     });
     let read = "tape --api unix:away.sock --from 0 --count 1";
     assert!(venue.fails(read).contains("cannot read block"));

@@ -60,7 +60,7 @@ fn a_venue_of_one_goes_on_after_damage_to_its_newest_file_and_makes_no_block_twi
     wait_until(|| next(&venue) > then + 6);
     venue.stop("solo", "TERM");
     let mut bytes = fs::read(&file).unwrap();
-    bytes[sound + 40] ^= 1;
+    bytes[sound..sound + 41].fill(0xff);
     fs::write(&file, bytes).unwrap();
 
     venue.start("solo");

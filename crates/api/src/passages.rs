@@ -115,8 +115,7 @@ impl Passages {
 
     fn load(&self, form: Form, number: u64) -> Result<Loaded, ReadError> {
         let (entry, stored) = self.tape.stored_entry(number)?;
-        let end = entry.certified.tip().blocks;
-        let numbers = end - entry.certified.blocks.len() as u64..end;
+        let numbers = entry.numbers();
         let (mut parts, mut starts, mut bytes) = (Vec::new(), Vec::new(), stored.len());
         match form {
             Form::Stored => parts.extend(pieces(stored.clone())),

@@ -1,20 +1,23 @@
 //! An entry: a certified stretch of blocks with their batches, as a member keeps it and gives it to its peers.
 //!
 //! It holds the batches themselves, because after a power cut they may be in no log.
+//!
+//! An entry that was salvaged from before damage is **cut short**: it lacks the batches of its last blocks, which are
+//! there only to lead to the certificate. Readers can use it, but it moves no ledger.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_proto::Final;
 use evencast_proto::batch::Batch;
+use evencast_proto::{Final, Suite};
 use evencast_tape::{Block, Brief, Certified, Ledger, Placed, decode, encode};
-use evencast_types::{NodeId, Sequence};
-use rustc_hash::FxHashMap;
+use evencast_types::{NodeId, Roster, Sequence};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub certified: Certified,
-    /// One for each place in the blocks, in the same order.
+    /// One for each place in the blocks that it holds, in the same order.
     batches: Vec<Batch>,
 }
 
@@ -49,10 +52,24 @@ impl Entry {
         Some(Self { certified, batches })
     }
 
+    pub fn is_cut_short(&self) -> bool {
+        self.held().len() < self.certified.blocks.len()
+    }
+
+    /// The blocks whose batches it has.
+    pub(crate) fn held(&self) -> &[Block] {
+        let mut places = 0;
+        let has_batches = |block: &&Block| {
+            places += block.entries.len();
+            places <= self.batches.len()
+        };
+        &self.certified.blocks[..self.certified.blocks.iter().take_while(has_batches).count()]
+    }
+
     /// Each block, with its batches in the tape's order.
     pub fn blocks(&self) -> impl Iterator<Item = (&Block, Vec<Placed>)> {
         let mut batches = self.batches.iter().cloned();
-        self.certified.blocks.iter().map(move |block| {
+        self.held().iter().map(move |block| {
             let placed = block.entries.iter().zip(batches.by_ref()).map(|(place, batch)| Placed {
                 time: place.time,
                 late: place.time != batch.header().instant,
@@ -63,13 +80,14 @@ impl Entry {
     }
 
     pub fn numbers(&self) -> Range<u64> {
-        let end = self.certified.tip().blocks;
-        self.certified.blocks.first().map_or(end, |it| it.number)..end
+        let number =
+            |at| self.certified.blocks.get(at).map_or(self.certified.tip().blocks, |it: &Block| it.number);
+        number(0)..number(self.held().len())
     }
 
     /// Leaves out the blocks before `number`.
     pub fn start_at(&mut self, number: u64) {
-        let known = self.certified.blocks.partition_point(|block| block.number < number);
+        let known = self.held().partition_point(|block| block.number < number);
         let places: usize = self.certified.blocks.drain(..known).map(|block| block.entries.len()).sum();
         self.batches.drain(..places);
     }
@@ -107,18 +125,52 @@ impl Entry {
 
     pub fn as_final(&self) -> Final {
         let mut batches = self.batches.iter().cloned();
-        Block::as_final(&self.certified.blocks, |_| batches.next())
+        Block::as_final(self.held(), |_| batches.next())
     }
 
     /// Checks that the batches are those of the blocks, but not the certificate.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
         next_part(&mut bytes)?;
         let certified = Certified::decode(&next_part(&mut bytes)?)?;
-        let places = certified.blocks.iter().flat_map(|block| &block.entries);
-        let batches = places
-            .map(|place| Batch::decode(next_part(&mut bytes)?).filter(|it| it.receipt().hash() == place.hash))
-            .collect::<Option<_>>()?;
-        bytes.is_empty().then_some(Self { certified, batches })
+        let mut places = certified.blocks.iter().flat_map(|block| &block.entries);
+        let mut batches = Vec::new();
+        while !bytes.is_empty() {
+            let hash = places.next()?.hash;
+            batches.push(Batch::decode(next_part(&mut bytes)?).filter(|it| it.receipt().hash() == hash)?);
+        }
+        Some(Self { certified, batches })
+    }
+
+    /// The runs of blocks whose batches are all sound in these damaged bytes, and where the last of those ends.
+    pub(crate) fn salvage<S: Suite>(mut bytes: Bytes, roster: &Roster) -> Option<(Vec<Self>, usize)> {
+        let length = bytes.len();
+        next_part(&mut bytes)?;
+        let Certified { blocks, certificate } = Certified::decode(&next_part(&mut bytes)?)?;
+        let mut sought: FxHashSet<_> = blocks.iter().flat_map(|it| &it.entries).map(|it| it.hash).collect();
+        let (mut found, mut end) = (FxHashMap::default(), length - bytes.len());
+        while !bytes.is_empty() && !sought.is_empty() {
+            let mut rest = bytes.clone();
+            match next_part(&mut rest).and_then(Batch::decode).map(|it| (it.receipt(), it)) {
+                // A batch's hash does not cover its signature.
+                Some((receipt, batch))
+                    if sought.contains(&receipt.hash()) && receipt.was_signed::<S>(roster) =>
+                {
+                    found.extend(sought.take(&receipt.hash()).zip(Some(batch)));
+                    (end, bytes) = (length - rest.len(), rest);
+                }
+                _ => bytes.advance(1),
+            }
+        }
+        let (mut entries, mut first) = (Vec::new(), 0);
+        while first < blocks.len() {
+            let places = blocks[first..].iter().flat_map(|it| &it.entries);
+            let batches = places.map_while(|it| found.remove(&it.hash)).collect();
+            let certified = Certified { blocks: blocks[first..].to_vec(), certificate: certificate.clone() };
+            let entry = Self { certified, batches };
+            first += entry.held().len() + 1;
+            entries.extend(Some(entry).filter(|it| !it.held().is_empty()));
+        }
+        Some((entries, end))
     }
 }
 

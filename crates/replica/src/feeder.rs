@@ -161,6 +161,15 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
                 return None;
             }
         };
+        // A roll call asks what would move a ledger. Only an entry that has no brief can be cut short.
+        if offset == u32::MAX
+            && ask.form == Form::Whole
+            && found.place.bare_bytes == 0
+            && tape.whole_entry(number).is_none()
+        {
+            out.push((to, Note::TooOld { first: found.place.numbers.end }.encode().into()));
+            return None;
+        }
         // A brief means something only to one whose tape ends just before it.
         let has_brief = found.place.numbers.start == number && found.place.bare_bytes > 0;
         let form = if ask.form == Form::Bare && !has_brief { Form::Whole } else { ask.form };

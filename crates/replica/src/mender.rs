@@ -113,10 +113,13 @@ impl Mender {
         let Some(entry) = entry.and_then(|it| run.admit::<S>(tape, it)) else {
             return self.handle_lack(tape.archive, None);
         };
-        let tip = entry.certified.tip();
-        let is_whole = tip.blocks >= run.hole.end;
+        let (tip, end) = (entry.certified.tip(), entry.numbers().end);
+        let hash = entry.certified.blocks.get(entry.held().len()).map_or(tip.hash, |it| it.parent);
+        let is_whole = end >= run.hole.end;
+        let leads_on = |end, hash| tape.archive.reader().parent_of(end) == Some(hash);
         let is_proven = is_vouched_for(&entry.certified.certificate, tape)
-            || is_whole && tape.archive.reader().parent_of(tip.blocks) == Some(tip.hash);
+            || is_whole && leads_on(end, hash)
+            || entry.is_cut_short() && leads_on(tip.blocks, tip.hash);
         if !is_proven && (is_whole || !run.is_step_back) {
             match is_whole || !run.is_anchored {
                 true => self.passed.insert(run.hole.clone()),
@@ -128,8 +131,8 @@ impl Mender {
         match patch.and_then(|mut patch| patch.append(&entry).map(|()| patch)) {
             Ok(patch) => {
                 let is_filled = !run.is_step_back && patch.bytes() >= tape.archive.segment_bytes();
-                (run.patch, run.next) = (Some((patch, tip.hash)), tip.blocks);
-                run.proven_end = if is_proven { tip.blocks } else { run.proven_end };
+                (run.patch, run.next) = (Some((patch, hash)), end);
+                run.proven_end = if is_proven { end } else { run.proven_end };
                 if is_whole || is_filled { self.end_run(tape.archive) } else { Ok(()) }
             }
             Err(error) => self.handle_lack(tape.archive, None).and(Err(error)),
@@ -156,6 +159,11 @@ impl Mender {
 }
 
 impl Run {
+    fn over(hole: Range<u64>) -> Self {
+        let next = hole.start;
+        Self { hole, next, is_anchored: false, is_step_back: false, patch: None, proven_end: next }
+    }
+
     /// The entry's part from the next block on, if it is certified and contradicts nothing that is held.
     fn admit<S: Suite>(&self, tape: &Tape<'_>, mut entry: Entry) -> Option<Entry> {
         (entry.numbers().contains(&self.next) && entry.certified.check::<S>(tape.roster).is_ok())
@@ -168,6 +176,28 @@ impl Run {
             && last.is_none_or(|last| reader.parent_of(self.hole.end).is_none_or(|hash| hash == last.hash()));
         fits.then_some(entry)
     }
+}
+
+/// Takes the tape's own damaged records for a source, once for each block that goes missing. Call it after the others,
+/// whose entries are not cut short.
+pub(crate) fn salvage<S: Suite>(tape: &mut Tape<'_>) -> io::Result<()> {
+    let wanted = tape.archive.wanted();
+    for name in tape.archive.files_around(&wanted.without(&tape.archive.salvaged)).into_iter().rev() {
+        for entry in tape.archive.remains::<S>(name, tape.roster)?.into_iter().rev() {
+            for hole in tape.archive.wanted().within(entry.numbers()).iter().rev() {
+                let mut mender = Mender { run: Some(Run::over(hole)), ..Mender::default() };
+                mender.handle_entry::<S>(tape, Some(entry.clone()))?;
+                if mender.gained > 0 {
+                    tracing::warn!(
+                        "{} blocks have been saved from a damaged record of {name}",
+                        mender.gained
+                    );
+                }
+            }
+        }
+    }
+    tape.archive.salvaged = tape.archive.wanted();
+    Ok(())
 }
 
 /// Keeps what a stop has left of a patch, so that a node which restarts often still gets its old blocks.

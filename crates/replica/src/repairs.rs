@@ -7,7 +7,7 @@ use evencast_proto::Suite;
 use evencast_types::{Instant, NodeId};
 
 use crate::follower::Peer;
-use crate::mender::{Mender, Tape, keep_unfinished};
+use crate::mender::{Mender, Tape, keep_unfinished, salvage};
 use crate::source::{Answer, Source};
 use crate::transfer::Piece;
 use crate::{Entry, Outbox};
@@ -145,7 +145,9 @@ impl Repairs {
                 round.present =
                     round.untried.pop().map(|it| (Source::new(now, it), Mender::newest_first(newest_bytes)));
             }
-            let Some((source, mender)) = &mut round.present else { return Ok(false) };
+            let Some((source, mender)) = &mut round.present else {
+                return salvage::<S>(tape).map(|()| false);
+            };
             let Some(wanted) = mender.plan(tape.archive) else {
                 round.unheard.retain(|&id| id != source.peer());
                 round.present = None;

@@ -10,7 +10,7 @@ use evencast_types::{Instant, Roster};
 
 use crate::Entry;
 use crate::archive::{Archive, Reader};
-use crate::mender::{Mender, Tape, keep_unfinished};
+use crate::mender::{Mender, Tape, keep_unfinished, salvage};
 
 #[derive(Debug, thiserror::Error)]
 pub enum VaultError {
@@ -76,6 +76,9 @@ impl Vault {
             return Err(VaultError::GivenUp);
         }
         let (first, mut after) = (self.ledger.blocks(), self.ledger.clone());
+        if entry.is_cut_short() {
+            return Err(VaultError::Rejected(first, Rejection::Gap));
+        }
         // Otherwise a source could seem alive by repeating itself.
         let added = after
             .append::<Production>(&entry.certified, roster)
@@ -143,7 +146,7 @@ impl Vault {
         self.show(roster);
         self.archive.recover()?;
         self.archive.note_lacking();
-        while let Ok((entry, _)) = self.reader().held_entry(self.ledger.blocks()) {
+        while let Some(entry) = self.reader().whole_entry(self.ledger.blocks()) {
             self.append(entry, roster)?;
         }
         Ok(())
@@ -158,6 +161,11 @@ impl Vault {
     pub fn handle_old_entry(&mut self, mender: &mut Mender, entry: Entry, roster: &Roster) -> io::Result<()> {
         let mut tape = Tape { archive: &mut self.archive, ledger: &self.ledger, roster };
         mender.handle_entry::<Production>(&mut tape, Some(entry))
+    }
+
+    /// Call it when every source has been asked for the old blocks.
+    pub fn salvage(&mut self, roster: &Roster) -> io::Result<()> {
+        salvage::<Production>(&mut Tape { archive: &mut self.archive, ledger: &self.ledger, roster })
     }
 
     /// The source has not given the [wanted](Self::wanted) block. It may have said where its tape goes on.

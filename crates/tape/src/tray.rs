@@ -61,6 +61,11 @@ impl Tray {
     /// The report must be sound.
     pub fn add(&mut self, clerk: NodeId, report: Report) {
         let series = self.0.entry(clerk).or_default();
+        // Its clock has been set back, and it takes back what it said of the future.
+        let slot = report.sighting.slot;
+        if series.covering(slot).is_some_and(|it| it.sighting.slot > slot.saturating_add(STUCK)) {
+            series.forget_after(slot);
+        }
         series.add(report);
         while series.reports.len() > MOST_REPORTS || series.rows > MOST_ROWS {
             series.rows -= series.reports.pop_last().map_or(0, |it| it.1.sighting.rows());

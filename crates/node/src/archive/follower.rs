@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
-use evencast_client::{Endpoint, Wanted};
+use evencast_client::{Endpoint, Error, Wanted};
 use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
 use evencast_replica::{Mender, Vault, VaultError};
 use evencast_roster::Chain;
@@ -111,6 +111,7 @@ impl Follower {
         let mut ask_at = clock::mono();
         loop {
             let entry = download.entry().await?;
+            ensure!(!entry.is_cut_short(), Error::UnreadableBlock { number: entry.numbers().end });
             let (tip, known) = (entry.certified.tip(), self.venue.borrow().roster.number());
             if tip.committee > known || tip.roster.number > known && clock::mono() >= ask_at {
                 // A failure matters only if the blocks are then refused.
@@ -245,6 +246,9 @@ impl Follower {
                 if mender.gained() > 0 {
                     tracing::info!("fetched {} missing blocks from {}", mender.gained(), source.api);
                 }
+            }
+            if let Err(why) = self.vault.borrow_mut().salvage(&self.venue.borrow().roster) {
+                tracing::debug!("old blocks from its own damaged records: {why}");
             }
             if is_awaiting {
                 self.vault.borrow_mut().stop_awaiting(&self.venue.borrow().roster);

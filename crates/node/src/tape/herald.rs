@@ -87,7 +87,7 @@ impl Herald {
             return;
         };
         let mut news = entry.as_final();
-        self.next = entry.certified.tip().blocks;
+        self.next = entry.numbers().end;
         if let Some((_, ends)) = &self.start {
             trim_for_replay(&mut news, ends);
             if news.links.is_empty() {

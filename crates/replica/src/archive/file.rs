@@ -26,17 +26,17 @@ use crate::ranges::Ranges;
 
 /// The last byte is the format's version.
 pub(super) const MAGIC: [u8; 8] = *b"EVCTAPE\x01";
-const HEADER_BYTES: usize = 32;
+pub(super) const HEADER_BYTES: usize = 32;
 
 /// Where two files hold a block, the later name gives it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Name {
+pub(crate) struct Name {
     pub first: u64,
     pub kind: Kind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     /// A damaged segment, whose name a new one has needed.
     Aside(u32),
     /// Entries up to this block, which were fetched late or written again.
@@ -77,7 +77,7 @@ pub struct Place {
     pub numbers: Range<u64>,
     pub bare_bytes: u32,
     pub whole_bytes: u32,
-    checksum: u32,
+    pub(super) checksum: u32,
     pub(super) offset: u64,
 }
 
@@ -101,7 +101,7 @@ impl Place {
     }
 
     /// The record whose header is at `offset`, if that is sound.
-    fn decode(file: &[u8], offset: usize) -> Option<Self> {
+    pub(super) fn decode(file: &[u8], offset: usize) -> Option<Self> {
         let header = file.get(offset..offset + HEADER_BYTES)?;
         let fields = &mut &header[..];
         let numbers = fields.get_u64_le()..fields.get_u64_le();

@@ -12,6 +12,7 @@ mod open;
 mod patch;
 mod reader;
 mod retention;
+mod salvage;
 mod scrubber;
 
 use std::fs;
@@ -49,6 +50,8 @@ pub struct Archive {
     /// What the files took when one last had to go.
     crowded_bytes: u64,
     noted: Holes,
+    /// The missing blocks that have been sought in its own damaged records.
+    pub(crate) salvaged: Ranges,
 }
 
 impl Archive {

@@ -45,8 +45,8 @@ impl Archive {
         let segments: Vec<_> = reader.lock().segments(0..u64::MAX).rev().collect();
         let last = segments.into_iter().find_map(|name| take_up(&reader, name).transpose()).transpose()?;
         reader.lock().last = last;
-        let (share, looked_at, crowded_bytes) = Default::default();
-        let mut archive = Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted };
+        let (share, looked_at, crowded_bytes, salvaged) = Default::default();
+        let mut archive = Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted, salvaged };
         archive.take_up_share();
         Ok(archive)
     }

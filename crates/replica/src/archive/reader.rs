@@ -103,6 +103,11 @@ impl Reader {
         }
     }
 
+    /// The same, if it can move a ledger.
+    pub(crate) fn whole_entry(&self, number: u64) -> Option<Entry> {
+        Some(self.held_entry(number).ok()?.0).filter(|it| !it.is_cut_short())
+    }
+
     /// The hash of the block before this one, if anything that is held names it.
     pub(crate) fn parent_of(&self, number: u64) -> Option<Hash> {
         let block = |number| {

@@ -54,7 +54,7 @@ impl<S: Suite> Replica<S> {
             return true;
         }
         // It lay behind a damaged block.
-        if let Ok((entry, _)) = self.archive.reader().held_entry(self.ledger.blocks())
+        if let Some(entry) = self.archive.reader().whole_entry(self.ledger.blocks())
             && self.append(now, entry, None)
         {
             return true;
@@ -69,6 +69,9 @@ impl<S: Suite> Replica<S> {
         let mut unread = None;
         for (peer, form, bytes) in self.follower.ready() {
             match self.read_entry(form, bytes.clone(), stream) {
+                Ok(Some(entry)) if entry.is_cut_short() => {
+                    self.handle_too_old(now, peer, entry.certified.tip().blocks)
+                }
                 Ok(Some(entry)) => {
                     let mut places =
                         entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use evencast_proto::Suite;
 use evencast_tape::{Evidence, Ledger, Rejection};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 
 use super::{BUSY_PATIENCE, IDLE_PATIENCE, OTHERS_CALLED, Replica, Stream, Trouble};
 use crate::follower::Peer;
 use crate::note::{Form, PRESENT};
-use crate::roll_call::RollCall;
+use crate::roll_call::{Answer, RollCall};
 use crate::transfer::Transfer;
 
 const ADRIFT_AFTER: Duration = Duration::from_secs(10);
@@ -64,6 +64,20 @@ impl<S: Suite> Replica<S> {
         self.handle_synced(ledger.blocks());
         self.appended.clear();
         self.move_to(now, ledger, None, Duration::ZERO);
+    }
+
+    /// The peer has nothing that leads on from this ledger, before block `first`.
+    pub(super) fn handle_too_old(&mut self, now: Instant, from: NodeId, first: u64) {
+        let jump = self.jump.as_mut().filter(|it| it.transfer.peer == from);
+        if let Some(jump) = jump.filter(|it| it.number < first && it.number != PRESENT) {
+            jump.number = PRESENT;
+            jump.transfer.ask(now, PRESENT, Form::Start, false, &mut self.out);
+        }
+        self.follower.drop_source(from);
+        if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
+            self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
+        }
+        self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
     }
 
     pub(super) fn call_the_roll(&mut self, now: Instant, stream: &impl Stream) {

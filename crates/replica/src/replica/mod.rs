@@ -21,7 +21,7 @@ use crate::feeder::{Ask, Feeder};
 use crate::follower::{Follower, Peer};
 use crate::foresight::{Foresight, LEAP_BLOCKS};
 use crate::mender::Tape;
-use crate::note::{Form, Note, PRESENT};
+use crate::note::{Form, Note};
 use crate::repairs::Repairs;
 use crate::roll_call::{Answer, RollCall};
 use crate::second_copy::{SecondCopy, lone_signer};
@@ -268,15 +268,7 @@ impl<S: Suite> Replica<S> {
             Note::TooOld { first } if first <= wanted => self.repairs.handle_too_old(from, first),
             Note::TooOld { first } => {
                 self.repairs.handle_too_old(from, first);
-                if let Some(jump) = jump.filter(|it| it.number < first && it.number != PRESENT) {
-                    jump.number = PRESENT;
-                    jump.transfer.ask(now, PRESENT, Form::Start, false, out);
-                }
-                self.follower.drop_source(from);
-                if self.is_caught_up && self.roll_call.is_none() && self.jump.is_none() {
-                    self.roll_call = Some(RollCall::new(now, self.follower.sample(OTHERS_CALLED)));
-                }
-                self.roll_call.as_mut().and_then(|it| it.handle_answer(from, Answer::BeginsAt(first)));
+                self.handle_too_old(now, from, first);
             }
             Note::AskSynced => {
                 let (next, awaited) = (self.second_copy.synced, self.archive.reader().awaited());

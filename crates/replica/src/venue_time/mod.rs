@@ -195,6 +195,8 @@ impl VenueTime {
                 (self.is_known, self.venue_lead_ns) = (true, self.agreed_lead_ns(host.mono, me, clerks));
                 let mut likeliest = [self.venue_lead_ns, unbroken_ns];
                 likeliest.rotate_left(is_growing.into());
+                // The bounds of two clerks span both of their clocks, so the other's word decides.
+                likeliest.sort_by_key(|&ns| !self.others_bounds_ns(host, clerks).any(|it| fits(it, ns)));
                 likeliest
                     .into_iter()
                     .find(|&ns| fits(bounds_ns, ns))

@@ -284,3 +284,26 @@ fn a_member_keeps_the_clerks_time_while_their_clocks_are_stepped_or_slewed_back(
         }
     }
 }
+
+/// 98.3.
+#[test]
+fn two_clerks_whose_clocks_are_fast_in_turn_keep_the_right_time() {
+    let mut venue = Venue::new(2, 0);
+    for (clerk, error_ms) in [(0, HOUR_MS), (0, 0), (1, HOUR_MS), (1, 0)] {
+        venue.nodes[clerk].1 = error_ms;
+        for _ in 0..40 {
+            venue.run(TURN_MS);
+            assert_eq!(venue.ahead_ms(), 0);
+        }
+    }
+}
+
+#[test]
+fn one_of_two_clerks_that_starts_with_a_fast_clock_keeps_no_lead() {
+    let mut venue = Venue::new(2, 0);
+    venue.nodes[1] = (VenueTime::default(), HOUR_MS);
+    venue.run(2000);
+    venue.set_all(0);
+    venue.run(TURN_MS);
+    assert_eq!(venue.ahead_ms(), 0);
+}

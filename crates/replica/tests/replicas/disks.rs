@@ -31,6 +31,11 @@ pub fn offset_of(file: &[u8], number: u64) -> usize {
     file.windows(numbers.len()).position(|it| it == numbers).unwrap()
 }
 
+/// Damage that a node cannot undo by itself, as it can one bad bit.
+pub fn wreck(file: &mut [u8], at: usize) {
+    file[at..at + 40].iter_mut().for_each(|it| *it ^= 0xff);
+}
+
 pub fn unreadable(reader: &Reader) -> Vec<u64> {
     reader.numbers().filter(|&it| reader.entry(it).is_err()).collect()
 }
@@ -45,6 +50,8 @@ fn bad_bits_in_every_nodes_newest_file_cost_no_block_that_has_a_sound_copy() {
             edit(&files(&venue.path(node))[0], |bytes| {
                 let at = offset_of(bytes, number).saturating_add_signed(past);
                 bytes[if past == -100 { 7 } else { at }] ^= 2;
+                let next = offset_of(bytes, 2 + node as u64);
+                wreck(bytes, next - 200);
             });
             venue.start(node);
         }
@@ -58,9 +65,9 @@ fn with_no_other_copy_only_the_damaged_blocks_are_lost_and_they_are_named() {
     venue.run(2 * SECOND);
     let end = venue.nodes[0].replica.as_ref().unwrap().ledger().clone();
     edit(&files(&venue.path(0))[0], |bytes| {
-        let [header, body] = [offset_of(bytes, 5), offset_of(bytes, 17) + 200];
+        let [header, body] = [offset_of(bytes, 5), offset_of(bytes, 18) - 200];
         bytes[header..header + 100].fill(0);
-        bytes[body] ^= 1;
+        wreck(bytes, body);
     });
     venue.start(0);
     let now = venue.now();
@@ -129,7 +136,10 @@ fn a_lone_clerks_blocks_wait_for_a_disk_that_refuses_them() {
 fn damage_that_no_reader_meets_is_mended_before_the_other_copy_goes() {
     let mut venue = Venue::new(2, 1);
     venue.run(5 * SECOND);
-    edit(&files(&venue.path(1))[0], |bytes| bytes[30_000] ^= 1);
+    edit(&files(&venue.path(1))[0], |bytes| {
+        let at = offset_of(bytes, 20) - 200;
+        wreck(bytes, at)
+    });
     venue.run(40 * SECOND);
     venue.is_ticking = false;
     venue.run(SECOND);
@@ -157,7 +167,7 @@ fn a_joiner_gets_every_block_around_those_that_its_only_peer_has_lost() {
     (venue.nodes[1].replica, venue.nodes[1].has_stream) = (None, false);
     venue.run(5 * SECOND);
     edit(&files(&venue.path(0))[0], |bytes| {
-        [10, 30].map(|it| offset_of(bytes, it)).into_iter().for_each(|at| bytes[at] ^= 1)
+        [10, 30].map(|it| offset_of(bytes, it)).into_iter().for_each(|at| wreck(bytes, at))
     });
     venue.run(30 * SECOND);
     venue.start(1);
@@ -282,25 +292,4 @@ fn disks_that_are_all_full_cost_no_block_even_across_a_start() {
         venue.run(5 * SECOND);
     }
     venue.assert_all_whole();
-}
-
-#[test]
-#[should_panic(expected = "open bug 90.6")]
-fn one_bad_bit_in_a_long_record_costs_one_block() {
-    let mut venue = Venue::new(1, 1);
-    venue.nodes[0].stretch = 20;
-    venue.run(4 * SECOND);
-    let end = venue.nodes[0].replica.as_ref().unwrap().ledger().clone();
-    let batch = venue.nodes[0].reader.entry(30).unwrap().as_final().links[0].batch.clone().unwrap();
-    edit(&files(&venue.path(0))[0], |bytes| {
-        let at = bytes.windows(batch.bytes().len()).position(|it| it == batch.bytes()).unwrap();
-        bytes[at + batch.bytes().len() - 1] ^= 1;
-    });
-    venue.start(0);
-    let now = venue.now();
-    venue.nodes[0].replica.as_mut().unwrap().skip_to(now, end);
-    venue.run(2 * SECOND);
-    let lost = venue.nodes[0].reader.missing().into_iter().flatten().count();
-    assert!((1..=20).contains(&lost), "{lost}");
-    assert_eq!(lost, 1, "open bug 90.6");
 }

@@ -53,7 +53,7 @@ fn a_log_gets_each_batch_once_when_it_has_room_and_the_tape_has_the_block() {
     }
     edit(&files(&venue.path(0))[0], |bytes| {
         let at = offset_of(bytes, 20) + 200;
-        bytes[at] ^= 1;
+        crate::disks::wreck(bytes, at);
     });
     venue.start(0);
     let [early, damaged, late, other] =

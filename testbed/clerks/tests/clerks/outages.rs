@@ -142,6 +142,22 @@ fn the_tape_goes_on_however_wrong_the_clocks_are() {
     }
 }
 
+/// 98.3.
+#[test]
+fn clocks_that_are_fast_in_turn_do_not_put_the_tape_ahead() {
+    for clerks in [2, 4] {
+        let mut venue = running(12, clerks, clerks);
+        for at in 0..venue.hosts.len() {
+            for skew_ms in [86_400_000, 0] {
+                venue.hosts[at].skew_ms = skew_ms;
+                venue.run(2000);
+            }
+        }
+        assert_live(&mut venue, 15_000);
+        assert!(venue.hosts[0].ledger.tip().end < venue.true_time().wall);
+    }
+}
+
 /// Runs while the hosts' clocks are all `skew_ms` ahead, and every node goes by the venue's time, as `time` keeps it.
 fn run_by(venue: &mut Venue, time: &mut VenueTime, skew_ms: i64, ms: u64) {
     for _ in 0..ms / 50 {
