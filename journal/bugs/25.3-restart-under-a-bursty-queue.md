@@ -55,3 +55,21 @@ A flow that has passed for a slow branch is meant to be timed again in every sec
 | It is timed in two turns of four, since an anchor that alternates with a trace may never have an odd one | 0 |
 
 None was late. `no_peer_is_early_soon_after_bursts` now passes, with a seed for each case. A credit can still be wrong while the bursts last, so `no_peer_is_early_while_bursts_last` is expected to fail. A venue of over 256 still does not time a flow again.
+
+## A rise that any check has seen
+
+While bursts last, three slow replies in a row pass for a longer route, unless the one check that follows them meets a burst too. I tried taking off every reply the deepest queue that any check of the last 10 s had met, believed or not.
+These are 400 seeds on the bench, with the number in which the peer was ever credited 10 ms too much.
+
+| | As it is | With that rule |
+|---|---|---|
+| A sender that publishes | 22 | 14 |
+| One that restarts as the bursts begin | 170 | 167 |
+
+It also left a peer 20 ms late in `bursts_in_the_uplink_leave_no_mark_on_a_credit`, so it was undone. Sending a check with each probe, as a listed sender does, might end the first row. It was not built.
+
+## State
+
+- A wrong credit after the bursts have ended is fixed in a venue of up to 256. In a larger one the budget of probes leaves no turn to time a flow again.
+- For a wrong credit while they last, a real attempt failed. The copies then land apart by the bursts' whole depth anyway, and the publisher now [says so](../pulses.md).
+- After a restart no fix is possible until some probe has missed the bursts. Until then the replies are those of a link that has grown, which [must be credited](25.1-restart-on-a-longer-uplink.md).

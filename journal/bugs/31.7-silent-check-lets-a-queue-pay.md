@@ -33,3 +33,16 @@ In the tester's script the neighbour then read 1.2 to 3.4 ms after the others, i
 A route to that router that grows passes for a queue, so the sender says `unknown` while it sees one. A queue that has stood since the start still pays, and `a_queue_from_before_the_start_is_seen_past_silent_routers` is expected to fail.
 
 A publisher that has lenders now [sounds the ways to them](../ways-out.md), which needs no router and no knowledge of its neighbours. It sees any such queue that begins after its own start. The core's tests show that with an estimator that sees nothing, and it was not run on these routers.
+
+## A margin for all that no check has shown
+
+A sender whose checks had never been answered asked the next four hops, and set its neighbours back by half the round trip to the nearest that answered. The other half is in every credit already.
+On the bench that ended the gain on 16 seeds of 16, and the margin went when the queue did.
+
+But a flood looks like a silent router. In two rehearsed venues with no queue at all, whose senders' next hops were flooded, honest neighbours were then 12 and 18 ms behind everyone else. Any member could do that to any site with no anchor, for as long as it liked. So it was undone.
+
+## State
+
+- A queue that begins after the start is fixed.
+- For one that has always stood, a real attempt failed, and no rule can be right. Past silent routers, a queue of 28 ms on the way out draws the very replies of a link of 14 ms each way. The first needs the neighbour's copy 14 ms later than the second does,
+  so whatever the sender does, the neighbour is at least 7 ms early in one world or late in the other. A listed anchor that answers pings ends it.

@@ -22,3 +22,7 @@ The node is `degraded` from the first copy for which it passes a winning port ov
 
 **The peer is still late**, by 15 ms in the tester's script, as it is behind the hosts of 5.8. The fix of 31.1 stays, since that bug made a peer 31 ms early under `fair`. Any member can make such a host `degraded` by naming another port as the winner.
 `no_copy_leaves_from_a_raced_port_where_the_host_picks_its_uplink_by_port` tests the flag, and tests/open_bugs/fairness_finds/own-port-leaves-a-peer-late.py shows the lateness.
+
+## State
+
+It is open. A trial sent each raced copy, and each race, to the gateway that the node's own port would take. In one run of the script the peer then read within 1 ms of the others, under `fair`. Its unit tests have not been run, so it is not merged yet.

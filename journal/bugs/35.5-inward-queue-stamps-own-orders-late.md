@@ -25,3 +25,8 @@ Simulated, they explained all but 0.2 ms of a queue of 28 ms at first, and all b
 and each check that was partly unexplained counted in full for a moment, so the wait was 13 ms again. Clocks with a bound would settle it.
  The fix of 25.1 stays, since it errs late for the publisher's own subscribers where the old bug erred early.
 `a_queue_into_a_publishers_site_does_not_hold_its_own_subscribers_back` in testbed/sim is expected to fail.
+
+## State
+
+A real attempt failed, and without clocks that have a bound no fix is possible. A queue that turns slowly from inward to outward leaves every round trip as it was, and lowers other publishers' offsets just as a drift of this node's clock does.
+Its own subscribers need no wait in the one world, and the whole queue in the other. A node that stopped waiting would show them its orders early.

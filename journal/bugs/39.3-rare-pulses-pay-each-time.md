@@ -1,4 +1,4 @@
-# 39.3: A short queue that returns every few seconds pays each time (open, no test in CI)
+# 39.3: A short queue that returns every few seconds pays each time
 
 A fairness tester, a model, found it in the simulator. Its grade is Wrong, and it is fixed. It was a regression from 8dbe794.
 
@@ -29,6 +29,15 @@ That the same depth has come back was not remembered.
 
 ## The fix
 
-A stall drains, so its depth does not recur. A queue whose depth does recur, and that begins again within a minute, now counts for the whole minute. A pulse whose depth also changes from check to check is still forgotten.
+A stall drains, so its depth does not recur. A queue whose depth does recur, and that begins again within a minute, now counts for the whole minute.
 
 `a_short_queue_that_keeps_returning_pays_only_at_first` in tests/attacks/open_bugs.rs holds it, with `a_short_pulse_that_comes_back_counts_for_a_minute_whatever_its_depth` in the queue's own tests.
+
+## A depth that keeps changing
+
+Such a pulse was still forgotten. With 10 to 40 ms for 120 ms in every 6 s, each pulse of a simulated minute paid under `fair`. [Onsets](../pulses.md#pulses-that-were-never-seen) now count whatever their depth. A busy publisher sees the first pulse, and a quiet one saw the second to fifth.
+`a_busy_publisher_does_not_say_fair_after_two_seconds_of_pulses_of_any_shape` and `a_quiet_publisher_sees_them_too` in testbed/sim hold that.
+
+## State
+
+Both parts are fixed. Pulses that no check has yet met, or that come over a minute apart, are each a new queue, which is 5.7.

@@ -53,3 +53,12 @@ Two older reports, of a node short of cores and of one joiner under churn, were 
 ## Tests
 `a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and
 `after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator. `track::tests::growth` holds the failover.
+
+## All anchors fall together
+The half of the undone fix that needs nothing saved is back, with one more condition. When the link's least round trip falls, and any anchor falls by as much, all the others are lowered at once (`track/ebb.rs`). A second hop that was only slow moves no anchor, and so changes nothing.
+
+From half a second after the end of simulated queues of 3 and 10 s, the earliest copy had come 14.5 ms before its instant, and now none is early. Some peers are 11 to 15 ms late instead for a few seconds, which I did not trace. All read together within 10 s.
+The test is `half_a_second_after_a_queue_that_outlasted_the_start_no_peer_is_early`.
+
+## State
+The three first forms, the failover, and the seconds after a queue's end are fixed. For the copies that leave before any probe has shown that end, no fix is possible, as [said above](#what-is-left).

@@ -32,3 +32,6 @@ Only the peers could tell, and any of them can lie about it.
 They do tell, if they run chrony. With it on all three hosts and 25 s of orders, the publisher's polls proved a spread of 6.3 ms behind that shaper, which was the true one, and it said `degraded`.
 So the false `fair` is left where too few members have a clock with a bound, or too few orders are large. I saw no cheap and safe way to end it there, and wrote none.
 Timing a probe behind each burst would be a second estimator of the link, and [the first](../learning-the-link.md) failed twice.
+
+## State
+The catch-up, the burst and the dead hosts are fixed. For the skew behind a slow link, two real attempts failed. A publisher now [counts bursts](../pulses.md) of over 5 ms in its uplink, its own among them, which may end the false `fair`. That was not run on this script.

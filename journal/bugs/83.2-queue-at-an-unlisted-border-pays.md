@@ -4,6 +4,18 @@ A model found it in the simulator, and [recorded it](../held-back.md) with no nu
 
 **How it shows.** In an open venue of 60 on `routed`, `queue-at-border` gave one colluder 7 to 23 ms on one publisher's orders, on seeds 22 to 24. The passing test of that attack plays only seed 21.
 
-**Cause.** It was not traced. It may be [31.9](31.9-border-tenant-is-not-found.md).
+## Causes
+Each seed has its own. These are the credits and margins of the publisher on whose orders the gain was largest.
 
-`a_queue_at_an_unlisted_border_gains_nothing_on_any_publisher` in `tests/attacks/open_bugs.rs` is expected to fail.
+| Seed | Gain | Cause |
+|---|---|---|
+| 24 | 19.9 ms | The tenant was not found. Of five probes on the routes to other members, only one or two drew an error from the router past the link, and silence counted against the tenant |
+| 23 | 8.2 ms | That colluder holds no queue, and lies in another city. The run begins before all surveys have ended. It was credited 0.3 ms of its 117 in the honest run, and rightly in the other |
+| 22 | 6.7 ms | The publisher is in another city. With the queue, it credits the tenant 6.7 ms more than without, which is 4.6 ms over half the true round trip. The queue delays everything in that site, and so probably lifts a cap on an anchor that answers late or by a longer route |
+
+## The fix
+Silence no longer counts against a tenant whose own router is proven to be near. On seed 24 that publisher now sends 30 ms sooner to every peer beyond the link. `nor_does_one_that_floods_the_router_past_the_link` holds it.
+
+## State
+Seed 24 is fixed, and seed 23 shows no early read by that colluder. Seed 22 is open. It is not on the sender's side: a member that slows its own gateway lifts the only cap on its anchor, and [no probe can tell](../slow-routers.md#nothing-tells-it-from-a-long-link) that from a long link.
+`a_queue_at_an_unlisted_border_gains_nothing_on_any_publisher` in `tests/attacks/open_bugs.rs` is still expected to fail.

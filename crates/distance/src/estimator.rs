@@ -118,6 +118,11 @@ pub trait Estimator: Send {
         Duration::ZERO
     }
 
+    /// Whether that queue is dropping what leaves, while a neighbour would get its copy.
+    fn uplink_overflows(&self, _now: Instant) -> bool {
+        false
+    }
+
     /// Changes whenever any `one_way` or `margin` does.
     fn revision(&self) -> u64;
 

@@ -236,7 +236,12 @@ impl Estimator for Distances {
         let own = self.in_charge_of(peer).map_or(Duration::ZERO, |it| it.margin(peer));
         // Only the survey allows for a standing queue in an uplink that nothing vouches for. Both check the same link,
         // so every peer past it gets the wider margin.
-        match self.surveyed.as_ref().filter(|_| !self.has_own_gateway()).zip(self.one_way(peer)) {
+        match self
+            .surveyed
+            .as_ref()
+            .filter(|it| it.has_border() || !self.has_own_gateway())
+            .zip(self.one_way(peer))
+        {
             Some((surveyed, credit)) => own.max(surveyed.margin_beyond(credit, self.listed.margin_outside())),
             None => own,
         }
@@ -251,7 +256,11 @@ impl Estimator for Distances {
     }
 
     fn uplink_swing(&self) -> Duration {
-        self.listed.uplink_swing()
+        self.listed.uplink_swing().max(self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.uplink_swing()))
+    }
+
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.listed.uplink_overflows(now) || self.surveyed.as_ref().is_some_and(|it| it.uplink_overflows(now))
     }
 
     fn revision(&self) -> u64 {

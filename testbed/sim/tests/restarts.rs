@@ -62,7 +62,7 @@ struct Trade {
 /// Offers the publisher an order every 10 ms.
 fn trade(simulation: &mut Simulation<StandIn>, seconds: u64) -> Trade {
     let (mut refusals, mut lags_us) = (Vec::new(), BTreeMap::<u64, Vec<i64>>::new());
-    let mut read = vec![0; simulation.nodes().count()];
+    let mut read = Vec::from_iter(simulation.nodes().map(|it| simulation.disk(it).records().len()));
     for _ in 0..seconds * SECOND_NS / ORDER_GAP_NS {
         let id = OrderId(simulation.now_ns().into());
         refusals.extend(simulation.submit(PUBLISHER, id, b"buy").unwrap().err());
@@ -125,14 +125,28 @@ fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
     }
 }
 
-fn earliest_us_after_a_queue_of(span_ns: u64) -> i64 {
+fn after_a_queue_of(span_ns: u64) -> Simulation<StandIn> {
     let mut simulation = restarted_after_a_shortening(venue(40, Vouch::None), 1, false);
     let router = simulation.network().host(PUBLISHER.into()).router;
     let queue = |up_ns| Action::Network(Change::Queue { router, up_ns, down_ns: 0 });
     simulation.apply(&queue(30_000_000));
     simulation.run_until(simulation.now_ns() + span_ns);
     simulation.apply(&queue(0));
-    trade(&mut simulation, 10).earliest_us
+    simulation
+}
+
+fn earliest_us_after_a_queue_of(span_ns: u64) -> i64 {
+    trade(&mut after_a_queue_of(span_ns), 10).earliest_us
+}
+
+#[test]
+fn half_a_second_after_a_queue_that_outlasted_the_start_no_peer_is_early() {
+    let trades = [3, 10, 30].map(|seconds| {
+        let mut simulation = after_a_queue_of(seconds * SECOND_NS);
+        simulation.run_until(simulation.now_ns() + SECOND_NS / 2);
+        [trade(&mut simulation, 10).earliest_us, trade(&mut simulation, 2).spread_us]
+    });
+    assert!(trades.iter().all(|it| it[0] <= EARLY_LIMIT_US && it[1] <= SPREAD_LIMIT_US), "{trades:?}");
 }
 
 #[test]

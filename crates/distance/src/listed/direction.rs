@@ -24,6 +24,8 @@ const WINDOW: Duration = Duration::from_millis(200);
 const COLLUDING: f64 = 0.15;
 /// A baseline is from no longer than this before the link was last found empty.
 const BASELINE_LASTS_MS: i32 = 10_000;
+/// A check whose witness is lost is weighed only a second after it has left.
+const COPIES_LAST: Duration = Duration::from_millis(1600);
 const MOST_COPIES: usize = 16_384;
 
 struct Copy {
@@ -107,7 +109,7 @@ impl Direction {
             *baseline = offset;
         }
         while self.copies.len() >= MOST_COPIES
-            || self.copies.front().is_some_and(|it| now > it.way[1] + WINDOW * 4)
+            || self.copies.front().is_some_and(|it| now > it.way[1] + COPIES_LAST)
         {
             self.copies.pop_front();
         }
@@ -122,10 +124,11 @@ impl Direction {
     fn inward(&self, start: Instant, members: usize) -> Micros {
         let copies = self.copies.iter().filter(|copy| copy.way[0] >= start && copy.way[1] <= start + WINDOW);
         let least = copies.map(|copy| copy.queued).min().filter(|&least| least > Micros::NOISE);
+        let around = start - WINDOW * 3..start + WINDOW * 2;
         let publishers = || {
             self.copies
                 .iter()
-                .filter(|copy| copy.queued > Micros::NOISE)
+                .filter(|copy| copy.queued > Micros::NOISE && around.contains(&copy.way[1]))
                 .map(|copy| copy.publisher)
                 .collect::<FxHashSet<_>>()
                 .len()

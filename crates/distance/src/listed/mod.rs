@@ -59,6 +59,8 @@ const REVIEW_GAP: Duration = Duration::from_secs(1);
 /// Where no anchor tells, this share of the venue is taken to have the same second hop.
 const CROWD_SHARE: usize = 10;
 const FLOW_MEMORY: f32 = 8.0;
+/// What that memory keeps of one.
+const ORDER_A_MINUTE_AGO: f32 = 0.0003;
 /// With no anchor to tell, members this near may have the same second hop.
 const SAME_TOWN: Micros = Micros(4000);
 
@@ -266,9 +268,9 @@ impl Listed {
         self.uplink.set_vigilant(self.now, is_vigilant);
     }
 
-    /// Busy senders behind one router share its budget for their checks. Only orders that were really sent count.
-    fn count_busy_fellows(&mut self) {
-        if !self.pace.is_busy() {
+    /// The publishers behind one router share its budget for their checks. Only orders that were really sent count.
+    fn count_fellows(&mut self) {
+        if !self.pace.is_busy() && !self.uplink.is_shared(self.now) {
             return;
         }
         // A sender takes itself to be busy after one second with twice that share.
@@ -278,10 +280,11 @@ impl Listed {
             Some(own) => place.facts.anchors.first().is_some_and(|it| it.address == own),
             None => place.standing.credit.is_some_and(|it| it <= SAME_TOWN),
         };
-        let is_fellow = |it: &&Peer| {
-            it.orders > busy && (it.is_next_door || it.place.is_some_and(|key| is_near(&self.places[&key])))
-        };
-        self.uplink.fellows = self.peers.iter().filter(is_fellow).count() as u32;
+        let is_fellow =
+            |it: &&Peer| it.is_next_door || it.place.is_some_and(|key| is_near(&self.places[&key]));
+        let fellows = |least: f32| self.peers.iter().filter(|it| it.orders > least).filter(is_fellow).count();
+        let (busy, publishing) = (fellows(busy), fellows(ORDER_A_MINUTE_AGO));
+        self.uplink.set_fellows(busy as u32, publishing);
         self.peers.iter_mut().for_each(|it| it.orders -= it.orders / FLOW_MEMORY);
     }
 
@@ -550,8 +553,11 @@ impl Estimator for Listed {
         }
     }
 
-    fn handle_demand(&mut self, _now: Instant) {
+    fn handle_demand(&mut self, now: Instant) {
         self.pace.budget.count_own_order();
+        if self.has_taken_orders {
+            self.uplink.handle_demand(now, self.tally.has_listed_neighbours());
+        }
     }
 
     fn handle_timeout(&mut self, now: Instant) {
@@ -573,7 +579,7 @@ impl Estimator for Listed {
             self.call_roll();
             self.count_absent_watchers();
             self.find_stand_in();
-            self.count_busy_fellows();
+            self.count_fellows();
             self.hasten_stragglers();
             self.sound_branches();
             self.direction.review(self.now, self.pace.members);
@@ -622,6 +628,10 @@ impl Estimator for Listed {
 
     fn uplink_swing(&self) -> Duration {
         self.uplink.swing(self.now).min(self.published.0).whole()
+    }
+
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.published.0 > Micros::NOISE && self.uplink.overflows(now)
     }
 
     fn revision(&self) -> u64 {

@@ -3,12 +3,19 @@
 //! A router that holds its own replies looks like a queue that comes and goes. But a queue also delays a *witness*, an
 //! echo to another router that leaves with the check, so a check counts for no more than its witness.
 
+mod onsets;
+mod spells;
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::Instant;
 use smallvec::SmallVec;
 
+use self::onsets::Onsets;
+pub use self::spells::Stake;
 use crate::Micros;
 use crate::level::{self, KEPT};
 
@@ -46,6 +53,7 @@ struct Check {
     sent: Instant,
     own: Excess,
     witness: Excess,
+    has_witness: bool,
     /// What the two make together.
     reading: Excess,
 }
@@ -60,6 +68,12 @@ pub struct Queue {
     shortest: (Micros, Instant),
     /// When a depth last recurred.
     recurred_at: Option<Instant>,
+    pub stake: Stake,
+    delays: Onsets<Micros>,
+    losses: Onsets<()>,
+    drops_until: Instant,
+    alert_until: Instant,
+    bursts: (Micros, Instant),
 }
 
 /// What a check has shown.
@@ -81,7 +95,13 @@ impl Queue {
         if self.checks.len() == CHECKS_KEPT {
             self.checks.pop_front();
         }
-        self.checks.push_back(Check { sent, own: None, witness: Some(None), reading: None });
+        self.checks.push_back(Check {
+            sent,
+            own: None,
+            witness: Some(None),
+            has_witness: false,
+            reading: None,
+        });
     }
 
     /// False if it has been written off, or has ended.
@@ -98,31 +118,51 @@ impl Queue {
         self.checks.iter().rev().filter_map(|check| part(check).flatten()).take(count).collect()
     }
 
-    /// Whether the latest checks differ, so that the next needs a witness.
+    /// Whether the latest checks differ, so that the one that has just begun needs a witness.
     pub fn needs_witness(&self) -> bool {
-        let own = self.latest_of(|check| check.own, KEPT);
-        own.iter().max().zip(own.iter().min()).is_some_and(|(&most, &least)| most > least + Micros::NOISE)
+        let (own, now) = (self.latest_of(|check| check.own, KEPT), self.last_sent().unwrap_or_default());
+        let follows_silence =
+            self.checks.iter().nth_back(1).is_some_and(|check| check.own.flatten().is_none());
+        let is_suspect = follows_silence || self.delays.has_any(now) || self.losses.has_any(now);
+        (self.stake != Stake::Idle && is_suspect)
+            || own
+                .iter()
+                .max()
+                .zip(own.iter().min())
+                .is_some_and(|(&most, &least)| most > least + Micros::NOISE)
     }
 
     /// One has left with the last check.
     pub fn await_witness(&mut self) {
-        self.checks.back_mut().into_iter().for_each(|check| check.witness = None);
+        self.checks
+            .back_mut()
+            .into_iter()
+            .for_each(|check| (check.witness, check.has_witness) = (None, true));
     }
 
     pub fn handle_check(&mut self, now: Instant, sent: Instant, excess: Option<Micros>) -> Option<Sight> {
         let nth = self.checks.iter().rposition(|check| check.sent == sent)?;
         self.checks[nth].own = Some(excess);
+        self.count_onset(now, nth);
         self.read(now, nth)
     }
 
     pub fn handle_witness(&mut self, now: Instant, sent: Instant, excess: Option<Micros>) -> Option<Sight> {
         let nth = self.checks.iter().rposition(|check| check.sent == sent)?;
         self.checks[nth].witness = Some(excess);
+        self.count_onset(now, nth);
         self.read(now, nth)
     }
 
+    fn expect_again(&mut self, now: Instant, depth: Micros) {
+        self.depths.retain(|it| it.0 > depth + Micros::NOISE);
+        self.depths.push((depth, now + QUEUE_LASTS));
+    }
+
     fn read(&mut self, now: Instant, nth: usize) -> Option<Sight> {
-        let Check { sent, own: Some(own), witness, reading: None } = self.checks[nth] else { return None };
+        let Check { sent, own: Some(own), witness, reading: None, .. } = self.checks[nth] else {
+            return None;
+        };
         let Some(own) = own else {
             self.checks[nth].reading = Some(None);
             return None;
@@ -139,15 +179,17 @@ impl Queue {
         let common = readings.get(TO_BE_COMMON - 1).copied();
         let shown = level::highest(&readings, Micros::ZERO).max(common).unwrap_or_default().max(stood);
         // Two routers are hardly ever late alike. A stall can make them so, but a queue that varies is the likelier cause.
-        let is_seconded = witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE);
-        let shown = if is_seconded && self.longest_until(now) > stood + SLIGHT { reading } else { shown };
+        let shown = if is_seconded(own, witness) && self.longest_until(now) > stood + SLIGHT {
+            reading
+        } else {
+            shown
+        };
         let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
         // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
         if believed > SLIGHT && level::recurs(believed, &readings) {
             let rest = self.recurred_at.replace(now).map(|at| now - at);
             if rest.is_some_and(|rest| (EACH_SIGHT.0..QUEUE_LASTS).contains(&rest)) {
-                self.depths.retain(|it| it.0 > believed + Micros::NOISE);
-                self.depths.push((believed, now + QUEUE_LASTS));
+                self.expect_again(now, believed);
             }
         }
         self.remember(now, sent, believed);
@@ -182,7 +224,7 @@ impl Queue {
     /// The checks were of a router that has since been replaced.
     pub fn write_off(&mut self) {
         self.checks.iter_mut().for_each(|check| (check.own, check.reading) = (Some(None), Some(None)));
-        *self = Self { checks: std::mem::take(&mut self.checks), ..Self::default() };
+        *self = Self { checks: std::mem::take(&mut self.checks), stake: self.stake, ..Self::default() };
     }
 
     pub fn is_wary(&self, now: Instant) -> bool {
@@ -229,80 +271,6 @@ impl Queue {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
-
-    use super::*;
-
-    const GAP: Duration = Duration::from_millis(40);
-
-    /// The queue after each of so many checks. `excess` gives that of the nth check, and of its witness.
-    fn queues(checks: u32, mut excess: impl FnMut(u32) -> [i32; 2]) -> Vec<i32> {
-        let mut queue = Queue::default();
-        let check = |nth| {
-            let (now, [own, witness]) = (Instant::ZERO + GAP * nth, excess(nth).map(|us| Some(Micros(us))));
-            let has_witness = queue.needs_witness();
-            queue.begin_check(now);
-            if has_witness {
-                queue.await_witness();
-                queue.handle_witness(now, now, witness);
-            }
-            queue.handle_check(now, now, own);
-            queue.longest(now).0
-        };
-        (0..checks).map(check).collect()
-    }
-
-    fn sometimes(rng: &mut ChaCha8Rng, share: f64) -> i32 {
-        if rng.random_bool(share) { rng.random_range(0..32_000) } else { 0 }
-    }
-
-    #[test]
-    fn routers_that_hold_one_reply_in_five_show_a_queue_for_under_a_hundredth_of_an_hour() {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let queues = queues(90_000, |_| [0, 1].map(|_| sometimes(&mut rng, 0.2)));
-        assert!(queues.iter().filter(|&&us| us > 0).count() < 900);
-    }
-
-    /// It is as frequent and as uneven as those routers' delay.
-    #[test]
-    fn a_queue_that_passes_itself_off_as_a_busy_router_is_believed() {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let mut depths = Vec::new();
-        let queues = queues(9000, |_| [*depths.push_mut(sometimes(&mut rng, 0.2)); 2]);
-        let unmet: i32 = depths[1..].iter().zip(&queues).map(|(depth, margin)| (depth - margin).max(0)).sum();
-        assert!(unmet * 4 < depths.iter().sum(), "{unmet} of {}", depths.iter().sum::<i32>());
-    }
-
-    #[test]
-    fn a_stall_is_no_queue_and_a_long_one_is_soon_forgotten() {
-        let stall = |ms: i32| {
-            queues(200, move |nth| [(ms - 40 * (nth as i32 - 20)).max(0) * 1000 * i32::from(nth >= 20); 2])
-        };
-        assert_eq!(stall(150).iter().max(), Some(&0));
-        assert_eq!(stall(250).last(), Some(&0));
-    }
-
-    #[test]
-    fn a_queue_is_believed_at_its_third_sight_and_a_pulse_counts_until_the_next() {
-        for (full, period) in [(75, 1500), (5, 25), (2, 5)] {
-            let queues = queues(5000, |nth| [30_000 * i32::from(nth % period >= period - full); 2]);
-            let third = (0..).filter(|nth| nth % period >= period - full).nth(2).unwrap() as usize;
-            assert!(queues[third..].iter().all(|&us| us == 30_000), "{full} of {period}");
-        }
-    }
-
-    #[test]
-    fn a_short_pulse_that_comes_back_counts_for_a_minute_whatever_its_depth() {
-        let queues =
-            queues(3000, |nth| [(30_000 + 1000 * (nth as i32 / 300 % 2)) * i32::from(nth % 300 >= 294); 2]);
-        assert!(queues[600..].iter().all(|&us| us >= 30_000));
-    }
-
-    #[test]
-    fn a_witness_that_leaves_by_another_link_hides_no_queue_that_stands() {
-        assert_eq!(queues(30, |nth| [30_000 * i32::from(nth >= 22), 0])[28..], [0, 30_000]);
-    }
+fn is_seconded(own: Micros, witness: Option<Micros>) -> bool {
+    witness.is_some_and(|it| (it - own).abs() <= Micros::NOISE)
 }

@@ -11,7 +11,7 @@ use super::exposure::Exposure;
 use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
-use super::uplink::{MOST_ACCESS, ROUNDING};
+use super::uplink::{DROPS, MOST_ACCESS, ROUNDING};
 use super::watch::Backing;
 use crate::gauge::RUN_TO_DOUBT;
 use crate::liars::liars_among;
@@ -478,6 +478,7 @@ impl Listed {
                 "most ways have grown, and no router answers that would show a neighbour's queue in its uplink",
             ),
             (self.unmet_queue().one_way() > LATE_AFTER, LONG_UPLINK),
+            (self.uplink.drops(now), DROPS),
         ];
         self.tally.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.readiness = match self.has_taken_orders && !is_blind {

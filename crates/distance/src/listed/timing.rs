@@ -10,7 +10,7 @@ use super::branches::Flows;
 use super::places::{Key, Place, Station};
 use super::queue::During;
 use super::scouts::NEWS;
-use super::uplink::{Sight, Uplink};
+use super::uplink::{Sight, Uplink, choose_witness};
 use super::walk::{Way, is_local, probe_of};
 use super::{Listed, PATIENCE, Task};
 use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, Shift};
@@ -24,8 +24,6 @@ const TURNS_TO_A_CHECK: u32 = 8;
 /// A gateway that has missed this many probes in a row is asked only in every fourth turn.
 const DEAF_AFTER: u8 = 6;
 const MOST_SPOILT: u8 = 3;
-/// A witness is drawn from so many, since any one may be slow too, or lie past another uplink.
-const WITNESSES: usize = 3;
 /// About this many stations get their second sample early, to learn whether this node's ways have ECMP branches.
 const FOR_THE_CENSUS: usize = 36;
 
@@ -262,21 +260,18 @@ impl Listed {
         }
     }
 
-    /// Echoes another router past the exit along with a check, if that needs a witness. One of the nearest stations will
-    /// do, unless it is just as far as the router that is checked, and so may be the same. Failing those it is any gateway.
+    /// Echoes another router past the exit along with a check, if that needs a witness. Failing a station, it is any gateway.
     pub(super) fn send_witness(&mut self, sent: Instant) {
         let Self { stations, places, rng, uplink, .. } = self;
         let witness = uplink.call_witness(|checked| {
             let is_outside =
                 |it: &&Station| it.places.iter().chain(&it.capped).all(|it| !places[it].is_inside());
             let answering = stations.values().filter(|it| it.echoes == Some(true)).filter(is_outside);
-            let mut fit: Vec<_> = answering.filter_map(|it| it.quickest_echo).collect();
-            fit.retain(|it| (it.0 - checked).abs() > Micros::NOISE);
-            fit.sort_by_key(|it| it.0);
             let gateways =
                 places.iter().filter(|it| it.1.facts.has_gateway && it.1.by_echo && !it.1.is_inside());
             let gateways = gateways.filter_map(|(&key, it)| Some((it.gateway.get()?, Query::echo(key))));
-            fit[..fit.len().min(WITNESSES)].choose(rng).copied().or_else(|| gateways.choose(rng))
+            choose_witness(answering.filter_map(|it| it.quickest_echo), checked, rng)
+                .or_else(|| gateways.choose(rng))
         });
         if let Some((least, query)) = witness {
             self.prober.send_first(self.now, query, PATIENCE, Task::UplinkWitness(sent, least));

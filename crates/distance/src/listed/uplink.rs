@@ -3,30 +3,29 @@
 //! A neighbour can hold a queue there. That adds to every round trip, and delays every copy but the neighbour's own.
 //! So the link is held to its vouched length, and anything more is a queue, however long it has stood.
 
+mod rhythm;
+#[cfg(test)]
+mod tests;
+
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::Instant;
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::exit::Exit;
 use super::locate::Locator;
 pub use super::queue::{CHECKS_TO_STAND, QUEUE_LASTS, Sight};
-use super::queue::{During, Queue, SHORTEST_GAP, SLIGHT};
+use super::queue::{During, Queue, SHORTEST_GAP, SLIGHT, Stake};
 use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
+pub const DROPS: &str = "its uplink, which it shares with other members, is dropping packets";
 /// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
 pub(super) const MOST_ACCESS: Micros = Micros(700);
 /// Vouched lengths are rounded down.
 pub(super) const ROUNDING: Micros = Micros(200);
-/// Between two checks of a busy sender that has neighbours.
-const VIGILANT_GAP: Duration = Duration::from_millis(40);
-/// So many can check one router at that pace. More share as many checks.
-const MOST_VIGILANT: u32 = 10;
-/// Linux makes one error a second for each prober, and traces need some of them.
-const EXPIRY_GAP: Duration = Duration::from_secs(2);
-/// The checks a second that the senders behind one router share.
-const POOL: f64 = 6.0;
 /// So many checks follow one that meets a new queue, which may be flickering.
 const FOLLOW_UPS: usize = 6;
 /// With no queue to watch, a sender earns one prompted check with each unprompted one, and can save this many.
@@ -41,6 +40,20 @@ const SECOND_HOP: Ttl = Ttl(2);
 const OTHER_WAYS: u8 = 16;
 /// Traces may have spent that hop's errors, so a way that drew none is made up for later, up to this many in all.
 const MOST_OTHER_WAYS: u8 = 128;
+/// A witness is drawn from so many, since any one may be slow too, or lie past another uplink.
+const WITNESSES: usize = 3;
+
+/// One of the quickest of these `echoes` to routers past the exit, each with its least round trip. One that is just as far
+/// as the router that is `checked` may be the same.
+pub fn choose_witness(
+    echoes: impl Iterator<Item = (Micros, Query)>,
+    checked: Micros,
+    rng: &mut impl Rng,
+) -> Option<(Micros, Query)> {
+    let mut fit: Vec<_> = echoes.filter(|it| (it.0 - checked).abs() > Micros::NOISE).collect();
+    fit.sort_by_key(|it| it.0);
+    fit[..fit.len().min(WITNESSES)].choose(rng).copied()
+}
 
 /// What a probe of the uplink's is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,12 +116,16 @@ pub struct Uplink {
     is_prompted: bool,
     /// Between two checks that nothing has prompted.
     rest: Duration,
+    /// The same while a neighbour could read this host's orders early.
+    shared_rest: Duration,
+    /// As of its last order, and until when that counts.
+    stake: (Stake, Instant),
     /// How much longer than an empty link the last few checks took.
     excess: [Micros; FAINT.0],
     /// This host is busy, and has neighbours.
     pub is_vigilant: bool,
     /// The other busy senders that may check the same router.
-    pub fellows: u32,
+    fellows: u32,
     /// Every member's site is listed, so none can hold a queue between the exit and the anchor.
     pub may_leave_anchor: bool,
 }
@@ -116,7 +133,7 @@ pub struct Uplink {
 impl Uplink {
     /// `crowd` senders ask the same router, and `luck` is from 0 to 1.
     pub fn new(now: Instant, exit: Exit, crowd: usize, luck: f64) -> Self {
-        let rest = Duration::from_secs_f64((crowd as f64 / POOL).max(1.0));
+        let (rest, shared_rest) = rhythm::rests(crowd);
         Self {
             exit,
             depth: Some(SECOND_HOP).filter(|_| !exit.is_above),
@@ -125,6 +142,7 @@ impl Uplink {
             is_anchor: exit.anchor.is_some(),
             due: now + (rest / 4).mul_f64(luck),
             rest,
+            shared_rest,
             spare: MOST_SPARE,
             ..Self::default()
         }
@@ -237,36 +255,17 @@ impl Uplink {
         self.swing(now) > SLIGHT && self.poll_timeout() <= now + SHORTEST_GAP
     }
 
-    /// A host that has just become busy does not wait out the rest of an idle one.
-    pub fn set_vigilant(&mut self, now: Instant, is_vigilant: bool) {
-        if is_vigilant && !self.is_vigilant {
-            self.due = self.due.min(now);
-        }
-        self.is_vigilant = is_vigilant;
+    pub fn bursts(&self, now: Instant) -> Micros {
+        self.queue.bursts(now)
     }
 
-    /// Asks for a check at once.
-    pub fn demand(&mut self) {
-        self.check_within(SHORTEST_GAP);
+    /// Whether copies may be lost in the link while a neighbour gets its own.
+    pub fn drops(&self, now: Instant) -> bool {
+        self.queue.drops(now)
     }
 
-    /// Asks for one soon, on grounds that anybody can give.
-    pub fn suspect(&mut self) {
-        self.check_within(self.rest / 2);
-    }
-
-    fn check_within(&mut self, gap: Duration) {
-        let Some(last) = self.queue.last_sent().filter(|_| self.misses < MOST_MISSES) else { return };
-        let is_allowed =
-            self.spare > 0 || self.needs_watching(last) || !self.has_been_tried() || self.follow_ups > 0;
-        if is_allowed && last + gap < self.due {
-            (self.due, self.is_prompted) = (last + gap, true);
-        }
-    }
-
-    pub fn poll_timeout(&self) -> Instant {
-        let last = self.queue.last_sent().filter(|_| self.by_expiry && !self.is_anchor);
-        last.map_or(self.due, |last| self.due.max(last + EXPIRY_GAP))
+    pub fn overflows(&self, now: Instant) -> bool {
+        self.queue.overflows(now)
     }
 
     /// Asks for an echo to another router past the exit, if the check that is about to leave needs a witness. `choose`
@@ -279,19 +278,7 @@ impl Uplink {
 
     /// The probes that are due at [`Self::poll_timeout`]. `outside` is any address past the link, drawn afresh.
     pub fn poll(&mut self, now: Instant, outside: Option<Ipv4Addr>, luck: f64) -> Vec<(Query, Errand)> {
-        let gap = match (self.misses < MOST_MISSES, self.follow_ups, self.is_vigilant) {
-            (true, 1.., _) => SHORTEST_GAP,
-            (true, _, true) => VIGILANT_GAP * MOST_VIGILANT.max(self.fellows + 1) / MOST_VIGILANT,
-            _ => self.rest,
-        };
-        self.follow_ups = self.follow_ups.saturating_sub(1);
-        // Nobody must be able to time a queue to fall between checks.
-        self.due = now + gap.mul_f64(0.75 + luck / 2.0);
-        self.sent += 1;
-        self.spare = match std::mem::take(&mut self.is_prompted) {
-            true => self.spare.saturating_sub(1),
-            false => MOST_SPARE.min(self.spare + 1),
-        };
+        self.book_next(now, luck);
         let gateway =
             self.exit.gateway.filter(|_| self.sent.is_power_of_two() || self.sent.is_multiple_of(64));
         let mut probes = Vec::from_iter(gateway.map(|gateway| (Query::echo(gateway), Errand::Gateway)));
@@ -330,7 +317,7 @@ impl Uplink {
         if let Some((outside, depth)) =
             outside.zip(self.depth).filter(|_| self.stood_in_for.is_some() && now >= self.other_way_at)
         {
-            self.other_way_at = now + EXPIRY_GAP;
+            self.other_way_at = now + rhythm::EXPIRY_GAP;
             probes.push((Query::echo(outside).at(depth), Errand::OtherWay));
         }
         // The hop that was met first may be slow, or lie past a longer cable or a link to one of the provider's customers.
@@ -372,11 +359,12 @@ impl Uplink {
         if self.given_up.is_none() {
             return false;
         }
-        let Self { access, rest, is_vigilant, has_started_over, .. } = *self;
+        let Self { access, rest, shared_rest, is_vigilant, has_started_over, .. } = *self;
         if !has_started_over {
             *self = Self {
                 access,
                 rest,
+                shared_rest,
                 is_vigilant,
                 has_started_over: true,
                 ..Self::new(now, self.exit, 0, 0.0)
@@ -434,6 +422,10 @@ impl Uplink {
             self.demand();
         }
         None
+    }
+
+    pub fn is_answered(&self, sent: Instant) -> bool {
+        self.queue.excess_of(sent).is_some()
     }
 
     /// Checks at a router past the exit whose least round trip has been `least`. Nothing vouches for the route to it, so
@@ -553,103 +545,5 @@ impl Uplink {
     /// The queue that a probe met.
     pub fn during(&self, left: Instant, arrived: Instant) -> During {
         self.queue.during(left, arrived, self.misses < MOST_MISSES)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::packet::ReplyKind;
-
-    const ANCHOR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
-
-    /// Runs checks that take these round trips, behind a link that is vouched for 1 ms, and returns the queue then.
-    fn queue_after(round_trips_us: &[i32]) -> Micros {
-        let exit = Exit { anchor: Some(ANCHOR), to_anchor: Some(Micros(2000)), ..Exit::default() };
-        let (mut uplink, mut now) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Instant::ZERO);
-        for &rtt in round_trips_us {
-            now = uplink.poll_timeout();
-            assert_eq!(uplink.poll(now, None, 0.5), [(Query::echo(ANCHOR), Errand::Check(now))]);
-            let heard = Heard {
-                from: ANCHOR,
-                kind: ReplyKind::Echo,
-                rtt: Micros(rtt),
-                hops_back: 1,
-                serial: None,
-                depth: None,
-            };
-            uplink.handle_check(now, now, Some(heard));
-        }
-        uplink.is_vigilant = true;
-        uplink.queue(now).max(uplink.faint_queue())
-    }
-
-    #[test]
-    fn a_queue_below_the_noise_shows_in_the_least_of_eight_checks() {
-        assert_eq!(queue_after(&[2_400, 2_620].repeat(8)), Micros::ZERO);
-        assert_eq!(queue_after(&[&[2_400][..], &[2_620; 8]].concat()), Micros(200));
-    }
-
-    #[test]
-    fn a_queue_that_has_always_stood_is_a_queue() {
-        assert_eq!(queue_after(&[2_400; 4]), Micros::ZERO);
-        assert_eq!(queue_after(&[32_900; 4]), Micros(30_900));
-    }
-
-    /// Every queue that is believed while the anchor answers, is silent and answers again. It is 30 ms away, and so is
-    /// the hop before it unless the exit says otherwise. `queue_us` is added from just before the silence.
-    fn queues_through_a_silence(exit: Exit, queue_us: i32) -> Vec<i32> {
-        const HOP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 9);
-        let (mut uplink, mut queues) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Vec::new());
-        for nth in 0..400 {
-            let (now, rtt) = (uplink.poll_timeout(), Micros(30_000 + if nth < 10 { 0 } else { queue_us }));
-            let heard = |from, kind| Heard { from, kind, rtt, hops_back: 1, serial: None, depth: None };
-            uplink.has_heard_past = true;
-            for (query, errand) in uplink.poll(now, Some(Ipv4Addr::BROADCAST), 0.5) {
-                let reply = match *query.to.ip() {
-                    ANCHOR => (!(20..200).contains(&nth)).then(|| heard(ANCHOR, ReplyKind::Echo)),
-                    to => {
-                        let kind = if to == HOP { ReplyKind::Echo } else { ReplyKind::Expired };
-                        let nearer = exit.length.map_or(Micros::ZERO, |it| Micros(30_000) - it);
-                        Some(Heard { rtt: rtt - nearer, ..heard(HOP, kind) })
-                    }
-                };
-                match errand {
-                    Errand::Check(sent) => _ = uplink.handle_check(now, sent, reply),
-                    _ => assert!(reply.is_none() || !uplink.handle_recall(now)),
-                }
-            }
-            assert!(nth % 100 != 99 || uplink.router == Some(if nth < 200 { HOP } else { ANCHOR }), "{nth}");
-            queues.push(uplink.queue(now).0);
-        }
-        queues.dedup();
-        queues
-    }
-
-    #[test]
-    fn a_silent_anchor_neither_makes_a_queue_nor_hides_one() {
-        let unvouched = Exit { anchor: Some(ANCHOR), ..Exit::default() };
-        let with_no_last_link = Exit {
-            to_anchor: Some(Micros(30_000)),
-            to_hop: Some(Micros::ZERO),
-            is_unstated: true,
-            ..unvouched
-        };
-        let stating = |us| Exit {
-            length: Some(Micros(us)),
-            to_hop: Some(Micros(us)),
-            is_unstated: false,
-            ..with_no_last_link
-        };
-        for exit in [unvouched, with_no_last_link, stating(1000), stating(0)] {
-            assert_eq!(queues_through_a_silence(exit, 0), [0]);
-            assert_eq!(queues_through_a_silence(exit, 28_000), [0, 28_000]);
-        }
-    }
-
-    #[test]
-    fn one_stall_is_forgotten_and_a_flicker_is_not() {
-        assert_eq!(queue_after(&[2_400, 12_400, 2_400, 2_400]), Micros::ZERO);
-        assert_eq!(queue_after(&[[2_400, 12_400].repeat(3), vec![2_400]].concat()), Micros(10_000));
     }
 }

@@ -304,6 +304,7 @@ impl Publisher {
             (it.mark > durable || self.booking.is_some()) && now - it.book_at > SLOW_DISK + excused
         };
         if self.planner.is_full(now, self.unbooked(now))
+            || signing.estimator.uplink_overflows(now)
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
             || signing.streams.store.unconfirmed_bytes() >= signing.streams.store.most_unconfirmed_bytes()
             || self.syncing.front().is_some_and(is_held_up)

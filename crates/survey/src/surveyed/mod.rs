@@ -126,6 +126,11 @@ impl Surveyed {
         if self.budget.lent == 0.0 { self.tracker.uplink.margin(credit, least) } else { Duration::ZERO }
     }
 
+    /// Whether a surveyed member hangs on a router above this node's own.
+    pub fn has_border(&self) -> bool {
+        self.tracker.uplink.has_border()
+    }
+
     fn resize(&mut self) {
         self.budget.set_members(self.roster.ids().len(), self.roster.id_limit());
         self.alarms.set_id_limit(self.roster.id_limit());
@@ -308,6 +313,7 @@ impl Estimator for Surveyed {
     fn handle_demand(&mut self, now: Instant) {
         self.count_flow(now);
         self.budget.count_own_order();
+        self.tracker.handle_demand(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
@@ -354,6 +360,14 @@ impl Estimator for Surveyed {
 
     fn uplink_lag(&self) -> Duration {
         if self.budget.lent == 0.0 { self.tracker.uplink.lag } else { Duration::ZERO }
+    }
+
+    fn uplink_swing(&self) -> Duration {
+        self.tracker.uplink.swing.whole()
+    }
+
+    fn uplink_overflows(&self, now: Instant) -> bool {
+        self.tracker.uplink.overflows(now)
     }
 
     fn revision(&self) -> u64 {

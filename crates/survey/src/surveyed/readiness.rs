@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use evencast_distance::Readiness;
 use evencast_distance::liars::liars_among;
+use evencast_distance::listed::uplink::DROPS;
 use evencast_types::Instant;
 
 use super::Surveyed;
@@ -89,6 +90,7 @@ impl Surveyed {
                 self.tracker.uplink.delays_every_copy,
                 "its uplink has grown or holds a queue; if it has grown, restart the node",
             ),
+            (self.tracker.uplink.drops(now), DROPS),
             (unsettled_until.is_some(), "routes have just changed"),
             (
                 !self.budget.fair || self.panels.as_ref().is_some_and(Panels::are_hunting),

@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use super::scouts::NEWS;
 use super::volley::Aim;
-use super::{SubnetId, Tracker};
+use super::{Anchor, AnchorId, SubnetId, Tracker, Way};
 
 /// No site is taken to be more routers deep.
 const DEEPEST_BORDER: Ttl = Ttl(8);
@@ -42,14 +42,46 @@ pub(super) struct Looks {
 }
 
 impl Tracker {
+    /// How deep the subnet's last router lies, and the router above it as its panel saw them.
+    fn seat_of(&self, tenant: SubnetId) -> Option<(Ttl, Option<Ipv4Addr>)> {
+        let subnet = self.subnets.get(&tenant)?;
+        let parent = subnet.finding.hints.parent.filter(|_| !subnet.finding.hints.has_gap);
+        match (subnet.finding.blind(), subnet.way) {
+            (Some(_), Way::By(_, anchor)) if subnet.is_swallowed() => Some((anchor + 1, parent)),
+            (Some(_), _) => Some((subnet.depth, parent)),
+            (None, _) => self.grown_beacon(tenant).map(|it| (it.depth - 1, Some(it.address))),
+        }
+    }
+
     fn as_border(&self, tenant: SubnetId) -> Option<Border> {
-        // A listed sender's margin must be the same for listed and surveyed peers, so it goes by the roster alone.
-        let subnet = self.subnets.get(&tenant).filter(|_| self.is_surveyed_itself())?;
-        let is_proven = subnet.finding.blind().is_some() && !subnet.finding.hints.has_gap;
-        let parent = subnet.finding.hints.parent.filter(|it| is_proven && !it.is_private())?;
-        let border = Border { tenant, depth: subnet.depth, parent };
-        let is_farther = subnet.depth > self.uplink.exit_depth() && subnet.depth <= DEEPEST_BORDER;
+        let (depth, Some(parent)) = self.seat_of(tenant).filter(|_| self.me.is_some())? else { return None };
+        let border = Border { tenant, depth, parent };
+        let is_farther = depth > self.uplink.exit_depth() && depth <= DEEPEST_BORDER && !parent.is_private();
         (is_farther || self.uplink.border == Some(border)).then_some(border)
+    }
+
+    /// Nothing shows where a member with no blind address hangs below its beacon. If that was near, and the route to it has
+    /// grown while the member's has not, then the member lies before the link that has grown.
+    fn grown_beacon(&self, tenant: SubnetId) -> Option<&Anchor> {
+        let beacon = &self.anchors[&self.timed_at(tenant)?];
+        let (quickest, floor) = (beacon.quickest.filter(|&it| it <= IN_SITE)?, beacon.gauge?.floor);
+        let has_grown = floor > quickest + NEWS && self.is_credited_within(tenant, quickest + Micros::NOISE);
+        let is_known = self.uplink.border.is_some_and(|it| it.tenant == tenant);
+        ((has_grown || is_known) && beacon.depth > Ttl::FIRST).then_some(beacon)
+    }
+
+    fn is_credited_within(&self, tenant: SubnetId, most: Micros) -> bool {
+        let mut credits = self.subnets[&tenant].peers.iter().filter_map(|&it| self.standings.one_way(it));
+        credits.any(|it| it <= most.one_way())
+    }
+
+    /// The anchor has answered, which is all that the members behind it with no gateway to ping ever show.
+    pub(super) fn look_for_hidden_tenants(&mut self, now: Instant, id: AnchorId) {
+        let hidden = self.anchors[&id]
+            .subnets
+            .iter()
+            .filter(|it| self.subnets[it].finding.blind().is_none() || self.subnets[it].is_swallowed());
+        hidden.copied().collect::<Vec<_>>().into_iter().for_each(|it| self.look_for_border(now, it));
     }
 
     /// The subnet's gateway has answered.
@@ -87,17 +119,24 @@ impl Tracker {
         let elsewhere = hops().filter(|it| !is_beside(it) && it.rtt > IN_SITE).count();
         let silent = replies.len() - 1 - hops().count();
         let is_past = parent.place() == border.depth + 1;
+        // The tenant can flood that hop. Where its own router is near, no router in another city can have misled this node.
+        let is_passed = match self.subnets[&border.tenant].finding.blind().is_some()
+            && self.is_credited_within(border.tenant, IN_SITE)
+        {
+            true => passing + silent > 2 * elsewhere,
+            false => passing > 2 * elsewhere + silent,
+        };
         match self.uplink.border == Some(border) {
-            // Silence ends nothing, since the tenant can flood that hop.
+            // Silence ends nothing.
             true if !is_past || elsewhere > 2 * passing => self.set_border(now, None),
-            false if is_past && passing > 2 * elsewhere + silent => self.set_border(now, Some(border)),
+            false if is_past && is_passed => self.set_border(now, Some(border)),
             _ => {}
         }
     }
 
     /// Goes back to this node's own uplink if the tenant has left or moved, and looks at the others again.
     pub(super) fn review_border(&mut self, now: Instant) {
-        let is_gone = |it: Border| self.subnets.get(&it.tenant).is_none_or(|subnet| subnet.depth != it.depth);
+        let is_gone = |it: Border| self.seat_of(it.tenant).is_none_or(|seat| seat.0 != it.depth);
         if self.uplink.border.is_some_and(is_gone) {
             self.subnets.values_mut().for_each(|subnet| subnet.looks = Looks::default());
             self.set_border(now, None);

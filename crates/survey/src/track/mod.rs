@@ -5,6 +5,7 @@
 
 mod border;
 mod course;
+mod ebb;
 mod flow;
 mod ladder;
 mod lopsided;
@@ -179,8 +180,7 @@ enum Task {
     /// The flow's branch is credited already.
     FlowAgain(NodeId),
     Greet(NodeId),
-    Uplink(Instant),
-    ThirdHop,
+    Uplink(uplink::Errand),
     /// Its number, and the probe's place in it.
     Volley(u32, usize),
     Outrun(AnchorId),

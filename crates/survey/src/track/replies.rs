@@ -45,8 +45,7 @@ impl Tracker {
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Volley(id, place) => self.handle_volley(now, id, place, heard),
-            Task::ThirdHop => self.handle_third_hop(now, heard),
-            Task::Uplink(sent) => self.handle_check(now, sent, heard),
+            Task::Uplink(errand) => self.handle_uplink(now, errand, heard),
             Task::Watch(_) | Task::Rouse(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
         }
         // It may drop an anchor, so it comes when nothing else holds one.
@@ -143,7 +142,7 @@ impl Tracker {
     /// been seen twice, with a check in between.
     fn true_round_trip(&mut self, now: Instant, id: AnchorId, rtt: Micros) -> Micros {
         let Some(Gauge { floor, .. }) = self.anchors[&id].gauge else {
-            return (rtt - self.uplink.queue(now)).max(Micros::ZERO);
+            return self.uplink.first_without_queue(now, rtt);
         };
         let cautious = self.uplink.without_queue(now, rtt, floor);
         let is_hidden = rtt - self.uplink.standing_queue(Instant::ZERO) + Micros::NOISE < cautious;
@@ -191,6 +190,7 @@ impl Tracker {
         if old_floor.map_or(self.standings.is_trusted, |old| old < floor) {
             self.uplink.note_raise(now, id, old_floor);
         }
+        self.note_fall(now, id, old_floor.map(|old| old - floor));
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
         }

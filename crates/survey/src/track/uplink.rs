@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use evencast_distance::listed::direction::Direction;
 use evencast_distance::listed::exit::Exit;
-use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Errand, Sight};
+use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Sight};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
 use rand::Rng;
 
 use super::border::Border;
+use super::ebb::Ebb;
 use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
 use super::{AnchorId, Task, Tracker};
@@ -35,10 +36,19 @@ const VIGILANT_POOL: f64 = 30.0;
 const THIRD_HOP: Ttl = Ttl(3);
 const MOST_THIRD_ASKS: u8 = 3;
 
+/// What a probe of the uplink's is for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Errand {
+    Check(Instant),
+    /// With the check that left then, to a beacon that has answered so soon.
+    Witness(Instant, Micros),
+    ThirdHop,
+}
+
 #[derive(Default)]
 pub(crate) struct Uplink {
     checks: checks::Uplink,
-    /// A probe that goes well past the link, and that no host sees. The checks begin once there is one.
+    /// A probe that goes well past the link, and that no host sees.
     outward: Option<Query>,
     pub(super) border: Option<Border>,
     /// The far end of the link. With a border it lies deeper than its name says.
@@ -46,6 +56,8 @@ pub(crate) struct Uplink {
     /// The second hop as this node's panel saw it. Its voters can hunt through a flood that hides it from here.
     pub parent: Option<Ipv4Addr>,
     pub has_listed_neighbours: bool,
+    /// It takes orders, and has neighbours of either kind.
+    is_shared: bool,
     /// That hop's budget must serve traces too, so a sender that is not vigilant checks only while it has a reason.
     checks_owed: u8,
     /// Between two checks of a vigilant sender, and when that began.
@@ -59,6 +71,9 @@ pub(crate) struct Uplink {
     raised: Vec<(Instant, AnchorId, Micros, Micros)>,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
+    /// The depth of the bursts that point outward.
+    pub swing: Micros,
+    pub(super) ebb: Ebb,
     /// A queue stands, as when the link has grown, and with no neighbours there is no margin for it.
     pub delays_every_copy: bool,
     /// By how much it does, one way, even if that is too little to tell of.
@@ -103,6 +118,10 @@ struct SecondHop {
 }
 
 impl Uplink {
+    pub fn has_border(&self) -> bool {
+        self.border.is_some()
+    }
+
     /// For a peer with this credit.
     pub fn margin(&self, credit: Duration, least: Duration) -> Duration {
         if credit > self.inside().one_way() { self.margin.whole().max(least) } else { Duration::ZERO }
@@ -141,19 +160,43 @@ impl Uplink {
         self.raised.push((now, id, self.queue(now), old.unwrap_or_default()));
     }
 
+    /// An anchor's first round trip without the queue. One that is shorter than the longest queue has not met that.
+    pub(super) fn first_without_queue(&self, now: Instant, rtt: Micros) -> Micros {
+        let queue = Some(self.queue(now)).filter(|&it| it <= rtt + Micros::NOISE);
+        (rtt - queue.unwrap_or(self.level.latest[0])).max(Micros::ZERO)
+    }
+
     /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
     pub(super) fn without_queue(&self, now: Instant, rtt: Micros, floor: Micros) -> Micros {
         (rtt - self.queue(now)).max(rtt.min(floor))
     }
 
+    pub fn drops(&self, now: Instant) -> bool {
+        self.checks.drops(now)
+    }
+
+    pub fn overflows(&self, now: Instant) -> bool {
+        self.direction.outward(now) > Micros::NOISE && self.checks.overflows(now)
+    }
+
+    /// An address past the link. The checks begin once there is one.
+    fn outside(&self) -> Option<Ipv4Addr> {
+        self.outward.map(|it| *it.to.ip()).or(self.border.map(|it| it.parent))
+    }
+
+    /// Between two checks that have no reason, if it makes any.
+    fn unprompted_gap(&self) -> Option<Duration> {
+        self.vigil.into_iter().chain(self.checks.publishers_rest(self.checked_at)).min()
+    }
+
     pub(super) fn poll_timeout(&self) -> Instant {
         let has_reason = self.checks_owed > 0 || !self.hop.is_some_and(|it| it.is_confirmed);
-        let wanted_at = match self.vigil {
+        let wanted_at = match self.unprompted_gap() {
             _ if has_reason => Instant::ZERO,
             Some(gap) => self.checked_at + gap,
             None => Instant::NEVER,
         };
-        self.outward.map_or(Instant::NEVER, |_| self.checks.poll_timeout().max(wanted_at))
+        self.outside().map_or(Instant::NEVER, |_| self.checks.poll_timeout().max(wanted_at))
     }
 }
 
@@ -174,6 +217,7 @@ impl Tracker {
         };
         self.uplink.direction.review(now, self.roster.ids().len());
         let outward = self.uplink.queue(now).min(self.uplink.direction.outward(now));
+        self.uplink.swing = self.uplink.checks.bursts(now).min(outward);
         let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + outward;
         let margin = if margin > Micros::ZERO && self.has_neighbours() { margin } else { Micros::ZERO };
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
@@ -195,9 +239,16 @@ impl Tracker {
 
     /// A busy sender that has neighbours checks without a reason, as often as its share of the orders allows.
     pub fn set_flow_share(&mut self, share: f64) {
-        let is_vigilant = share >= BUSY_SHARE && self.standings.is_trusted && self.has_neighbours();
+        self.uplink.is_shared = self.standings.is_trusted && self.has_neighbours();
+        let is_vigilant = share >= BUSY_SHARE && self.uplink.is_shared;
         self.uplink.checks.is_vigilant = is_vigilant;
         self.uplink.vigil = is_vigilant.then(|| Duration::from_secs_f64(1.0 / (VIGILANT_POOL * share)));
+    }
+
+    pub fn handle_demand(&mut self, now: Instant) {
+        if self.standings.is_trusted {
+            self.uplink.checks.handle_demand(now, self.uplink.is_shared);
+        }
     }
 
     /// A copy that has come in by the uplink shows whether a queue there points inward.
@@ -219,6 +270,7 @@ impl Tracker {
             let start = now + self.turns.period().mul_f64(self.rng.random()) / 2;
             self.restart_checks(start, self.uplink.border.map(|it| it.parent));
         }
+        self.look_for_hidden_tenants(now, id);
         if has_moved && now >= self.uplink.rested_at {
             self.uplink.rested_at = now + REST.max(self.turns.period() / 12);
             self.uplink.checks_owed = self.uplink.checks_owed.max(1);
@@ -242,28 +294,59 @@ impl Tracker {
 
     /// Queues the check that is due. False if none is.
     pub(super) fn poll_uplink(&mut self, now: Instant) -> bool {
-        let Some(outward) = self.uplink.outward.filter(|_| now >= self.uplink.poll_timeout()) else {
+        let Some(outside) = self.uplink.outside().filter(|_| now >= self.uplink.poll_timeout()) else {
             return false;
         };
         // Nobody must be able to time a queue to fall between checks.
         self.uplink.checked_at =
-            now - self.uplink.vigil.unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
-        for (query, errand) in self.uplink.checks.poll(now, Some(*outward.to.ip()), self.rng.random()) {
+            now - self.uplink.unprompted_gap().unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
+        for (query, errand) in self.uplink.checks.poll(now, Some(outside), self.rng.random()) {
             // With no vouched length to hold the link to, it has no other errand.
-            if let Errand::Check(sent) = errand {
-                self.send(query, Task::Uplink(sent));
+            if let checks::Errand::Check(sent) = errand {
+                self.send(query, Task::Uplink(Errand::Check(sent)));
+                self.send_witness(sent);
             }
         }
         true
     }
 
-    pub(super) fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) {
+    /// Pings one of the nearest beacons past the link along with a check, if that needs a witness.
+    fn send_witness(&mut self, sent: Instant) {
+        let Self { uplink, anchors, rng, .. } = self;
+        let (exit_depth, is_publishing) =
+            (uplink.exit_depth(), uplink.checks.publishers_rest(sent).is_some());
+        let witness = uplink.checks.call_witness(|checked| {
+            let beacons = anchors
+                .values()
+                .filter(|it| is_publishing && it.is_beacon && !it.by_port && it.depth > exit_depth);
+            let echoes = beacons
+                .filter_map(|it| Some((it.quickest?.max(it.live_gauge()?.floor), Query::echo(it.address))));
+            checks::choose_witness(echoes, checked, rng)
+        });
+        if let Some((least, query)) = witness {
+            self.send(query, Task::Uplink(Errand::Witness(sent, least)));
+        }
+    }
+
+    pub(super) fn handle_uplink(&mut self, now: Instant, errand: Errand, heard: Option<Heard>) {
+        match errand {
+            Errand::Check(sent) => self.handle_check(now, sent, heard),
+            Errand::Witness(sent, least) => {
+                let excess = heard.filter(Heard::arrived).map(|it| it.rtt - least);
+                if let Some(sight) = self.uplink.checks.handle_witness(now, sent, excess) {
+                    self.weigh_check(now, sent, sight);
+                }
+            }
+            Errand::ThirdHop => self.handle_third_hop(now, heard),
+        }
+    }
+
+    fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) {
         // A panel that a flood has cut short may have named a router far past the second hop.
         let uplink = &mut self.uplink;
         let heard = heard.filter(|it| it.expired() || Ttl(it.hops_back) <= uplink.exit_depth());
-        let Some((Sight { reading: queue, .. }, heard)) =
-            uplink.checks.handle_check(now, sent, heard).zip(heard)
-        else {
+        let sight = uplink.checks.handle_check(now, sent, heard);
+        let Some(heard) = heard.filter(|_| uplink.checks.is_answered(sent)) else {
             // A flood stops errors, but no echo.
             let is_hidden = uplink.hop.is_none() && uplink.checks.has_been_tried();
             if let Some(parent) = uplink.parent.take_if(|_| is_hidden) {
@@ -275,12 +358,20 @@ impl Tracker {
         match &mut uplink.hop {
             // A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
             Some(hop) if hop.address != heard.from => return self.set_border(now, None),
-            Some(hop) => (hop.least, hop.is_confirmed) = (hop.least.min(heard.rtt), true),
+            Some(hop) => {
+                uplink.ebb.note_link(now, hop.least - heard.rtt);
+                (hop.least, hop.is_confirmed) = (hop.least.min(heard.rtt), true);
+            }
             None => {
                 uplink.hop = Some(first);
                 uplink.checks.demand();
             }
         }
+        sight.into_iter().for_each(|sight| self.weigh_check(now, sent, sight));
+    }
+
+    fn weigh_check(&mut self, now: Instant, sent: Instant, Sight { reading: queue, .. }: Sight) {
+        let uplink = &mut self.uplink;
         uplink.checks_owed = if uplink.queue(now).max(queue) > Micros::ZERO {
             CHECKS_TO_CLEAR
         } else {
@@ -290,6 +381,7 @@ impl Tracker {
         uplink.level.handle_check(sent, queue);
         uplink.direction.handle_check(now, sent, queue, queue, self.roster.ids().len());
         self.take_back_rises(now, sent, queue);
+        self.follow_ebb(now);
         self.review_margin(now);
     }
 
@@ -333,11 +425,11 @@ impl Tracker {
         if *margin > Micros::ZERO && hop.third_asks < MOST_THIRD_ASKS {
             hop.third_asks += 1;
             let query = outward.at(depth);
-            self.send(query, Task::ThirdHop);
+            self.send(query, Task::Uplink(Errand::ThirdHop));
         }
     }
 
-    pub(super) fn handle_third_hop(&mut self, now: Instant, heard: Option<Heard>) {
+    fn handle_third_hop(&mut self, now: Instant, heard: Option<Heard>) {
         if let Some((hop, heard)) = self.uplink.hop.as_mut().zip(heard.filter(Heard::expired)) {
             hop.least = hop.least.min(heard.rtt);
             self.review_margin(now);

@@ -1,5 +1,6 @@
 //! The estimator and the survey, against the network model in virtual time.
 
+mod borders;
 mod changes;
 mod harness;
 mod liars;

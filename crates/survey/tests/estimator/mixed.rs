@@ -10,7 +10,7 @@ use evencast_types::{NodeId, PrefixNote, Roster, Rules};
 
 use crate::harness::{self, Venue};
 
-const MEMBERS: usize = 40;
+pub const MEMBERS: usize = 40;
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -29,7 +29,7 @@ fn network() -> Network {
 const LONER: HostId = HostId(MEMBERS as u32 - 1);
 
 /// It pins and vouches for every subnet, and `edit` may change each note or drop it.
-fn roster(network: &Network, edit: impl Fn(PrefixNote, bool) -> Option<PrefixNote>) -> Arc<Roster> {
+pub fn roster(network: &Network, edit: impl Fn(PrefixNote, bool) -> Option<PrefixNote>) -> Arc<Roster> {
     let pinned = harness::roster(network, 0..MEMBERS);
     let list = |note: &PrefixNote| {
         let subnet = network.subnets().iter().find(|it| it.prefix == note.prefix).unwrap();
@@ -48,7 +48,7 @@ fn all_but_the_loner(network: &Network) -> Arc<Roster> {
     roster(network, |site, is_loner| Some(PrefixNote { gateway: site.gateway.filter(|_| !is_loner), ..site }))
 }
 
-fn started(network: Network, roster: impl Fn(&Network) -> Arc<Roster>) -> Venue {
+pub fn started(network: Network, roster: impl Fn(&Network) -> Arc<Roster>) -> Venue {
     let roster = roster(&network);
     let mut venue = Venue::idle(network, roster);
     venue.start_all(|node| node);

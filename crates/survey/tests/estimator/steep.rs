@@ -18,7 +18,7 @@ const LINK_NS: u32 = 150_000;
 const ORDINARY: usize = 36;
 
 /// A new member below three routers of its own, which come top first, in another city than node 0's.
-fn add_site(network: &mut Network, long_link: Duration) -> (HostId, [RouterId; 3]) {
+pub fn add_site(network: &mut Network, long_link: Duration) -> (HostId, [RouterId; 3]) {
     let cities = network.host_ids().map(|host| network.city_of(host));
     let city = cities.filter(|&city| city != network.city_of(PROBER)).min().unwrap();
     let upper = network.add_metro(city, long_link.as_nanos() as u32);

@@ -175,6 +175,11 @@ impl Bench {
         }
     }
 
+    /// The sender is offered an order.
+    pub fn publish(&mut self) {
+        self.listed.handle_demand(self.now);
+    }
+
     fn watch_for<T: PartialEq>(&mut self, span: Duration, watch: impl Fn(&Listed) -> T) -> Vec<T> {
         let (end, mut values) = (self.now + span, Vec::new());
         while self.now < end {

@@ -1,4 +1,4 @@
-//! The checks of the uplink take longer, and no neighbour holds a queue.
+//! The checks of the uplink take longer or are lost, and not for a plain queue.
 
 use super::*;
 
@@ -59,5 +59,21 @@ fn a_detour_to_the_own_anchor_moves_no_credit_against_another() {
             bench.run(15);
             assert_eq!(bench.watch(120, gap_ms), [Some(48)], "{flooded:?}");
         }
+    }
+}
+
+#[test]
+fn a_publisher_with_a_neighbour_is_not_fair_while_its_uplink_carries_nothing_or_keeps_doing_so() {
+    for mut bench in (0..16).map(|seed| beside_mute(&[], seed % 2 == 0, seed)) {
+        let after_outages = [(); 4].map(|()| {
+            bench.publish();
+            bench.run(1);
+            bench.cut = &[2];
+            assert_eq!(bench.watch(1, Listed::trouble).last(), Some(&Some(uplink::DROPS)));
+            bench.cut = &[];
+            bench.run(9);
+            bench.listed.readiness()
+        });
+        assert!(matches!(after_outages, [Readiness::Fair, .., Readiness::Degraded]), "{after_outages:?}");
     }
 }

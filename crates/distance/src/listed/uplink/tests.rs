@@ -1,0 +1,90 @@
+use super::*;
+use crate::packet::ReplyKind;
+
+const ANCHOR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+
+/// Runs checks that take these round trips, behind a link that is vouched for 1 ms, and returns the queue then.
+fn queue_after(round_trips_us: &[i32]) -> Micros {
+    let exit = Exit { anchor: Some(ANCHOR), to_anchor: Some(Micros(2000)), ..Exit::default() };
+    let (mut uplink, mut now) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Instant::ZERO);
+    for &rtt in round_trips_us {
+        now = uplink.poll_timeout();
+        assert_eq!(uplink.poll(now, None, 0.5), [(Query::echo(ANCHOR), Errand::Check(now))]);
+        let heard = Heard {
+            from: ANCHOR,
+            kind: ReplyKind::Echo,
+            rtt: Micros(rtt),
+            hops_back: 1,
+            serial: None,
+            depth: None,
+        };
+        uplink.handle_check(now, now, Some(heard));
+    }
+    uplink.is_vigilant = true;
+    uplink.queue(now).max(uplink.faint_queue())
+}
+
+#[test]
+fn a_queue_below_the_noise_shows_in_the_least_of_eight_checks() {
+    assert_eq!(queue_after(&[2_400, 2_620].repeat(8)), Micros::ZERO);
+    assert_eq!(queue_after(&[&[2_400][..], &[2_620; 8]].concat()), Micros(200));
+}
+
+#[test]
+fn a_queue_that_has_always_stood_is_a_queue() {
+    assert_eq!(queue_after(&[2_400; 4]), Micros::ZERO);
+    assert_eq!(queue_after(&[32_900; 4]), Micros(30_900));
+}
+
+/// Every queue that is believed while the anchor answers, is silent and answers again. It is 30 ms away, and so is
+/// the hop before it unless the exit says otherwise. `queue_us` is added from just before the silence.
+fn queues_through_a_silence(exit: Exit, queue_us: i32) -> Vec<i32> {
+    const HOP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 9);
+    let (mut uplink, mut queues) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Vec::new());
+    for nth in 0..400 {
+        let (now, rtt) = (uplink.poll_timeout(), Micros(30_000 + if nth < 10 { 0 } else { queue_us }));
+        let heard = |from, kind| Heard { from, kind, rtt, hops_back: 1, serial: None, depth: None };
+        uplink.has_heard_past = true;
+        for (query, errand) in uplink.poll(now, Some(Ipv4Addr::BROADCAST), 0.5) {
+            let reply = match *query.to.ip() {
+                ANCHOR => (!(20..200).contains(&nth)).then(|| heard(ANCHOR, ReplyKind::Echo)),
+                to => {
+                    let kind = if to == HOP { ReplyKind::Echo } else { ReplyKind::Expired };
+                    let nearer = exit.length.map_or(Micros::ZERO, |it| Micros(30_000) - it);
+                    Some(Heard { rtt: rtt - nearer, ..heard(HOP, kind) })
+                }
+            };
+            match errand {
+                Errand::Check(sent) => _ = uplink.handle_check(now, sent, reply),
+                _ => assert!(reply.is_none() || !uplink.handle_recall(now)),
+            }
+        }
+        assert!(nth % 100 != 99 || uplink.router == Some(if nth < 200 { HOP } else { ANCHOR }), "{nth}");
+        queues.push(uplink.queue(now).0);
+    }
+    queues.dedup();
+    queues
+}
+
+#[test]
+fn a_silent_anchor_neither_makes_a_queue_nor_hides_one() {
+    let unvouched = Exit { anchor: Some(ANCHOR), ..Exit::default() };
+    let with_no_last_link =
+        Exit { to_anchor: Some(Micros(30_000)), to_hop: Some(Micros::ZERO), is_unstated: true, ..unvouched };
+    let stating = |us| Exit {
+        length: Some(Micros(us)),
+        to_hop: Some(Micros(us)),
+        is_unstated: false,
+        ..with_no_last_link
+    };
+    for exit in [unvouched, with_no_last_link, stating(1000), stating(0)] {
+        assert_eq!(queues_through_a_silence(exit, 0), [0]);
+        assert_eq!(queues_through_a_silence(exit, 28_000), [0, 28_000]);
+    }
+}
+
+#[test]
+fn one_stall_is_forgotten_and_a_flicker_is_not() {
+    assert_eq!(queue_after(&[2_400, 12_400, 2_400, 2_400]), Micros::ZERO);
+    assert_eq!(queue_after(&[[2_400, 12_400].repeat(3), vec![2_400]].concat()), Micros(10_000));
+}

@@ -1,0 +1,86 @@
+//! A tenant of a router above the sender's own begins to hold a queue in that router's uplink.
+
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_netmodel::{Behaviour, Broadcast, Change, HostId, Profile};
+use evencast_types::{NodeId, PrefixNote};
+
+use crate::harness;
+use crate::mixed::{MEMBERS, roster, started};
+use crate::steep::add_site;
+use crate::venues::seconds;
+
+const QUEUE_US: i64 = 28_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Shape {
+    lists_sender: bool,
+    lists_tenant: bool,
+    /// Of the tenant's router.
+    router: Behaviour,
+    /// The router past the link has no errors to spare.
+    is_flooded: bool,
+}
+
+/// How much more than before the tenant reads ahead of a member in another city.
+fn gain_us(shape: Shape) -> i64 {
+    let mut network = harness::network(Profile::CLEAN, MEMBERS - 2, 1);
+    let (sender, [parent, border, _]) = add_site(&mut network, Duration::ZERO);
+    let subnet = network.add_subnet(border);
+    let tenant = network.add_host(subnet, 150_000).unwrap();
+    network.apply(&Change::Behaviour { router: border, behaviour: shape.router });
+    let behaviour = Behaviour { drained: shape.is_flooded, ..Behaviour::default() };
+    network.apply(&Change::Behaviour { router: parent, behaviour });
+    let mut venue = started(network, |network| {
+        roster(network, |site, is_tenant| {
+            let is_listed = if is_tenant { shape.lists_tenant } else { shape.lists_sender };
+            Some(PrefixNote { gateway: site.gateway.filter(|_| is_listed), ..site })
+        })
+    });
+    let [before_us, after_us] = [0, QUEUE_US].map(|us| {
+        venue.network.apply(&Change::Queue { router: border, up_ns: us as u32 * 1000, down_ns: 0 });
+        venue.input(sender.index(), |node, now| node.handle_demand(now));
+        venue.run(seconds(20));
+        let node = venue.node(sender.index());
+        let lead_us = |to| (node.one_way(to).unwrap_or_default() + node.margin(to)).as_micros() as i64;
+        let [outsider, tenant] = [HostId(0), tenant].map(|it| lead_us(NodeId(it.0 as u16)));
+        us + tenant - outsider
+    });
+    after_us - before_us
+}
+
+fn assert_gains_nothing(shape: Shape) {
+    let gains_us = [false, true].map(|lists_sender| gain_us(Shape { lists_sender, ..shape }));
+    assert!(gains_us.iter().all(|&us| us < 500), "{gains_us:?}");
+}
+
+#[test]
+fn an_unlisted_tenant_gains_nothing_whether_or_not_the_sender_is_listed() {
+    assert_gains_nothing(Shape::default());
+}
+
+#[test]
+fn nor_does_one_with_no_blind_address() {
+    let router =
+        Behaviour { silent: true, ignores_ping: true, broadcast: Broadcast::Forward, ..Behaviour::default() };
+    assert_gains_nothing(Shape { router, ..Shape::default() });
+}
+
+#[test]
+fn nor_does_one_whose_router_is_silent() {
+    let router = Behaviour { silent: true, ignores_ping: true, ..Behaviour::default() };
+    assert_gains_nothing(Shape { router, ..Shape::default() });
+}
+
+#[test]
+fn nor_does_one_that_floods_the_router_past_the_link() {
+    assert_gains_nothing(Shape { is_flooded: true, ..Shape::default() });
+}
+
+#[test]
+#[should_panic(expected = "open bug 31.9")]
+fn nor_does_a_listed_one_on_an_unlisted_senders_orders() {
+    let gain_us = gain_us(Shape { lists_tenant: true, ..Shape::default() });
+    assert!(gain_us < 500, "open bug 31.9: {gain_us} us");
+}
