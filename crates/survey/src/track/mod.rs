@@ -214,6 +214,11 @@ pub(crate) struct Tracker {
 }
 
 impl Anchor {
+    /// Timing it then costs its router no error.
+    fn is_pinged(&self) -> bool {
+        self.is_beacon && !self.by_port
+    }
+
     fn is_lost(&self) -> bool {
         self.misses >= MISSES_TO_LOSE * if self.gauge.is_some() { 2 } else { 1 }
     }

@@ -353,10 +353,22 @@ impl Tracker {
         let flow = |peer: NodeId| self.peers[peer.index()].flow;
         let doubted = peers.filter(|it| flow(it.1).may_be_overrated(gauge));
         if let Some((subnet, peer)) = doubted.min_by_key(|it| flow(it.1).samples) {
-            if !anchor.is_beacon || anchor.by_port {
+            if !anchor.is_pinged() {
                 self.turns.charge(anchor.address);
             }
             self.time_flow(subnet, peer, Task::FlowAgain(peer));
+        }
+    }
+
+    /// A peer on a slow branch is late until its flow has been timed, so that gets the error that a ping leaves to spare.
+    fn time_a_new_branch(&mut self, id: AnchorId) {
+        let anchor = &self.anchors[&id];
+        let has_spare = anchor.is_pinged() && anchor.live_gauge().is_some_and(|it| it.is_uneven());
+        let subnets =
+            anchor.subnets.iter().filter(|it| has_spare && self.subnets[it].own_anchor() == Some(id));
+        let untimed = subnets.filter_map(|&it| Some((it, self.untimed_flow(&self.subnets[&it])?)));
+        if let Some((subnet, peer)) = untimed.min_by_key(|it| self.peers[it.1.index()].flow.samples) {
+            self.time_flow(subnet, peer, Task::Flow(peer));
         }
     }
 
@@ -366,11 +378,7 @@ impl Tracker {
                 self.anchor_mut(id).is_doubted = false;
                 let anchor = &self.anchors[&id];
                 let is_counted = self.rng.random_bool(self.probes_per_turn() - 1.0);
-                let pings = match anchor.is_beacon
-                    && !anchor.by_port
-                    && !self.is_sounded(anchor)
-                    && anchor.misses == 0
-                {
+                let pings = match anchor.is_pinged() && !self.is_sounded(anchor) && anchor.misses == 0 {
                     true => self.turns.pings.max(1 + u8::from(is_counted)),
                     false => 1 + u8::from(is_counted),
                 };
@@ -391,6 +399,8 @@ impl Tracker {
                 // Two turns in four, since an anchor that alternates with a trace may have only the even ones.
                 if has_time && turn % 4 < 2 && self.is_small() {
                     self.time_a_branch_again(id);
+                } else if !has_time && self.is_small() && self.standings.is_trusted {
+                    self.time_a_new_branch(id);
                 }
             }
             Job::Trace(id) => match (self.untimed_flow(&self.subnets[&id]), self.subnets[&id].gap) {
