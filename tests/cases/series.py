@@ -1,0 +1,282 @@
+#!/usr/bin/env python3
+"""Plays a random series of faults and rosters under load, and checks the record. README.md says how."""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import shutil
+import time
+from pathlib import Path
+
+CALLED_FROM = Path.cwd()
+
+import rig  # noqa: E402
+import series_clients as clients  # noqa: E402
+from rig import ec, nodes, status, until  # noqa: E402
+from series_check import judge  # noqa: E402
+from series_clients import FIRM, members, note, spawn  # noqa: E402
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("binary")
+parser.add_argument("out", type=CALLED_FROM.joinpath, help="a new folder for the record and the logs")
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--nodes", type=int, default=6, choices=range(4, 13), help="the number of founders")
+parser.add_argument("--seconds", type=int, default=300)
+parser.add_argument("--mib", type=int, default=2, help="the retention of every node but the first")
+parser.add_argument("--steps", help="the steps to draw from, between commas; by default all")
+options = parser.parse_args()
+rng, ids, STEPS = random.Random(options.seed), iter(range(1, 255)), {}
+clerks, paused, bare, away = set(), set(), set(), {}
+
+
+def step(play):
+    STEPS[play.__name__] = play
+    return play
+
+
+def say(what, node=None, detail=""):
+    note("step", what=what, node=node), rig.say(what, node or "", detail)
+
+
+def present():
+    return [n for n in members if n not in away]
+
+
+def hand_out(*some):
+    for n in some:
+        shutil.copy("venue.toml", "next.toml"), os.rename("next.toml", f"venue{n}.toml")
+
+
+def enact(*proposal, but=None):
+    """One running member gets the roster, and passes it on."""
+    ec("venue", "propose", *proposal)
+    ec("venue", "sign", "--key", "venue.toml.key", "--accept-late"), ec("venue", "submit")
+    hand_out(rng.choice([n for n in members if n in nodes and n != but] or [1]))
+
+
+def configure(n):
+    Path(f"{n}.log").symlink_to(options.out / f"{n}.log")
+    Path(f"{n}.toml").write_text(
+        f'version = 1\nkey_file = "{n}.key"\nvenue_file = "venue{n}.toml"\ndata_dir = "data{n}"\n'
+        f'[api]\nlisten = ["unix:/run/w/{n}.sock"]\n[log]\nretention_mib = {options.mib if n > 1 else 1024}\n'
+    )
+    return "add", f"n{n}", f"127.0.1.{n}:7400", ec("keygen", f"{n}.key")
+
+
+def may_lose(n):
+    """One disk at most is lost between two recoveries, and never the first node's."""
+    return n > 1 and bare <= {n} and Path(f"data{n}").exists()
+
+
+# ---- The steps. Each lasts until a later one undoes it, so they overlap. ----
+@step
+def kill(n):
+    if n in nodes:
+        if nodes[n].poll() is not None and n in members:
+            note("crash", who=n, text=f"the node exited with {nodes[n].returncode}")
+        rig.kill(n), nodes.pop(n), paused.discard(n)
+
+
+@step
+def restart(n):
+    kill(n), rig.start(n)
+
+
+@step
+def blackout(_):
+    [kill(n) for n in members], rig.start(*present())
+
+
+@step
+def pause(n):
+    n in nodes and (rig.pause(n), paused.add(n))
+
+
+@step
+def starve(n):
+    for _ in range(40 if n in nodes.keys() - paused else 0):
+        rig.pause(n), time.sleep(0.09), rig.resume(n), time.sleep(0.01)
+
+
+@step
+def cut(n):
+    side = {n, *rng.sample(members, rng.randrange(len(members) // 2))}
+    these, those = rng.sample([side, set(members) - side], 2)
+    rig.block((how := rng.choice((rig.apart, rig.apart, rig.one_way)))(these, those))
+    rig.say(" ", how.__name__, these, those)
+
+
+@step
+def lose_datagrams(_):
+    rig.block(more=f"udp dport 7400 numgen random mod 100 < {rng.choice((5, 30))} drop")
+
+
+@step
+def mend(_=None):
+    rig.block(), rig.resume(*paused), paused.clear(), rig.start(*[n for n in present() if n not in nodes])
+
+
+@step
+def go_away(n):
+    if not away:
+        kill(n), away.update({n: time.time() + rng.uniform(30, 120)})
+
+
+@step
+def back_up(n):
+    if n in nodes.keys() - paused - bare and Path(f"data{n}").exists():
+        rig.pause(n), time.sleep(0.1), rig.sh(f"rm -rf backup{n}; cp -a data{n} backup{n}"), rig.resume(n)
+
+
+@step
+def wipe(n):
+    if may_lose(n):
+        kill(n), rig.wipe(n), bare.add(n), say("lost", n), hand_out(n), rig.start(n)
+
+
+@step
+def restore(n):
+    if may_lose(n) and Path(f"backup{n}", part := rng.choice(("", "", "log", "tape", "clerk"))).exists():
+        kill(n), rig.sh(f"rm -rf data{n}/{part}; cp -a backup{n}/{part} data{n}/{part}")
+        bare.add(n), say("lost" if part in ("", "log") else "damaged", n, part), hand_out(n), rig.start(n)
+
+
+@step
+def damage(n):
+    if may_lose(n):
+        kill(n), bare.add(n)
+        folder = Path(f"data{n}", rng.choice(("log", "log", "tape", "clerk")))
+        files = [it for it in folder.glob("*") if it.name != "identity" and it.stat().st_size]
+        segments = sorted(it for it in files if it.suffix in (".log", ".tape"))
+        files = rng.choice((segments, segments[-2:], sorted({*files} - {*segments}) or segments))
+        for path in rng.sample(files, len(files[:1])):
+            with path.open("r+b") as file:
+                left = (size := path.stat().st_size) - file.seek(rng.randrange(size))
+                file.write(bytes(min(left, count))) if (
+                    count := rng.choice((0, 1, 4096))
+                ) else file.truncate()
+            say("damaged", n, f"{path} at {size - left} of {size}, {count or 'cut'}")
+        rig.start(n)
+
+
+@step
+def admit(_):
+    if len(members) < min(12, options.nodes + 2):
+        enact(*configure(n := next(ids))), hand_out(n), members.append(n), rig.start(n), say("joined", n)
+        spawn(clients.trader, f"trader{n}", n)
+
+
+@step
+def remove(n):
+    """Its node runs on until the next recovery."""
+    if n not in FIRM and len(clerks - {n}) >= 4:
+        members.remove(n), clerks.discard(n), say("left", n), enact("remove", f"n{n}")
+
+
+@step
+def name_clerks(_):
+    if (some := set(rng.sample(members, rng.randint(4, len(members))))) != clerks:
+        clerks.clear(), clerks.update(some), rig.say(" ", some), enact("clerks", *[f"n{n}" for n in some])
+
+
+@step
+def revoke(n):
+    enact("revoke", f"n{n}", ec("keygen", "new.key"), but=n), time.sleep(rng.uniform(0, 3))
+    kill(n), os.rename("new.key", f"{n}.key"), hand_out(n), rig.start(n)
+
+
+@step
+def rekey(n):
+    command = "venue", "rekey", "--config", f"{n}.toml"
+    hand_out(n), ec(*command), enact("requests", f"n{n}-rekey.request"), time.sleep(rng.uniform(0, 3))
+    kill(n), hand_out(n), ec(*command, "--finish"), rig.start(n), time.sleep(rng.uniform(0, 3))
+    enact("requests", f"n{n}-rekey-finish.request"), rig.sh("rm *.request")
+
+
+@step
+def set_auctions(_):
+    Path("rules.toml").unlink(missing_ok=True), ec("venue", "export", "--editable", "rules.toml")
+    lines, rule = Path("rules.toml").read_text().split("\n"), f"auction_ms = {rng.choice((20, 100, 700))}"
+    kept = [it for it in lines if not it.startswith("auction_ms")]
+    if kept == lines:
+        kept.insert(kept.index("[tape]") + 1, rule), rig.say(" ", rule)
+    Path("rules.toml").write_text("\n".join(kept)), enact("from", "rules.toml")
+
+
+# ---- Recovery ----
+def stuck_after(limit):
+    """The nodes that confirm no order in that time."""
+    left = set(present())
+
+    def all_confirm():
+        for n in sorted(left):
+            with contextlib.suppress(OSError):
+                rig.is_ready(n) and rig.confirm(n, b"", limit=5) and left.remove(n)
+        return not left
+
+    until(all_confirm, limit)
+    return left
+
+
+def recover(is_last=False):
+    """If the venue does not recover unaided, the operators do what the manual asks of them."""
+    if is_last or any(at < time.time() for at in away.values()):
+        away.clear()
+    say("recover"), mend(), [kill(n) for n in nodes.keys() - members]
+    if stuck := stuck_after(20):
+        say("helped", detail=stuck), note("statuses", statuses={n: status(n) for n in members})
+        away.clear(), hand_out(*members), mend()
+        if stuck_after(20):
+            tapes = [status(n).get("tape") or {"next": 0} for n in members]
+            if (last := max(tapes, key=lambda it: it["next"])).get("needs_restart"):
+                say("restarted", detail=last["next"]), enact("restart-tape", last["next"], last["hash"])
+                hand_out(*members)
+            if stuck := stuck_after(120):
+                note("stall", stuck=sorted(stuck), statuses={n: status(n) for n in members})
+                return False
+    bare.clear(), say("recovered")
+    return True
+
+
+def main():
+    options.out.mkdir(parents=True), ec("venue", "new", "case")
+    members.extend(next(ids) for _ in range(options.nodes)), clerks.update(members)
+    [ec("venue", *configure(n)) for n in members]
+    ec("venue", "clerks", *[f"n{n}" for n in members]), ec("venue", "found")
+    enact("firm", *[f"n{n}" for n in FIRM]), hand_out(*members), mend()
+    rig.need(rig.ready(*members, limit=90), "a cold start"), [back_up(n) for n in members]
+    (
+        [spawn(clients.trader, f"trader{n}", n) for n in members],
+        spawn(clients.trader, "trader-of-three", 3, 2, 1),
+    )
+    spawn(clients.writer, "writer", False), spawn(clients.writer, "writer-standby", True)
+    [spawn(clients.subscriber, f"subscriber{n}", n) for n in FIRM]
+    spawn(clients.subscriber, "roamer"), spawn(clients.subscriber, "sleeper", None, 120)
+    [spawn(clients.tape_reader, f"tape{homes[0]}", homes) for homes in ([1], [2], members[::-1])]
+
+    kinds, stop_at = options.steps.split(",") if options.steps else list(STEPS), time.time() + options.seconds
+    is_well = True
+    while is_well and time.time() < stop_at:
+        victim = rng.choice(present())
+        for kind in rng.choices(kinds, k=rng.randint(1, 7)):
+            n = victim if victim in present() and rng.random() < 0.5 else rng.choice(present())
+            say(kind, n), STEPS[kind](n), time.sleep(rng.uniform(0, rng.choice((0.3, 3))))
+        is_well = recover()
+        time.sleep(rng.uniform(0, 3))
+    is_well = is_well and recover(is_last=True)
+    clients.quiet.set()
+    if is_well:
+        [it.join(60) for it in clients.threads if it.name.startswith(("trader", "writer"))], time.sleep(5)
+        last = status(1)["tape"]["next"]
+        for n in members:
+            spawn(clients.subscriber, f"replay{n}", n, 0, True).join(120)
+            spawn(clients.tape_reader, f"tape-replay{n}", [n], last).join(60)
+        note("end", number=last)
+    clients.over.set(), time.sleep(1), rig.kill(*nodes)
+    (options.out / "record.json").write_text(text := json.dumps(clients.record[:]))
+    rig.leave(judge(json.loads(text)))
+
+
+main()

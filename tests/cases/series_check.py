@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""series_check.py OUT [--plant]: holds a record of series.py against the promises of docs/guarantees.md."""
+
+import json
+import sys
+from collections import Counter, defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+LEAST_RETENTION_S = 89  # the log counts its 90 s from a batch's signing, which is before its instant
+EVENTS = "Order", "Gap", "Abandoned", "Superseded", "Restart", "KeyReplaced"
+
+
+def place(order):
+    return order["publisher"], order["sequence"]
+
+
+def covers(event, publisher, sequence):
+    return event["publisher"] == publisher and event["start"] <= sequence < event["end"]
+
+
+class Check:
+    def __init__(self, record):
+        self.record, self.counts, self.breaches = record, Counter(), defaultdict(list)
+        self.sent = {it["label"]: it for it in self.rows("sent")}
+        self.read_blocks(), self.check_tape(), self.check_outcomes()
+        streams, self.meanings = defaultdict(list), dict(self.taped)
+        for it in self.rows(*EVENTS):
+            streams[it["who"]].append(it)
+        self.holders = {(it["publisher"], it["roster"]) for it in streams["replay1"] if "roster" in it}
+        [self.check_subscriber(*it) for it in streams.items()]
+        for kind, promise in {"crash": "NoCrash", "stall": "Recovery", "barred": "Innocence"}.items():
+            self.hold(promise, not self.rows(kind), self.rows(kind))
+
+    def rows(self, *kinds):
+        return [it for it in self.record if it["kind"] in kinds]
+
+    def hold(self, promise, holds, *evidence):
+        self.counts[promise] += 1
+        holds or self.breaches[promise].append(evidence)
+
+    def read_blocks(self):
+        blocks, last = {}, defaultdict(lambda: -1)
+        for it in self.rows("block", "skipped"):
+            who, number = it["who"], it["number"]
+            if it["kind"] == "block":
+                is_same = blocks.setdefault(number, it["block"]) == it["block"]
+                self.hold("OneTape", is_same and number == last[who] + 1, who, number)
+            last[who] = number
+        for end in self.rows("end"):
+            [self.hold("Recovery", number >= end["number"], who, number) for who, number in last.items()]
+        self.blocks = dict(sorted(blocks.items()))
+        self.orders = [it for block in self.blocks.values() for it in block["orders"]]
+        self.taped = {place(it): it for it in self.orders}
+        # Only then does it mean anything that an order is in no block.
+        self.is_whole = bool(self.rows("end")) and len(blocks) == max(blocks) + 1
+
+    def check_tape(self):
+        for a, b in pairwise(self.orders):
+            self.hold("TapeOrder", a["time"] <= b["time"] and b["late"] == (b["time"] != b["instant"]), a, b)
+        retried = {it["label"] for it in self.rows("told") if it["outcome"] == "OutcomeUnknown"}
+        heads, calls, self.counted, turn = defaultdict(int), {}, {}, None
+        for number, block in self.blocks.items():
+            if before := self.blocks.get(number - 1):
+                self.hold("OneTape", block["parent"] == before["hash"], number)
+            turn = None if block["lapses"] else turn
+            for it in block["orders"]:
+                self.hold("TapeOrder", it["sequence"] > heads[it["publisher"]], it)
+                heads[it["publisher"]] = it["sequence"]
+                if it["void"] in (None, "EXPIRED"):
+                    self.hold("Expiry", bool(it["void"]) == (it["time"] > (it["expires"] or 1 << 64)), it)
+                    if it["writer"] == [0, 0]:
+                        turn = turn if it["void"] else [number, 1]
+                    elif it["writer"] and self.is_whole:
+                        self.hold("Fence", it["writer"] == turn, it, turn)
+                        turn = [it["writer"][0], it["writer"][1] + 1]
+                self.hold("Taped", not it["label"] or it["label"] in self.sent, it)
+                if (sent := self.sent.get(it["label"])) and not it["void"]:
+                    self.hold("Taped", (first := self.counted.setdefault(it["label"], it)) is it, first, it)
+                    if it["writer"] or it["label"] not in retried:
+                        self.hold("Turns", sent["call"] > calls.get(sent["who"], -1), it)
+                        calls[sent["who"]] = sent["call"]
+
+    def check_outcomes(self):
+        shown = {it["label"] for it in self.rows("Order") + self.orders}
+        steps = self.rows("step")
+        for it in self.rows("told"):
+            sent, counted = self.sent[it["label"]], self.counted.get(it["label"])
+            if it["outcome"] == "Confirmed" and (counted or self.is_whole):
+                is_true = counted and place(counted) == (it["publisher"], it["confirmed"])
+                self.hold("Retry" if it["tries"] else "Confirmed", is_true, it, counted)
+            elif it["outcome"] in ("Refused", "NotSent"):
+                self.hold("Refused", not counted if it["tries"] else it["label"] not in shown, it, counted)
+            elif it["outcome"] in ("Expired", "Fenced"):
+                self.hold("Void", not counted, it, counted)
+            if it["accepted"] and sent["node"] and self.is_whole:
+                taped = self.taped.get((sent["node"], it["accepted"]), {})
+                self.hold("Accepted", taped.get("label") == it["label"] or may_be_lost(sent, it, steps), it)
+
+    def check_subscriber(self, who, events):
+        nexts, standing, seen, gaps, holders = {}, set(), set(), [], set()
+        for it in events:
+            kind, publisher = it["kind"], it["publisher"]
+            if kind == "Order":
+                self.hold("InSequence", nexts.get(publisher, it["sequence"]) == it["sequence"], it)
+                self.hold("Once", not it["label"] or it["repeat"] == (it["label"] in seen), it)
+                self.hold("Unaltered", not it["label"] or it["label"] in self.sent, it)
+                first = self.meanings.setdefault(place(it), it)
+                self.hold(
+                    "Numbers", all(first[key] == it[key] for key in ("id", "label", "instant")), it, first
+                )
+                nexts[publisher] = it["sequence"] + 1
+                standing.add(place(it)), seen.add(it["label"])
+            elif kind == "KeyReplaced":
+                self.hold("NewHolder", (publisher, it["roster"]) not in holders, it)
+                holders.add((publisher, it["roster"]))
+            elif kind in ("Gap", "Restart"):
+                self.hold("InSequence", it["end"] >= nexts.get(publisher, 0), it)
+                nexts[publisher] = it["end"]
+                gaps += [it] if kind == "Gap" else []
+            else:
+                withdrawn = {order for order in standing if covers(it, *order)}
+                self.hold("NeverWithdrawn", not withdrawn & self.taped.keys(), it)
+                standing -= withdrawn
+                nexts[publisher] = it["start"]
+        for gap in gaps:
+            newest = max((it["instant"] for it in self.orders if covers(gap, *place(it))), default=0)
+            self.hold("Retention", (age := gap["at"] - newest / 1e9) > LEAST_RETENTION_S, gap, age)
+        if self.is_whole:
+            for order in standing | self.taped.keys():
+                is_told = order in standing or any(covers(gap, *order) for gap in gaps)
+                self.hold("Agreement", is_told and order in self.taped, who, self.meanings[order], is_told)
+            for holder in self.holders:
+                is_told = holder in holders or any(gap["publisher"] == holder[0] for gap in gaps)
+                self.hold("NewHolder", is_told, who, holder)
+
+
+def may_be_lost(sent, told, steps):
+    """Whether the order's node left, or lost its disk before the venue had recovered."""
+    for it in steps:
+        if it["node"] == sent["node"] and (
+            it["what"] == "left" or it["what"] == "lost" and it["at"] > sent["at"]
+        ):
+            return True
+        if it["what"] == "recovered" and it["at"] > told["at"] + 5:
+            break
+    return False
+
+
+def judge(record):
+    check = Check(record)
+    print("outcomes:", dict(Counter(it["outcome"] for it in check.rows("told"))))
+    print("checks:", dict(check.counts))
+    for promise, breaches in check.breaches.items():
+        print(
+            f"BROKEN: {promise}, {len(breaches)} times", *[str(it)[:900] for it in breaches[:3]], sep="\n  "
+        )
+    check.is_whole or print("The record lacks part of the tape, so some promises were not judged.")
+    return 1 if check.breaches else 0 if check.is_whole else 2
+
+
+def plant(text):
+    """Plants one breach at a time in a sound record. The checker must name each."""
+
+    def row(check, kind, **fields):
+        rows = [it for it in check.rows(kind) if fields.items() <= it.items() and it.get("label", True)]
+        return rows[len(rows) // 2]
+
+    def told(check, tries=0):
+        rows = [it for it in check.rows("told") if (it["outcome"], it["tries"]) == ("Confirmed", tries)]
+        return next(it for it in rows if check.sent[it["label"]]["node"] == 1)
+
+    def shown(check):
+        return row(check, "Order", who="subscriber1", publisher=1)
+
+    def follow(check, kind, **fields):
+        span = {"start": (it := shown(check))["sequence"], "end": it["sequence"] + 1}
+        check.record.insert(check.record.index(it) + 1, it | span | {"kind": kind} | fields)
+
+    def counted(check):
+        return check.counted[told(check)["label"]]
+
+    plants = {
+        "OneTape": lambda it: row(it, "block", who="tape2")["block"].update(hash=""),
+        "TapeOrder": lambda it: it.orders[-1].update(time=0),
+        "Taped": lambda it: it.orders[-1].update(label=told(it)["label"], void=None),
+        "Expiry": lambda it: counted(it).update(expires=1),
+        "Fence": lambda it: [block.update(lapses=True) for block in it.blocks.values()],
+        "Turns": lambda it: it.sent[told(it)["label"]].update(call=1 << 30),
+        "Confirmed": lambda it: told(it).update(confirmed=1),
+        "Retry": lambda it: told(it, 1).update(confirmed=1),
+        "Accepted": lambda it: told(it).update(accepted=1),
+        "Refused": lambda it: told(it).update(outcome="Refused"),
+        "Void": lambda it: told(it).update(outcome="Expired"),
+        "InSequence": lambda it: it.record.remove(shown(it)),
+        "Agreement": lambda it: it.record.remove(shown(it)),
+        "Unaltered": lambda it: shown(it).update(label="other"),
+        "Numbers": lambda it: shown(it).update(id=0),
+        "Once": lambda it: follow(it, "Order"),
+        "NeverWithdrawn": lambda it: follow(it, "Abandoned"),
+        "Retention": lambda it: follow(it, "Gap"),
+        "NewHolder": lambda it: [follow(it, "KeyReplaced", roster=0) for _ in range(2)],
+        "Innocence": lambda it: follow(it, "barred"),
+        "Recovery": lambda it: row(it, "end").update(number=1 << 30),
+    }
+    before, missed = Check(json.loads(text)).breaches, []
+    for promise, spoil in plants.items():
+        spoil(check := Check(json.loads(text)))
+        missed += [promise] * (len(Check(check.record).breaches[promise]) <= len(before[promise]))
+    print(f"Of {len(plants)} planted breaches, the checker missed {missed or 'none'}.")
+    return int(bool(missed))
+
+
+if __name__ == "__main__":
+    text = Path(sys.argv[1], "record.json").read_text()
+    sys.exit(plant(text) if "--plant" in sys.argv else judge(json.loads(text)))

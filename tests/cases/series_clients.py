@@ -1,0 +1,161 @@
+"""The clients of series.py. Each is a thread that adds all that it sends and gets to `record`."""
+
+import itertools
+import json
+import random
+import threading
+import time
+import traceback
+import zlib
+from contextlib import suppress
+
+import evencast
+
+record, members, threads = [], [], []
+quiet, over = threading.Event(), threading.Event()
+FIRM = (1, 2, 3)
+
+
+def note(kind, **fields):
+    record.append({"kind": kind, "at": time.time(), **fields})
+
+
+def spawn(client, name, *arguments):
+    def run():
+        try:
+            client(name, *arguments)
+        except Exception:
+            note("crash", who=name, text=traceback.format_exc())
+
+    threads.append(thread := threading.Thread(target=run, name=name, daemon=True)), thread.start()
+    return thread
+
+
+def endpoints(*some):
+    return [f"unix:/run/w/{n}.sock" for n in some]
+
+
+def label(data):
+    return data and f"{data.split(b' ')[0].decode()} {zlib.crc32(data):x}" or ""
+
+
+def submit(publisher, name, call, node=None):
+    data = f"{name}/{call} ".encode() + random.randbytes(random.choice((10, 10, 500, 4000)))
+    terms = {
+        "timeout_s": random.choice((1, 3, 10, 20)),
+        "expires_in_s": random.choice((None, None, None, 0.03, 0.3, 3)),
+    }
+    note("sent", who=name, call=call, label=label(data), node=node)
+    return data, terms, 0, publisher.submit(data, **terms)
+
+
+def ended(waiting):
+    """Takes the attempts that have ended out of `waiting`, and records their outcomes."""
+    for attempt in [it for it in waiting if it[-1].done()]:
+        waiting.remove(attempt)
+        data, terms, tries, pending = attempt
+        told = {"outcome": "Confirmed", "accepted": None}
+        for stage in ("accepted", "confirmed"):
+            try:
+                told[stage] = getattr(pending, stage)()
+            except evencast.EvencastError as error:
+                told.update(outcome=type(error).__name__, text=str(error))
+        note("told", label=label(data), tries=tries, publisher=pending.publisher, **told)
+        yield told["outcome"], (data, terms, tries + 1, pending.id)
+
+
+def connect(homes):
+    while True:
+        with suppress(OSError):
+            return evencast.Publisher(endpoints(*homes))
+        time.sleep(0.5)
+
+
+def trader(name, *homes):
+    """It retries unknown orders, and some that had an outcome, up to 170 s later and from another object."""
+    first, second = connect(homes), connect(homes)
+    waiting, retries, calls = [], [], itertools.count()
+    while (is_trading := not quiet.is_set() and homes[0] in members) or waiting:
+        time.sleep(random.uniform(0, 0.2 if homes[0] in FIRM else 1))
+        for outcome, retry in ended(waiting):
+            if random.random() < {"OutcomeUnknown": 0.7, "Confirmed": 0.1, "Expired": 0.3}.get(outcome, 0):
+                retries.append((time.time() + random.uniform(0, random.choice((2, 30, 170))), retry))
+        if is_trading:
+            node = homes[0] if len(homes) == 1 else None
+            waiting += [submit(first, name, next(calls), node) for _ in range(random.choice((1, 1, 1, 5)))]
+            for due in [it for it in retries if it[0] < time.time()]:
+                retries.remove(due)
+                data, terms, tries, id_ = due[1]
+                waiting.append((data, terms, tries, second.submit(data, retry_of=id_, **terms)))
+    first.close(), second.close()
+
+
+def writer(name, standby):
+    lives = itertools.count()
+    while not quiet.wait(random.uniform(0, 5)):
+        homes, lease = endpoints(*random.sample(FIRM, 3)), random.choice((1, 5, 30))
+        try:
+            publisher = evencast.Writer("maker", homes, lease_s=lease, standby=standby, timeout_s=10)
+        except (evencast.EvencastError, TimeoutError):
+            continue
+        life, waiting, calls, stop_at = f"{name}.{next(lives)}", [], itertools.count(), time.time() + 30
+        while (is_open := not (publisher.ended or quiet.is_set() or time.time() > stop_at)) or waiting:
+            waiting += [submit(publisher, life, next(calls))] if is_open else []
+            time.sleep(random.uniform(0, 0.2)), list(ended(waiting))
+        publisher.close()
+
+
+def order_of(it):
+    place = {"publisher": it.publisher, "sequence": it.sequence}
+    return {**place, "id": it.id, "instant": it.instant_ns, "label": label(it.data)}
+
+
+def subscriber(name, home=None, longest_nap=0, until_live=False):
+    """With no home, it moves between nodes by its saved cursor."""
+    saved = "beginning"
+    while not over.wait(0.05):
+        n, move_at = home or random.choice(members), time.time() + random.uniform(0.1, 4)
+        with suppress(OSError), evencast.Subscriber(endpoints(n), start=saved) as reader:
+            note("moved", who=name, node=n)
+            while not over.is_set() and (home or quiet.is_set() and n in members or time.time() < move_at):
+                match it := reader.receive(0.2):
+                    case evencast.Order():
+                        note("Order", who=name, repeat=it.repeat, **order_of(it))
+                    case evencast.Gap() | evencast.Abandoned() | evencast.Superseded():
+                        note(type(it).__name__, who=name, publisher=it.publisher, start=it.start, end=it.end)
+                    case evencast.Restart():
+                        note("Restart", who=name, publisher=it.publisher, end=it.next)
+                    case evencast.KeyReplaced():
+                        note("KeyReplaced", who=name, publisher=it.publisher, roster=it.roster)
+                    case evencast.Fork(equivocated=True):
+                        note("barred", who=name, publisher=it.publisher)
+                    case evencast.Live() if until_live:
+                        return
+            saved = json.loads(json.dumps(reader.save(brief=random.random() < 0.5)))
+        quiet.wait(random.choice((0, 0, 0, random.uniform(0, longest_nap))))
+
+
+def tape_reader(name, homes, last=None):
+    start = 0
+    while not over.wait(0.05):
+        with suppress(OSError), evencast.Tape(endpoints(*homes), start=start) as tape:
+            try:
+                while not over.is_set():
+                    if isinstance(block := tape.receive(0.2), evencast.Block):
+                        note_block(name, block)
+                        if last and block.number >= last:
+                            return
+            except evencast.EvencastError as error:
+                start = getattr(error, "first", tape.cursor + 1)
+                note("skipped", who=name, number=start - 1, text=str(error))
+
+
+def note_block(name, block):
+    orders = [
+        order_of(it)
+        | {"time": it.time_ns, "late": it.late, "expires": it.expires_ns, "void": it.void and it.void.name}
+        | {"writer": it.writer and [getattr(it.writer, field, 0) for field in ("number", "turn")]}
+        for it in block.orders
+    ]
+    fields = {"hash": block.hash, "parent": block.parent, "orders": orders, "lapses": bool(block.lapsed)}
+    note("block", who=name, number=block.number, block=fields)
