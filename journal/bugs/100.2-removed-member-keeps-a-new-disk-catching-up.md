@@ -1,0 +1,25 @@
+# 100.2: A removed member's last order keeps a new disk catching up for good (open, no test in CI)
+
+A tester, a model, found it when a run of `tests/record/load.py` hung.
+
+## The promises
+
+Recovery: once the faults end, every node catches up. Confirmed and Retention: a confirmed order reaches every subscriber, unless a `gap` covers it.
+
+## How it shows
+
+A member is removed while its last order has reached its peers and is in no block, so that order is abandoned. In the random run, the member was simply trading when it was removed. The logs then wrap, and a node starts on an empty disk.
+
+That node takes and confirms orders, but never says `caught_up`. In the random run it still did not after eight minutes. It therefore never answers a reader of the tape that starts from now. Its subscribers get neither the removed member's confirmed orders nor a `gap`.
+
+`tests/open_bugs/core_finds/removed-member-keeps-a-new-disk-catching-up.py` showed it in all three runs. Without the unconfirmed order, the node caught up, and showed a `gap` and the member's last order.
+
+## The cause
+
+This comes from reading the code, and from the peers' replays. A log keeps each chain's last batch for ever. Here that is the abandoned batch, so retention takes the final one from every node, and a closed chain gets no other.
+
+A peer tells of its retention only by the oldest standing batch that it has (`send_slice` in crates/proto/src/repair/serve.rs), so every peer passes for a holder. `skip_hole` also needs a batch after the hole. So the node can neither fetch the chain nor give it up, and `Lag` finds it behind its peers for good.
+
+## State
+
+It is not fixed. Keeping the final batch would prevent it, but a venue whose logs have already retired that batch also needs a gap that can end a closed chain.
