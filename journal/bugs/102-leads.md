@@ -8,6 +8,7 @@ Each case ran once.
 
 - **Upgrades.** Four nodes and an archive went from 0.4.0 to this release, back and forward again, with kills, cuts and new rosters. A second venue was upgraded with auctions, and lost five disks. Python publishers and writers of both releases used TLS and a token. All 15,980 confirmed orders counted once and in turn, no refused or expired one counted, and the tapes were equal.
 - **Subscribers.** In both runs the new Python subscriber and `subscribe --output` resumed every few seconds at any node, and missed or doubled nothing.
+- **Backups and examples.** Two market makers and two books of 0.4.0 ran through an upgrade and a revocation. Three nodes were then restored in turn, with empty disks, from backups of before the upgrade. The maker kept its lease, and the books agreed on all 393 blocks.
 - **The WebSocket.** Mistyped terms had their orders refused, and scopes held. A reload closed a withdrawn token's stream and a narrowed token's subscription, and left a writer open.
 - **Rates.** Writers kept their default leases for 20 s, while another client offered three times the node's rate.
 - **Clients' clocks.** The command published with its clock a day off either way, after a restart of the node and after a lost disk.
@@ -22,4 +23,4 @@ None of these has a script.
 - An archive that has fetched older blocks has two files numbered 0. If its operator removes only the large one, the archive fetches that history again.
 - A Python writer lapsed in a long call after a burst of 12 MB, under the default rules. The node had refused two orders, so that is probably 99.2.
 - `evencast publish` with no `--rate` does not wait out `over_rate`. It had 1,974 of 2,000 lines refused at a limit of 100 a second, though the manual says that it waits out passing refusals.
-- Restores from a backup, the examples, the package and a switch of the wire were not run.
+- The package and a switch of the wire were not run.
