@@ -14,6 +14,8 @@ That node takes and confirms orders, but never says `caught_up`. In the random r
 
 `tests/open_bugs/core_finds/removed-member-keeps-a-new-disk-catching-up.py` showed it in all three runs. Without the unconfirmed order, the node caught up, and showed a `gap` and the member's last order.
 
+In one run each, a new member and a node that had only been stopped meanwhile did not catch up either, and no writer could open at them. The stopped node's subscriber lacked two confirmed orders, with no `gap`. Both controls passed.
+
 ## The cause
 
 This comes from reading the code, and from the peers' replays. A log keeps each chain's last batch for ever. Here that is the abandoned batch, so retention takes the final one from every node, and a closed chain gets no other.
