@@ -1,0 +1,16 @@
+# 101.5: a publisher says `fair` while a lossy route makes a region read by repair (open, no test in CI)
+
+**Found by** a tester, a model, on real daemons and Linux routers at 311b138f.
+
+**The promise.** A node says `fair` only while it has no reason to doubt that its copies land together, and `degraded` when members with good clocks read its orders over 2 ms apart (docs/running-a-node.md).
+
+**How it shows.** Three in ten of a publisher's datagrams to three of its seven peers are lost. Those peers read its orders of 4,000 bytes 114 ms late or more at the median. Half a minute into the fault, all three read 30 of 40 orders late, and it said `fair` for all 40. In another run it said `fair` for 128 of 239. All members had good clocks, and none was late without the loss. A loss of one in ten made 16 of 239 orders late for some peer.
+
+With the same loss, a borrower's peers were 11 ms late at the median, and it said `fair` for all 239 orders.
+
+**Cause, by reading.** The poll goes by `Floor`, which is each reader's quickest copy in 4 s, so one timely copy hides the rest. A peer counts as unreached only once its echoes fail. A borrower's peer that got no part of the body does not answer the audit.
+
+**Script.** tests/open_bugs/fairness_finds/fair-while-a-route-loses-its-copies.py.
+
+## State
+It is open, and no fix has been tried.

@@ -1,0 +1,16 @@
+# 101.6: a restart makes an owner forget that its clock has moved (open, no test in CI)
+
+**Found by** a tester, a model, on real daemons and Linux routers at 311b138f.
+
+**The promise.** You can restart a node at any time, and it says `fair` only while it has no reason to doubt that its copies land together (docs/running-a-node.md).
+
+**How it shows.** An owner's clock steps back by 30 ms, and its time source has yet to notice. The owner sees the step, says `degraded` and has its post wait, so all peers read together. It then restarts with its disk. The post's peers now read every order 30 ms early, under `fair`, in three runs of three. Without the restart they stayed within 0.2 ms.
+
+In one run the clock was then set right. The owner took that for a move ahead. Those peers stayed 30 ms early for the 25 s that were watched, under `degraded`, and the tape marked every order `late`. Another restart ended it. The clocks' bounds came from the shim, and not from chrony.
+
+**Cause, by reading.** `Drift` is not saved, so each start takes the delays that it finds for true. This is a way round the fix of [95.5](95.5-owners-step-back.md). It ends as the offset of [5.9](5.9-post-clocks.md) does, but here the owner had seen the move.
+
+**Script.** tests/open_bugs/fairness_finds/restart-forgets-a-moved-clock.py.
+
+## State
+It is open, and no fix has been tried.
