@@ -6,7 +6,8 @@
 //!
 //! In a long backlog, a source that fills far more than its part goes behind all the rest, and takes turns with its
 //! like until it has been caught up with. When there is no room, it is theirs that are dropped. So members that send
-//! without restraint delay only themselves.
+//! without restraint delay only themselves. Relays and lenders take turns even in a short backlog, while they bring far
+//! more than the venue's batches explain.
 //!
 //! This node's own posts have a queue and room of their own, so that no member can make a post seem silent.
 
@@ -32,6 +33,8 @@ const MOST_PARTS: usize = 3;
 const FEWEST_DATAGRAMS: usize = 8;
 /// A few near peers bring all the relayed shards, so each has an even part of what so many bring.
 const FEWEST_RELAYS: usize = 8;
+/// While relays and lenders bring junk, one takes turns once it has so many datagrams in a backlog of this length.
+const AMID_JUNK: (usize, Duration) = (4, Duration::from_millis(2));
 /// Those who take turns get one read in this many, however busy the rest are.
 const TURN_EVERY: u64 = 8;
 /// An honest post has fewer under way. Any more wait with the members', so a stolen post gains little.
@@ -51,7 +54,7 @@ pub(crate) enum Source {
     Shards(NodeId),
     /// Rations, and the pings and pongs of roll calls.
     Signals(NodeId),
-    /// Other publishers' shards. They take turns if their publisher's keys do, and so are read at about the same time.
+    /// Other publishers' shards or shares. Shards take turns if their publisher's keys do, and so are read at about the same time.
     Relayed {
         relay: NodeId,
         in_turn: bool,
@@ -215,9 +218,14 @@ impl Intake {
         let among =
             if matches!(source, Source::Relayed { .. }) { members.min(FEWEST_RELAYS) } else { members };
         let most = FEWEST_DATAGRAMS.max(MOST_PARTS * (self.passing.len() + self.others.len()) / among.max(1));
+        let is_amid_junk = matches!(source, Source::Relayed { .. })
+            && self.barren.has_carriers(arrived.mono)
+            && self.usual_wait() > AMID_JUNK.1;
+        let is_too_many =
+            |datagrams| is_long && datagrams >= most || is_amid_junk && datagrams >= AMID_JUNK.0;
         let holding = self.holdings.get(&payer);
         let round = holding
-            .and_then(|it| it.next_round.or((is_long && it.datagrams >= most).then_some(self.round)))
+            .and_then(|it| it.next_round.or(is_too_many(it.datagrams).then_some(self.round)))
             .or(matches!(source, Source::Relayed { in_turn: true, .. }).then_some(self.round));
         let ahead = round.map(|round| round.saturating_sub(self.round) as usize);
         if is_full && (ahead.map_or(0, |it| it + 1) >= self.rounds.len() || !self.drop_last()) {
@@ -279,6 +287,9 @@ impl Intake {
         self.release(&waiting);
         if let Some(from) = waiting.payer.sender_of_part() {
             self.barren.handle_part(waiting.arrived.mono, from);
+        }
+        if matches!(waiting.payer, Source::Relayed { .. }) {
+            self.barren.handle_carried(self.newest);
         }
         if self.is_empty() {
             self.passing.shrink_to(USUAL_ROOM);

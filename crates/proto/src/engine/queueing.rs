@@ -32,7 +32,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.context.counters.dropped_unasked += 1;
             return true;
         }
-        if self.context.intake.usual_wait() > FREE_WAIT
+        let is_carried_in_turn = matches!(source, Source::Relayed { in_turn: false, .. })
+            && self.context.intake.takes_turns(source);
+        if (self.context.intake.usual_wait() > FREE_WAIT || is_carried_in_turn)
             && let Some(from) = self.payer_for_waiting(arrived, source, first.as_ref())
             && !self.pay_for_waiting(arrived, from, first.as_ref())
         {
@@ -124,6 +126,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 relay,
                 in_turn: self.context.intake.takes_turns(Source::Timed(shard.publisher)),
             },
+            (Source::Timed(relay), Some(Frame::Shares { .. })) => Source::Relayed { relay, in_turn: false },
             (source, _) => source,
         };
         Some((source, first))

@@ -54,7 +54,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         };
         let source = Source::of(envelope, opened.frames);
         if !source.passes_others() {
-            self.backlog.handle_datagram(arrived.mono, !self.context.intake.takes_turns(source));
+            let carried = Source::Relayed { relay: envelope.from, in_turn: false };
+            let takes_turns = [source, carried].into_iter().any(|it| self.context.intake.takes_turns(it));
+            self.backlog.handle_datagram(arrived.mono, !takes_turns);
         }
         if opened.is_new_session {
             self.handle_session(arrived.mono, envelope.from);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Draft, Header, Place};
-use evencast_proto::wire::{Fetch, Frame, Lane, MAX_FRAMES_BYTES, Piece, Shard};
+use evencast_proto::wire::{Datagram, Fetch, Frame, Lane, MAX_FRAMES_BYTES, Piece, Shard, Share};
 use evencast_proto::{Production, Ration};
 use evencast_types::{OrderId, Rules, Sequence};
 
@@ -394,11 +394,60 @@ fn replays_of_a_datagram_that_still_waits_cost_its_sender_nothing() {
     assert_eq!(take_work().notes, 3);
 }
 
-#[test]
-#[should_panic(expected = "open bug 83.14")]
-fn shares_from_thirty_false_lenders_put_no_node_behind() {
-    let mut arena = arena();
+/// The flood of `wait_under_junk`, from members that may carry others' parts. An honest one carries one a millisecond, and
+/// forty more every 100 ms. Returns the longest waits in the last second, of its parts and of a publisher's.
+fn waits_beside_carried_junk(lane: Lane, part: &[u8]) -> [Duration; 2] {
+    const CARRIER: usize = 130;
+    let (mut arena, mut previous, mut longest, mut unread) =
+        (arena(), Place::default(), [Duration::ZERO; 2], 0);
     let roster = Arc::unwrap_or_clone(roster((0..200).map(member).collect(), Rules::default()));
-    arena.core.set_roster(arena.now, roster.with_lenders(&Vec::from_iter((100..130).map(id))).into());
-    assert!(wait_under_junk(arena, Lane::Share, no_shares) < ms(5), "open bug 83.14");
+    arena.core.set_roster(arena.now, roster.with_lenders(&Vec::from_iter((100..=CARRIER).map(id))).into());
+    let queue = |arena: &mut Arena, lane, from, frames: &[u8]| {
+        let datagram = arena.sealed_in(lane, from, frames);
+        arena.core.queue_datagram(arena.now, &datagram);
+    };
+    for tick in 0..2000 {
+        (0..if tick < 100 { 90 } else { 50 }).for_each(|it| queue(&mut arena, lane, 100 + it % 30, part));
+        for _ in 0..if tick % 100 == 0 { 41 } else { i32::from(tick < 1990) } {
+            queue(&mut arena, lane, CARRIER, part);
+            unread += 1;
+        }
+        if tick % 50 == 0 {
+            let batch = batch(&arena, HONEST, HONEST, previous, 4000);
+            previous = batch.receipt().place();
+            for piece in Piece::cut(&batch).chain(Piece::cut(&batch)) {
+                queue(&mut arena, Lane::Timed, HONEST, &Frame::Copy { piece }.to_bytes());
+            }
+        }
+        for _ in 0..50 {
+            let Some((arrived, mut datagram)) = arena.core.poll_queued() else { break };
+            let Some(Datagram::Sealed(envelope)) = Datagram::decode(&datagram) else { unreachable!() };
+            unread -= i32::from(envelope.from == id(CARRIER));
+            if let Some(at) = [CARRIER, HONEST].iter().position(|&it| id(it) == envelope.from && tick >= 1000)
+            {
+                longest[at] = longest[at].max(arena.now.mono - arrived.mono);
+            }
+            arena.core.handle_datagram(arrived, &mut datagram);
+        }
+        arena.run(ms(1));
+    }
+    assert_eq!(
+        (unread, arena.core.counters().orders_on_time, arena.core.is_behind()),
+        (0, 40, false),
+        "{longest:?}"
+    );
+    longest
+}
+
+#[test]
+fn junk_from_thirty_false_lenders_or_relays_puts_no_node_behind() {
+    let shard = Shard { publisher: id(HONEST), body: 1, index: 0, sealed: &[0; 200] };
+    let shares = vec![Share { publisher: id(HONEST), share: 1 }; 67];
+    for (lane, part) in [
+        (Lane::Share, Frame::Shares { shares: Vec::new() }),
+        (Lane::Share, Frame::Shares { shares }),
+        (Lane::Control, Frame::Shard { shard }),
+    ] {
+        assert!(waits_beside_carried_junk(lane, &part.to_bytes()).iter().all(|&it| it < ms(5)), "{lane:?}");
+    }
 }
