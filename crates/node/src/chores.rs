@@ -160,7 +160,7 @@ impl Chores {
 
     /// Once a round, however many changes members make.
     fn follow_chain(&mut self) {
-        let (has_news, roster) = (self.venue.follow_chain(), Arc::clone(self.venue.roster()));
+        let has_news = self.venue.follow_chain();
         let Some(succession) = &mut self.venue.succession else {
             // Members offer rosters to each other, but a post must ask. An id that is no owner's reaches them all.
             let mut question = self.node.is_none().then(|| (NodeId(u16::MAX), has_rosters_question()));
@@ -170,9 +170,8 @@ impl Chores {
             return;
         };
         let of_tape = self.shared.tape_rosters.load().as_deref().copied();
-        let committee = of_tape.map(|it| it.committee);
-        let in_office = roster.committees().iter().filter(|it| Some(it.from) == committee);
-        succession.set_clerks_in_office(in_office.flat_map(|it| &it.clerks).map(|it| it.id).collect());
+        let ends = std::mem::take(&mut *self.shared.epoch_ends.lock().expect("a panic aborts"));
+        succession.follow_tape(of_tape, ends);
         let unkept = succession.keep(of_tape.unwrap_or_default()).err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));

@@ -26,6 +26,11 @@ impl SavedFile {
         Self(data_dir.join("clock"))
     }
 
+    /// See [`evencast_roster::Handovers`].
+    pub fn handovers(data_dir: &Path) -> Self {
+        Self(data_dir.join("handovers"))
+    }
+
     /// A file that cannot be used does not stop the node.
     pub fn load(&self) -> Option<Vec<u8>> {
         let cause = match std::fs::read(&self.0) {

@@ -35,6 +35,8 @@ pub struct Shared {
     pub signed_roster: AtomicU32,
     /// None before the first block.
     pub tape_rosters: ArcSwapOption<evencast_config::TapeRosters>,
+    /// The last certificate of each epoch, until the chores have taken it.
+    pub epoch_ends: std::sync::Mutex<Vec<evencast_tape::Certificate>>,
     /// Where the roster lists this node, if it was started elsewhere.
     pub moved_to: ArcSwapOption<SocketAddrV4>,
     /// Proof of a fork among signed rosters, or why they cannot be kept.
@@ -70,6 +72,7 @@ impl Shared {
             roster_passed_on: Default::default(),
             signed_roster: Default::default(),
             tape_rosters: Default::default(),
+            epoch_ends: Default::default(),
             moved_to: Default::default(),
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),

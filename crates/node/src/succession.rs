@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_config::{TapeRosters, Venue, history_for, keep_chain};
-use evencast_roster::{Chain, Change, Gossip, Letters, Refusal};
+use evencast_roster::{Chain, Change, Gossip, Handovers, Letters, Refusal};
+use evencast_tape::Certificate;
 use evencast_types::{Instant, NodeId, Roster};
+
+use crate::saved::SavedFile;
 
 /// A removal or a move ends the sessions over which its member could hear of it, so it waits while that one fetches it
 /// and polls the members.
@@ -29,15 +32,18 @@ pub struct Succession {
 
 impl Succession {
     pub fn new(now: Instant, chain: Chain, data_dir: &Path) -> Self {
+        let mut gossip = Gossip::new(now, chain, rand::random());
+        *gossip.handovers_mut() =
+            Handovers::decode(&SavedFile::handovers(data_dir).load().unwrap_or_default());
         Self {
             data_dir: data_dir.to_owned(),
-            number: chain.number(),
+            number: gossip.chain().number(),
             is_kept: false,
             kept_with_tape: TapeRosters::default(),
             has_told_unbacked: false,
             farewell_until: None,
             alarm: None,
-            gossip: Gossip::new(now, chain, rand::random()),
+            gossip,
         }
     }
 
@@ -51,9 +57,12 @@ impl Succession {
         self.gossip.set_member(me);
     }
 
-    /// See [`Gossip::set_clerks_in_office`].
-    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
-        self.gossip.set_clerks_in_office(clerks);
+    /// Gives the rosters of the tape's last block, and the certificates that have ended an epoch since the last call.
+    pub fn follow_tape(&mut self, last: Option<TapeRosters>, ends: Vec<Certificate>) {
+        last.into_iter().for_each(|it| self.gossip.set_last_block(it.committee, it.named));
+        let handovers = self.gossip.handovers_mut();
+        ends.into_iter().for_each(|it| handovers.add(it));
+        handovers.take_news().into_iter().for_each(|it| SavedFile::handovers(&self.data_dir).save(it));
     }
 
     pub fn chain(&self) -> &Chain {

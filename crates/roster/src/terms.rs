@@ -142,6 +142,10 @@ impl Terms {
         self.entries.values().map(|entry| &entry.member)
     }
 
+    pub(crate) fn committees(&self) -> &[evencast_types::Committee] {
+        self.clerks.committees()
+    }
+
     pub(crate) fn clerk_ids(&self) -> impl Iterator<Item = NodeId> {
         self.clerks.committees().last().into_iter().flat_map(|it| &it.clerks).map(|it| it.id)
     }

@@ -235,7 +235,9 @@ impl Keeper {
             self.clerking.handle_jump(&self.desk, self.replica.ledger());
         }
         let appended = self.replica.take_appended();
-        let is_handover = appended.iter().any(|it| it.tip().next.is_some());
+        let ends = Vec::from_iter(appended.iter().filter(|it| it.tip().next.is_some()));
+        ends.iter().for_each(|it| self.machine.note_end_of_epoch(&it.certificate));
+        let is_handover = !ends.is_empty();
         self.unsynced.extend(appended);
         if shown != self.setup.reader.shown_end() {
             self.announce_growth();

@@ -10,7 +10,7 @@ use evencast_clerk::{FileDisk, Hooks, Running};
 use evencast_config::TapeRosters;
 use evencast_replica::{Reader, Replica, Scrubber};
 use evencast_sys::host::{clock, lower_priority};
-use evencast_tape::Tip;
+use evencast_tape::{Certificate, Tip};
 use evencast_types::Now;
 
 use super::keeper::{Keeper, TURN};
@@ -37,6 +37,8 @@ pub(super) trait Machine {
 
     /// The node must keep the rosters that it names.
     fn note_tip(&self, _: &Tip) {}
+
+    fn note_end_of_epoch(&self, _: &Certificate) {}
 }
 
 /// Dropping it stops the clerk.
@@ -85,6 +87,10 @@ impl Machine for Threads {
             on_output: Box::new(move |output| desk.carry(output)),
         };
         Ok(Box::new(Running::start(setup, FileDisk::open(&self.clerk_dir, failing_for)?, hooks)?))
+    }
+
+    fn note_end_of_epoch(&self, certificate: &Certificate) {
+        self.shared.epoch_ends.lock().expect("a panic aborts").push(certificate.clone());
     }
 
     fn note_tip(&self, tip: &Tip) {

@@ -3,7 +3,7 @@
 //!
 //! A letter shows only which key wrote it, so anybody may bring rosters. They are taken once half of a sample of the
 //! members agree, or most of the clerks, each under a key that this node knows,
-//! or that the member's own signatures lead to from one.
+//! or that the member's own signatures lead to from one. If too few answer, the tape's handovers may prove them.
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -18,8 +18,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::poll::Poll;
-use super::transfer::Fetch;
-use super::{Gossip, Note, ROUND, Tip, encode};
+use super::transfer::{Fetch, HANDOVERS};
+use super::{Gossip, Handovers, Note, ROUND, Tip, encode};
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
 use crate::change::Change;
@@ -63,6 +63,8 @@ struct Recall {
 enum Step {
     Fetching(Fetch),
     Polling(Poll, Vec<(NodeId, Contact)>),
+    /// The source's handovers are on their way.
+    Proving(Fetch),
 }
 
 pub struct Letters {
@@ -100,18 +102,27 @@ impl Letters {
         let (newest, key) = (gossip.chain.number(), self.secret.public());
         let ended = self.recall.take_if(|recall| {
             let is_over = match &recall.step {
-                Step::Fetching(fetch) => now >= fetch.due && fetch.is_hopeless(),
+                Step::Fetching(fetch) | Step::Proving(fetch) => now >= fetch.due && fetch.is_hopeless(),
                 Step::Polling(poll, _) => poll.is_over(now),
             };
             is_over || now >= recall.ends || gossip.has(recall.tip)
         });
         // False rosters could move every honest member out of earshot, so less than half of the others is never enough.
-        if let Some(Recall { step: Step::Polling(poll, voters), .. }) = ended
+        if let Some(Recall { step: Step::Polling(poll, voters), .. }) = &ended
             && poll.is_over(now)
             && let me = voters.iter().find(|it| it.1.key == key).map(|it| it.0)
             && (poll.has_half(me.is_some().into()) || poll.has_clerks(me))
         {
             return gossip.adopt(&poll.amendments);
+        }
+        if let Some(recall) = ended
+            && matches!(&recall.step, Step::Polling(poll, _) if poll.is_over(now) && !poll.is_opposed())
+        {
+            self.recall = Some(Recall { step: Step::Proving(Fetch::new(now, HANDOVERS)), ..recall });
+        }
+        if let Some((peer, tip)) = gossip.unbacked.take() {
+            let keys = gossip.chain.terms().members().filter(|it| it.id == peer).flat_map(contacts);
+            self.offers.extend(keys.map(|it| (it, tip)));
         }
         if now >= self.next_round {
             (self.next_round, self.spent) = (now + ROUND, 0);
@@ -185,7 +196,7 @@ impl Letters {
         let Some(Recall { source, token, step, .. }) = &mut self.recall else { return };
         let (token, mut questions) = (*token, Vec::new());
         match step {
-            Step::Fetching(fetch) if now >= fetch.due || fetch.needs_asking() => {
+            Step::Fetching(fetch) | Step::Proving(fetch) if now >= fetch.due || fetch.needs_asking() => {
                 questions.push((*source, encode(&fetch.ask(now))));
             }
             Step::Polling(poll, voters) if now >= poll.due => {
@@ -247,6 +258,14 @@ impl Recall {
                     return self.handle_rosters(now, gossip, first, &amendments);
                 }
             }
+            (Step::Proving(fetch), Note::Piece { first, offset, total, bytes })
+                if from == self.source.key =>
+            {
+                fetch.take((first, offset, total), bytes);
+                if let Some((bytes, offered)) = fetch.whole().zip(self.offered.as_ref()) {
+                    return adopt_proven(gossip, offered, &Handovers::decode(bytes)).map(|()| None);
+                }
+            }
             (Step::Polling(poll, voters), Note::Held { asked, tip }) if asked == poll.tip().number => {
                 let voter = voters.iter().find(|(_, contact)| contact.key == from);
                 voter.into_iter().for_each(|&(member, _)| poll.count(member, tip, &gossip.chain));
@@ -290,9 +309,17 @@ impl Recall {
         let news = offered.amendments()[gossip.chain.number() as usize..].to_vec();
         Ok(Some(Self {
             step: Step::Polling(Poll::new(now, news, sample, &gossip.chain, &[]), voters),
+            offered: Some(offered),
             ..self
         }))
     }
+}
+
+fn adopt_proven(gossip: &mut Gossip, offered: &Chain, handovers: &Handovers) -> Result<(), Refusal> {
+    let known = [gossip.chain.terms().committees().last().map(|it| it.from), gossip.in_office];
+    let known = known.into_iter().flatten().filter(|_| offered.extends(&gossip.chain));
+    let proven = known.filter_map(|it| handovers.last_named(it, offered)).max().unwrap_or(0);
+    gossip.adopt(&offered.amendments()[..proven as usize])
 }
 
 /// Where the members of `sample` may be, by either chain. Signers can give a member any key, so a key speaks for it only

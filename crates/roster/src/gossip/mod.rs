@@ -2,6 +2,7 @@
 //! besides, and fetches what they have more. No peer is believed: the chain checks all that comes, and a poll of
 //! the members checks that it is the venue's own.
 
+mod handovers;
 mod letters;
 mod poll;
 mod transfer;
@@ -15,9 +16,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+pub use self::handovers::Handovers;
 pub use self::letters::{Contact, Letters, is_letter};
 use self::poll::{Poll, Sample};
-use self::transfer::{Fetch, Shelf};
+use self::transfer::{Fetch, HANDOVERS, Shelf};
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
 use crate::signature::Digest;
@@ -84,7 +86,13 @@ pub struct Gossip {
     drawn: Option<NodeId>,
     trusts_peers: bool,
     me: Option<NodeId>,
-    in_office: Vec<NodeId>,
+    in_office: Option<u32>,
+    /// The last fetch of handovers, and its round.
+    seeking: Option<(NodeId, Fetch)>,
+    sought_in: u64,
+    rounds: u64,
+    /// The last offer for which too few members answered. Letters try it again.
+    unbacked: Option<(NodeId, Tip)>,
     passed_on: u32,
     next_round: Instant,
     told_news: Option<Instant>,
@@ -107,7 +115,11 @@ impl Gossip {
             drawn: None,
             trusts_peers: false,
             me: None,
-            in_office: Vec::new(),
+            in_office: None,
+            seeking: None,
+            sought_in: 0,
+            rounds: 0,
+            unbacked: None,
             passed_on: 0,
             next_round: now,
             told_news: None,
@@ -126,9 +138,16 @@ impl Gossip {
         self.me = Some(me);
     }
 
-    /// Those who have made the last block of this node's tape.
-    pub fn set_clerks_in_office(&mut self, clerks: Vec<NodeId>) {
-        self.in_office = clerks;
+    /// The clerks of roster `committee` have made this node's last block, which names roster `named`. They vouch for
+    /// rosters only once such a block is no older than the newest committee, since an old disk shows who once had the office.
+    pub fn set_last_block(&mut self, committee: u32, named: u32) {
+        let is_recent =
+            self.chain.terms().committees().last().is_some_and(|it| it.from <= named.max(committee));
+        self.in_office = Some(committee).filter(|&it| is_recent || self.in_office == Some(it));
+    }
+
+    pub fn handovers_mut(&mut self) -> &mut Handovers {
+        &mut self.shelf.handovers
     }
 
     pub fn chain(&self) -> &Chain {
@@ -174,6 +193,9 @@ impl Gossip {
             Ok(Note::Want { first, offset }) => {
                 self.notes.extend(self.shelf.serve(first, offset).map(|piece| (from, encode(&piece))));
             }
+            Ok(Note::Piece { first: HANDOVERS, offset, total, bytes }) => {
+                self.handle_handovers(now, from, (HANDOVERS, offset, total), bytes);
+            }
             Ok(Note::Piece { first, offset, total, bytes }) => {
                 return self.handle_piece(now, from, (first, offset, total), bytes);
             }
@@ -207,11 +229,12 @@ impl Gossip {
             };
             let mut drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, members).copied().collect();
             let all =
-                BTreeSet::from_iter(self.chain.terms().clerk_ids().chain(self.in_office.iter().copied()));
+                BTreeSet::from_iter(self.chain.terms().clerk_ids().chain(self.clerks_of(self.in_office)));
             let others = all.into_iter().filter(|it| !drawn.contains(it));
             drawn.extend(others.choose_multiple(&mut self.rng, clerks));
             self.drawn = drawn.first().copied();
             drawn.into_iter().for_each(|peer| self.tell(peer, false));
+            self.seek_handovers(now);
         }
         if tells_news {
             (self.has_news, self.told_news) = (false, Some(now));
@@ -236,6 +259,36 @@ impl Gossip {
         let number = number.min(self.chain.number());
         let Digest(digest) = self.chain.digest_of(number).expect("the chain reaches that far");
         Tip { number, digest }
+    }
+
+    /// A joiner has not seen the earlier ones on its tape. It asks ever more seldom.
+    fn seek_handovers(&mut self, now: Instant) {
+        self.rounds += 1;
+        if let Some(peer) = self.drawn.filter(|&it| self.me.is_some_and(|me| me != it))
+            && self.rounds >= 2 * self.sought_in
+            && !self.shelf.handovers.lacking(&self.chain).is_empty()
+        {
+            let mut fetch = Fetch::new(now, HANDOVERS);
+            self.send(peer, &fetch.ask(now));
+            (self.sought_in, self.seeking) = (self.rounds, Some((peer, fetch)));
+        }
+    }
+
+    fn handle_handovers(&mut self, now: Instant, from: NodeId, place: (u32, u32, u32), bytes: &[u8]) {
+        let Some((_, mut fetch)) = self.seeking.take_if(|it| it.0 == from) else { return };
+        fetch.take(place, bytes);
+        if let Some(whole) = fetch.whole() {
+            return self.shelf.handovers.merge(&Handovers::decode(whole), &self.chain);
+        }
+        if fetch.needs_asking() {
+            self.send(from, &fetch.ask(now));
+        }
+        self.seeking = Some((from, fetch));
+    }
+
+    fn clerks_of(&self, committee: Option<u32>) -> Vec<NodeId> {
+        let found = self.chain.terms().committees().iter().filter(|it| Some(it.from) == committee);
+        found.flat_map(|it| &it.clerks).map(|it| it.id).collect()
     }
 
     fn has(&self, tip: Tip) -> bool {
@@ -317,7 +370,7 @@ impl Gossip {
             return self.adopt_from(from, &amendments);
         }
         let sample = self.sample.members(now, &self.chain, &mut self.rng);
-        let mut poll = Poll::new(now, amendments, sample, &self.chain, &self.in_office);
+        let mut poll = Poll::new(now, amendments, sample, &self.chain, &self.clerks_of(self.in_office));
         if self.polls.values().all(|other| other.tip() != poll.tip()) {
             self.notes.extend(poll.ask(now));
             self.polls.insert(from, poll);
@@ -329,7 +382,10 @@ impl Gossip {
         let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.is_over(now)).collect();
         let close = |(from, poll): (NodeId, Poll)| match poll.is_won(self.me) {
             true => self.adopt_from(from, &poll.amendments),
-            false => Err(Refusal::Unbacked { number: poll.tip().number }),
+            false => {
+                self.unbacked = (!poll.is_opposed()).then(|| (from, poll.tip()));
+                Err(Refusal::Unbacked { number: poll.tip().number })
+            }
         };
         closed.into_iter().map(close).fold(Ok(()), Result::and)
     }

@@ -123,6 +123,11 @@ impl Poll {
         2 * agreeing + left_out >= self.sample.len() && agreeing > objecting
     }
 
+    /// Whether some object, and no more agree.
+    pub fn is_opposed(&self) -> bool {
+        !self.answers.is_empty() && !self.do_most_answers_agree()
+    }
+
     fn do_most_answers_agree(&self) -> bool {
         let (agreeing, objecting) = self.tally(self.answers.keys());
         agreeing > objecting

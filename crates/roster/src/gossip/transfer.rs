@@ -2,7 +2,7 @@
 
 use evencast_types::Instant;
 
-use super::{Note, PATIENCE};
+use super::{Handovers, Note, PATIENCE};
 use crate::amendment::Amendment;
 use crate::chain::{Chain, MAX_AMENDMENT_BYTES};
 
@@ -11,6 +11,8 @@ const PIECES_PER_WANT: usize = 32;
 /// The most that one fetch brings, unless a single amendment is larger.
 const USUAL_BYTES: usize = 128 << 10;
 const TRIES: u8 = 3;
+/// No amendment has this number, so a fetch from it brings the handovers.
+pub(super) const HANDOVERS: u32 = 0;
 
 /// Every amendment, encoded once. So answering a `Want` costs only the pieces that are sent, and the asker is
 /// charged for each of those.
@@ -19,6 +21,7 @@ pub(super) struct Shelf {
     text: Vec<u8>,
     /// Where each amendment ends.
     ends: Vec<usize>,
+    pub handovers: Handovers,
 }
 
 impl Shelf {
@@ -30,7 +33,8 @@ impl Shelf {
     }
 
     pub fn serve(&self, first: u32, offset: u32) -> impl Iterator<Item = Note<'_>> {
-        let all = self.from(first).unwrap_or_default();
+        let all =
+            if first == HANDOVERS { self.handovers.encoded() } else { self.from(first).unwrap_or_default() };
         let pieces = all.get(offset as usize..).unwrap_or_default().chunks(PIECE_BYTES).take(PIECES_PER_WANT);
         let (total, offsets) = (all.len() as u32, (offset..=u32::MAX).step_by(PIECE_BYTES));
         pieces.zip(offsets).map(move |(bytes, offset)| Note::Piece { first, offset, total, bytes })
@@ -79,9 +83,12 @@ impl Fetch {
     }
 
     /// None until all has come.
+    pub fn whole(&self) -> Option<&[u8]> {
+        (self.bytes.len() >= self.total?).then_some(&self.bytes)
+    }
+
     pub fn amendments(&self) -> Option<Vec<Amendment>> {
-        let parse = || serde_json::Deserializer::from_slice(&self.bytes).into_iter().map_while(Result::ok);
-        (self.bytes.len() >= self.total?).then(|| parse().collect())
+        Some(serde_json::Deserializer::from_slice(self.whole()?).into_iter().map_while(Result::ok).collect())
     }
 
     pub fn needs_asking(&self) -> bool {

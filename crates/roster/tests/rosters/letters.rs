@@ -3,7 +3,9 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use evencast_proto::{Production, Suite};
 use evencast_roster::{Chain, Change, Contact, Gossip, Letters, Refusal, Rotation};
+use evencast_tape::{Bench, Certificate, Handover, Ledger, Proposal, RosterMark, Vote};
 use evencast_types::{Instant, NodeId};
 
 use crate::venue::*;
@@ -196,4 +198,82 @@ fn a_sole_founder_learns_of_a_later_roster_though_nobody_can_vouch_for_it() {
     let mut hosts = [host(&old, 0, 0), host(&new, 1, 1)];
     run(&mut hosts);
     assert_eq!((hosts[0].gossip.chain().number(), hosts[0].letters.signed()), (0, 1));
+}
+
+/// So many clerks of `committee` hand over to the newest of `chain`, in a block that names its last roster.
+fn handover(chain: &Chain, committee: u32, signers: usize) -> Certificate {
+    let roster = chain.terms().roster();
+    let bench = Bench::of(&roster, committee).unwrap();
+    let mut ballot = Proposal::opening(&Ledger::genesis(&roster), &bench);
+    ballot.tip.roster = RosterMark { number: roster.number(), digest: roster.digest() };
+    ballot.tip.next =
+        Some(Handover { committee: roster.committees().last().unwrap().from, welcomed: Vec::new() });
+    let digest =
+        Vote::Finalize { view: 2, parent_view: 1, ballot: ballot.digest() }.digest(&bench, ballot.tip.epoch);
+    let sign = |(seat, id): (u8, NodeId)| (seat, Production::sign(&key(id.0.into()), &digest).into());
+    let signatures = (0..).zip(bench.ids()).take(signers).map(sign).collect();
+    Certificate { ballot, view: 2, parent_view: 1, signatures }
+}
+
+fn admit_as_clerks(chain: &mut Chain, first: u16) {
+    let ids = Vec::from_iter(first..first + 4);
+    amend(chain, ids.clone().into_iter().map(admit).chain([Change::SetClerks { ids }]).collect());
+}
+
+/// The roster that node 0 reaches from `old`. Members 20 to 23 offer `new` with these handovers.
+fn reached_by(handovers: &[Certificate], old: &Chain, new: &Chain, other: Option<Host>) -> u32 {
+    let mut hosts = vec![host(old, 0, 0)];
+    hosts.extend((20..24).map(|id| host(new, id.into(), id)));
+    for host in &mut hosts[1..] {
+        handovers.iter().for_each(|it| host.gossip.handovers_mut().add(it.clone()));
+    }
+    hosts.extend(other);
+    run(&mut hosts);
+    hosts[0].gossip.chain().number()
+}
+
+#[test]
+fn the_handovers_lead_a_node_to_a_roster_in_which_it_knows_nobody() {
+    let old = founded(4);
+    let (mut new, mut handovers) = (old.clone(), Vec::new());
+    for (committee, first) in [(0, 10), (1, 20)] {
+        admit_as_clerks(&mut new, first);
+        handovers.push(handover(&new, committee, 3));
+    }
+    amend(&mut new, (1..4).chain(10..14).map(|id| Change::Remove { id }).collect());
+    assert_eq!(reached_by(&handovers, &old, &new, None), 3);
+    assert_eq!(reached_by(&handovers[1..], &old, &new, None), 0);
+}
+
+#[test]
+fn replaced_signers_get_no_proof_from_true_handovers_or_from_too_few_clerks() {
+    let old = founded(4);
+    let (mut new, mut rival) = (old.clone(), old.clone());
+    admit_as_clerks(&mut new, 10);
+    admit_as_clerks(&mut rival, 20);
+    amend(&mut rival, (2..4).map(|id| Change::Remove { id }).collect());
+    assert_eq!(reached_by(&[handover(&new, 0, 3)], &old, &rival, None), 0);
+    assert_eq!(reached_by(&[handover(&rival, 0, 2)], &old, &rival, None), 0);
+    // Nor from a quorum's old keys, while a member objects.
+    assert_eq!(reached_by(&[handover(&rival, 0, 3)], &old, &rival, Some(host(&new, 3, 3))), 0);
+}
+
+#[test]
+fn a_joiner_gets_the_sound_handovers_from_before_its_time() {
+    for (signers, is_sound) in [(3, true), (2, false)] {
+        let mut chain = founded(4);
+        admit_as_clerks(&mut chain, 10);
+        let [mut joiner, mut peer] = [10, 0].map(|id| host(&chain, id.into(), id).gossip);
+        joiner.set_member(NodeId(10));
+        peer.handovers_mut().add(handover(&chain, 0, signers));
+        for now in (0..10).map(|it| Instant::ZERO + Duration::from_secs(it)) {
+            joiner.handle_timeout(now).unwrap();
+            while let Some((to, note)) = joiner.poll_note() {
+                peer.handle_note(now, NodeId(10), &note).unwrap();
+                std::iter::from_fn(|| peer.poll_note())
+                    .for_each(|it| joiner.handle_note(now, to, &it.1).unwrap());
+            }
+        }
+        assert_eq!(joiner.handovers_mut().take_news() == peer.handovers_mut().take_news(), is_sound);
+    }
 }

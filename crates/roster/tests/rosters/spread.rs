@@ -207,11 +207,15 @@ fn the_cost_of_a_want() {
 /// The members `ids` hear only each other, and 0 to 3 are the clerks. The last has a roster from signers whom the rest
 /// of the venue has replaced. Says whether the first takes it in five minutes.
 fn is_captured(members: u16, ids: &[u16]) -> bool {
-    let older = with_four_clerks(members);
+    is_captured_from(&with_four_clerks(members), ids, |_| ())
+}
+
+fn is_captured_from(older: &Chain, ids: &[u16], prepare: impl Fn(&mut Gossip)) -> bool {
     let mut rival = older.clone();
     amend(&mut rival, vec![Change::ReplaceKey { id: 0, key: key(666).public().into() }]);
     let mut nodes = Vec::from_iter(ids.iter().map(|_| Gossip::new(Instant::ZERO, older.clone(), [0; 32])));
     nodes.iter_mut().zip(ids).for_each(|(node, &id)| node.set_member(NodeId(id)));
+    prepare(&mut nodes[0]);
     nodes.last_mut().unwrap().adopt(rival.amendments()).unwrap();
     let mut refusals = Vec::new();
     for now in (0..600).map(|it| Instant::ZERO + Duration::from_millis(500 * it)) {
@@ -225,7 +229,10 @@ fn is_captured(members: u16, ids: &[u16]) -> bool {
         }
     }
     let is_captured = nodes[0].chain().digest() == rival.digest();
-    assert!(is_captured || refusals.contains(&Refusal::Unbacked { number: 2 }), "it was never offered");
+    assert!(
+        is_captured || refusals.contains(&Refusal::Unbacked { number: rival.number() }),
+        "it was never offered"
+    );
     is_captured
 }
 
@@ -237,6 +244,15 @@ fn replaced_signers_and_one_colluder_cannot_capture_a_node_that_hears_nobody_els
         }
     }
     assert!(!is_captured(40, &[9, 1, 2]), "a clerk that was cut off with it vouched for the colluder");
+}
+
+#[test]
+fn a_former_clerk_cannot_vouch_to_a_node_whose_tape_is_from_an_old_backup() {
+    let mut older = founded(40);
+    amend(&mut older, vec![Change::SetClerks { ids: vec![7, 8, 9] }]);
+    amend(&mut older, vec![Change::SetClerks { ids: vec![0, 1, 2, 3] }]);
+    let is_believed = [1, 2].map(|named| is_captured_from(&older, &[1, 9], |it| it.set_last_block(1, named)));
+    assert_eq!(is_believed, [false, true]);
 }
 
 #[test]
