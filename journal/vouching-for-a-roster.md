@@ -25,5 +25,19 @@ A node needs a venue file by hand if it hears too few clerks for the tape to go 
 
 `the_last_survivor_takes_a_removal_on_its_signatures_only_if_its_tape_is_recent` asserted the hole itself, and is gone. Its place is taken by a test that a removal spreads among the fewest clerks that can take over, whatever the tape's age.
 
+## A final block as evidence
+A poll needs members that still run, so [a node that was long away](bugs/4.11-frozen-roster.md) could not catch up.
+
+| Option | Verdict |
+|---|---|
+| Take any roster that the node's own tape names | It needs a peer with a session, and every block since. Tapes wrap. Not built. |
+| **Keep each committee's last certificate, and pass those on by letter** | Kept. Each takes about 0.4 KB among four clerks. |
+
+A node asks for them only after a poll in which too few answered, and not if those who did mostly objected. A certificate takes as many of a committee's keys as the clerks' word in a poll. A poll believes former keys too, so nobody new is trusted.
+
+On real daemons, a node was away while all four of its peers were replaced. It traded 12 to 14 s after its start, and before the fix it had not after 60 s. I first kept only the handovers that a node had seen, and two such replacements in a row then failed. So a node that lacks one now asks a peer, at first each second and then ever more seldom. Asking at doubling intervals still failed one run of two. At the present pace 6 of 6 passed, in 14 to 17 s.
+
+It does nothing for a stopped tape, which makes no certificate.
+
 ## The venue file follows the chain
 The poll matters most to a node with a new disk and an old file. A node used to bring its file up to date only at a start, and only if its own entry had changed. It now does so with each roster. The packaged node may not write in /etc, which [was once taken to rule that out](replaced-signers.md), so a path unit runs `venue export` for it. `systemd-analyze verify` checks those units, but no test runs systemd.

@@ -37,8 +37,31 @@ A fix was tried only for the stalled opening, the reserve and the volley.
 
 **Measured again at 032d912a.** `bench node --role ordinary` ran once for 4 s in each case, with two cores for the node. No order was missing. With idle colluders, a volley and a flood, the core thread took 0.56, 0.66 and 0.84 of a core, and hand-over took 20, 47 and 31 ms at p99. No new fix was tried for the reserve or the volley.
 
+## Two more attempts
+
+**A slower reserve.** The quick pace was cut, so that four colluders get no more than thirty. `check absence` ran once for each, on real daemons of a test build and a busy machine, so its times are rough.
+
+| Share of the thread | What four get in a second, in the pure core | `check absence` | A far node catches up within 5.8 s |
+|---|---|---|---|
+| A third, as it is | 49 MB | 5.9 s | Passes |
+| A quarter | 37 MB | Not run | Fails |
+| A fifth | 30 MB | 3.7 s | Fails |
+| An eighth | 19 MB | 8.1 s | Not run |
+
+So a fifth meets the expected failure's 35 MB and keeps the promise of 10 s, which the argument above had not allowed for. But it fails `a_far_node_goes_on_gaining_when_no_more_live_copies_can_wait`, and colluders would still take whatever an honest node may. It is not kept.
+
+**More sockets.** A prototype, which was not the daemon, sent 200,000 datagrams on loopback with 1,000 honest ones among them, and only then read. It had 4,000 members, of which 600 colluded, and asked for 4 MiB on each socket.
+
+| Sockets | Honest datagrams lost | The same, if the volley has ten honest members' addresses |
+|---|---|---|
+| One | 981 | 981 |
+| Sixteen, by the kernel's hash | 692 | 905 |
+| One for each member | 0 | 810 |
+
+Colluders can forge any source address, so none of these closes it.
+
 ## State
 
 - No fix is possible for the reserve, for many members within their rations, or for a peer that names its own locality. Each argument is above.
-- For the volley, a larger buffer was tried and failed. A datagram is lost there before the node can look at it.
+- A slower reserve was tried and failed. For the volley, a larger buffer and more sockets both failed. A datagram is lost there before the node can look at it.
 - The stalled opening is fixed, and [junk that the node does read](83.14-junk-is-not-charged.md) has its own entry.

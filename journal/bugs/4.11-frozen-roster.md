@@ -10,16 +10,16 @@
 
 A node that was long away now gets its rosters [by letter](../letters.md), outside any session. With both of its peers under new keys, a real node rejoined by itself.
 
-It still needs a file from `evencast venue export` if over half of the members that it knows have left or had their keys revoked. Nothing can mend that. Signers who were replaced meanwhile can sign a history in which the same
+It still needed a file from `evencast venue export` if over half of the members that it knew had left or had their keys revoked. Signers who were replaced meanwhile can sign a history in which the same
 members go and their own hosts come, and with no member left to vouch for either, the two look alike.
 
 **Tests.** `the_largest_proposal_has_room_for_its_signatures` and `a_new_signer_must_prove_that_it_holds_its_key` in the roster crate, and its letters.rs.
 The last test there shows what is left.
 
-## No fix is left to try
+## The tape's handovers
 
-The tape names each roster, but its certificates are checked against the clerks that this node knows, and those are the members who have gone. It costs time and no order. `a_node_that_was_away_while_every_peer_changed_its_key_and_moved_catches_up` in `crates/roster/tests/rosters/letters.rs` bounds it, and the test of replaced signers there shows what a looser rule would allow.
+We argued that the tape could not help, since its certificates are signed by the members who have gone. That was wrong, because their signatures stay. [A node now follows the handovers](../vouching-for-a-roster.md#a-final-block-as-evidence) from the clerks that it knows to the present ones.
 
 ## State
 
-No fix is possible. The expected failure and the test of replaced signers beside it give the node the same kind of letters, from keys that only the signers vouch for, and ask for opposite outcomes. The same holds for a node that never left, [if it hears too few members and too few clerks](../vouching-for-a-roster.md). Enough clerks are always enough, however many other members have gone.
+It is fixed wherever each committee has handed over, and a running node has kept that certificate. No fix is possible where there is none, as when every clerk's key is revoked at once and the signers restart the tape. The expected failure in letters.rs and the test of replaced signers there give the node the same kind of letters, from keys that only the signers vouch for, and ask for opposite outcomes. The same holds for [two survivors of four](75.4-removal-of-dead-members-never-spreads.md). Release 0.4.0 kept no handovers.

@@ -1,4 +1,4 @@
-# 83.14: Junk and replays are charged wrongly (open)
+# 83.14: Junk and replays are charged wrongly
 
 A model that read [an earlier account](../shares-of-a-backlog.md) found that it had no number. Both parts then showed in the pure core. Neither was played on daemons.
 
@@ -30,8 +30,20 @@ A member with over 128 parts that came to no batch pays for its next ones as for
 
 `replays_of_a_datagram_that_still_waits_cost_its_sender_nothing`, `pieces_that_come_to_no_batch_put_no_node_behind` and `shares_from_members_that_cannot_lend_put_no_node_behind` are in `crates/proto/tests/venue/admission.rs`. Each failed without its fix.
 
+## Junk from relays and lenders
+
+Their parts belong to others' batches. A shard is ciphertext and a share is random until its batch opens, so a node cannot judge one as it queues.
+
+| Option | Verdict |
+|---|---|
+| Check each part once its batch opens, and drop those of a sender that fails | A false publisher can have an honest relay carry junk, and so have it dropped. Not built. |
+| Hold a lender to one short datagram in each tick | Full datagrams would pass. Not built. |
+| **Count all carriers together, and have them take turns while they bring far more than the batches explain** | Kept. Nothing is dropped, and only a carrier with four datagrams waiting takes turns. |
+
+In the pure core, with thirty false lenders or relays, a publisher and an honest carrier each wait 1 ms. Without the fix they waited 140 ms beside the lenders. By the rule, colluders can still keep four datagrams each ahead of others, and an honest carrier that sends more than its turns allow falls behind.
+
+The old expected failure also timed the junk itself, which now waits in its own turns. `junk_from_thirty_false_lenders_or_relays_puts_no_node_behind` has its flood and its limit, but times the honest datagrams. It adds relays, full datagrams and an honest carrier that must lose nothing.
+
 ## State
 
-Replays are fixed. Junk is fixed but for two kinds of sender, whose parts belong to others' batches: peers within about 30 ms that send relayed shards, and lenders or owners of posts that send shares.
-A shard is ciphertext and a share is random until its batch opens, and an honest spare one is never used. So when one queues, the node cannot tell it from junk, and an honest relay may rightly send thousands a second.
-A check of each against its batch after that opens could tell. It would cost an encoding of every batch, and was not tried. `shares_from_thirty_false_lenders_put_no_node_behind` is expected to fail.
+It is fixed. It was not played on daemons.

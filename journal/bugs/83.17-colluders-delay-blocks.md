@@ -6,7 +6,7 @@ A model that read [an earlier account](../tape-at-members.md) found that it had 
 
 **Cause.** A leader is allowed more time while there is a backlog, and a clerk's feed has 256 places.
 
-**Fix.** A full feed now gives its places by a lot that only its node knows, and no longer to those who came first. `colluders_who_come_first_get_only_their_share_of_a_clerks_places` in `crates/replica` shows it.
+**Fix.** A full feed now gives its places by a lot that only its node knows, and no longer to those who came first. `colluders_who_come_first_get_only_their_share_of_a_clerks_places` in `crates/replica` fails without it.
 
 ## State
 

@@ -38,5 +38,6 @@ None of these has a script.
 ## What became of the leads
 
 - The two forms of `data_dir` are [97.3](97.3-data-dir-with-a-tilde.md), and the HTTP proxy is [97.5](97.5-http-proxy-is-called-a-huge-frame.md).
+- A node that lacks its tape's roster, or whose copy of the tape is held up, now says so and does not blame the clerks. `a_node_that_hangs_or_lacks_the_tapes_roster_does_not_blame_the_clerks` in `crates/node` shows it.
 - `listen = []` stays valid. It says what it does, and a node that is only a clerk needs no clients.
 - A node still runs a roster that it cannot save, and raises `roster_alarm`. Otherwise a full disk would keep a revoked key valid there. The roster is never lost, since `submit` has synced it to a venue file.

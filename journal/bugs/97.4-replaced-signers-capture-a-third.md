@@ -13,6 +13,8 @@ I, a model, found it while fixing [97.1](97.1-replaced-signers-capture-a-lone-no
 
 The three get the same bytes in both. A higher threshold only moves the size of the group, and makes the first case need a file at every node. It ends only at all members, when one absentee would stop a revocation.
 
+A final block does not narrow it. Neither world has one that names the roster, and a node that demanded one would refuse the first.
+
 ## State
 
 No fix is possible. `replaced_signers_and_one_colluder_cannot_capture_a_third_of_the_members` in crates/roster/tests/rosters/spread.rs is expected to fail, and `a_roster_spreads_while_most_members_are_down` beside it is the first case.

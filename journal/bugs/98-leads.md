@@ -37,3 +37,5 @@ These come from reading, and none was run.
 - Clerks whose clocks are fast before any block is made now keep that lead too.
 - The clerks "in office" who vouch for a roster are those of a node's own last block. After a restore they can be a former committee of three or fewer, of which one is enough.
 - Each tape on a shared disk claims half of the free room, and no longer gives any back.
+
+The lead about the clerks in office is [107.4](107.4-former-clerk-vouches-after-a-restore.md). The joiner's stall did not show again when two joiners of each release started while a clerk was down, in one run on a tape that had not wrapped.

@@ -409,8 +409,13 @@ impl Keeper {
         if let Some(why) = trouble.as_ref().filter(|_| self.desk.status.load().stopped_because != trouble) {
             tracing::error!("the tape cannot go on here: {why}");
         }
+        let tip = self.replica.ledger().tip();
+        let lacked =
+            Some(tip.roster.number.max(tip.term().1)).filter(|&it| it > self.outlook.roster.number());
+        let lack = lacked.map(|it| format!("it names roster {it}, which this node lacks; start a member that has it, or give this node that venue file"));
         self.desk.status.store(Arc::new(TapeStatus {
-            stopped_because: trouble,
+            made_at: Some(now),
+            stopped_because: trouble.or(lack),
             next: self.replica.ledger().blocks(),
             hash: hex::encode(self.replica.ledger().tip().hash),
             needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,

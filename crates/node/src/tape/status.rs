@@ -44,6 +44,8 @@ pub struct TapeStatus {
     /// Of the notes between replicas and between clerks, since the start.
     pub bytes_received: u64,
     pub bytes_sent: u64,
+    #[serde(skip)]
+    pub made_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +80,9 @@ impl TapeStatus {
         let (numbers, lag) = (tape.numbers(), tape.lag(now));
         let is_stopped = lag > STOPPED_AFTER && tape.is_still(now);
         let no_quorum = || {
+            if self.made_at.is_some_and(|it| now > it + STOPPED_AFTER / 2) {
+                return "this node's own copy is held up, so check its disk".to_owned();
+            }
             if self.needs_restart {
                 let cause = match self.quorum {
                     0 => "the signers have restarted it at a block that no peer has",

@@ -265,7 +265,7 @@ impl Gossip {
     fn seek_handovers(&mut self, now: Instant) {
         self.rounds += 1;
         if let Some(peer) = self.drawn.filter(|&it| self.me.is_some_and(|me| me != it))
-            && self.rounds >= 2 * self.sought_in
+            && self.rounds > self.sought_in + self.sought_in / 16
             && !self.shelf.handovers.lacking(&self.chain).is_empty()
         {
             let mut fetch = Fetch::new(now, HANDOVERS);

@@ -102,6 +102,26 @@ fn a_tape_that_is_far_behind_goes_on_after_a_clerks_key_has_ended() {
 }
 
 #[test]
+fn a_node_that_hangs_or_lacks_the_tapes_roster_does_not_blame_the_clerks() {
+    let mut venue = Venue::found(0, 5, AMPLE);
+    let old = venue.roster.clone();
+    venue.name_clerks(&[0, 1, 2, 3]);
+    venue.run(5000);
+    let why = |venue: &mut Venue| {
+        venue.run(8000);
+        let node = venue.hosts[4].process.as_ref().unwrap();
+        let status = (**node.desk.status.load()).clone();
+        status.completed(venue.now().mono, &node.reader, Default::default()).stopped_because.unwrap()
+    };
+    venue.hosts[4].paused_until = evencast_types::Instant::NEVER;
+    assert!(why(&mut venue).contains("check its disk"));
+    let host = &mut venue.hosts[4];
+    (host.paused_until, host.roster, host.side) = (Default::default(), old, 1);
+    venue.start(4);
+    assert!(why(&mut venue).contains("which this node lacks"));
+}
+
+#[test]
 fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
     for has_old_member in [true, false] {
         let mut venue = Venue::found(0, 6, AMPLE);
