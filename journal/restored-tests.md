@@ -15,7 +15,11 @@ A model read the 758 commits before release 0.4.0, and listed the tests and prom
 
 The list also named the tracker's tests of bursts. They were loosened only in [a design that lost](one-tracker.md), and `track/tests/growth.rs` still allows the old 10 s.
 
-Three tests of real relays and lenders still ask only that some order needs no repair. A busy machine makes copies late, and the counters do not tell those repairs from the ones that an attack causes. The relays' old limits hold in virtual time.
+Four tests of real relays and lenders had asked only that some order needs no repair, since a busy machine makes copies late. They have their old limits again, and passed 20 runs of 20 at a load of 50 to 120.
+
+Some tests of the core had named the clerks so that the faulty member was none. With every member a clerk, five such venues passed, and they now have the default clerks. Two still name them. One revokes a key while another clerk of four is down, which is [7.2](bugs/7.2-stray-under-an-old-key-stops-the-start.md). The other revokes 14 keys of 16 at once, and a tape that went on after that could fork. The two false founders stay 2 of 10 clerks, since 2 of 4 are more than the tape bears.
+
+The core's tests and `check sim` still run an ideal consensus. [The real clerks have their own seeded test](the-whole-tape-under-faults.md), and the manual now says which test covers what.
 
 ## New seeds
 

@@ -125,8 +125,7 @@ fn junk_at_every_post_and_at_a_peer_does_not_keep_a_borrowers_shares_out() {
     eventually("the flood is refused", || venue.status("peer").totals.protocol.dropped_over_rate > 0);
     venue.trade("borrower", "peer");
     let repaired = venue.repaired("peer");
-    // A busy machine makes shares late, so that some orders are repaired. A flood that worked would leave no others.
-    assert!(repaired < if crate::IS_QUIET { ORDERS_TRADED / 2 } else { ORDERS_TRADED }, "{repaired}");
+    assert!(repaired < ORDERS_TRADED / 2, "{repaired}");
     eventually("the keys were split", || venue.status("borrower").totals.protocol.batches_split > 0);
 }
 

@@ -12,14 +12,9 @@ const FAMINE: &str = "crowd-city:form=total-famine";
 
 const LAB: &str = "--link-mbit-s 50";
 
-/// How many of the orders that honest members in Sao Paulo are to get may come by repair, and how many those are.
-const DESPITE_WITHHOLDERS: [u64; 2] = [480, 960];
-const DESPITE_FAMINE: [u64; 2] = [120, 160];
-
-/// A busy machine makes copies late, which are then repaired. So there it is asked only that some need no repair.
-fn on_real_daemons([most, all]: [u64; 2]) -> u64 {
-    if crate::IS_QUIET { most } else { all }
-}
+/// Honest members in Sao Paulo are to get 960 orders beside withholders, and 160 in a famine. Fewer than these may come by repair.
+const DESPITE_WITHHOLDERS: u64 = 480;
+const DESPITE_FAMINE: u64 = 120;
 
 /// Two nodes in London publish far more than their links could send whole, the second only once the first has
 /// stopped. Of the nine in Sao Paulo, so many collude. Returns the run's options.
@@ -58,7 +53,7 @@ fn in_virtual_time_few_orders_need_repair() {
         (FAMINE, 8, "", DESPITE_FAMINE),
         (FAMINE, 8, "150", DESPITE_FAMINE),
     ];
-    for (attack, colluders, access_us, [most, _]) in cases {
+    for (attack, colluders, access_us, most) in cases {
         let scratch = tempfile::tempdir().unwrap();
         let (venue, out) = (venue(&scratch, colluders, access_us), scratch.path().join("out"));
         stdout_of(
@@ -80,16 +75,13 @@ fn in_virtual_time_few_orders_need_repair() {
 #[test]
 fn relays_carry_every_order_past_those_that_withhold() {
     let counters = counters_under("withhold", 3);
-    assert!(
-        counters["orders_repaired"].as_u64().unwrap() < on_real_daemons(DESPITE_WITHHOLDERS),
-        "{counters}"
-    );
+    assert!(counters["orders_repaired"].as_u64().unwrap() < DESPITE_WITHHOLDERS, "{counters}");
 }
 
 #[test]
 fn a_peer_that_its_city_starves_misses_nothing() {
     let counters = counters_under(FAMINE, 8);
-    assert!(counters["orders_repaired"].as_u64().unwrap() < on_real_daemons(DESPITE_FAMINE), "{counters}");
+    assert!(counters["orders_repaired"].as_u64().unwrap() < DESPITE_FAMINE, "{counters}");
 }
 
 /// Members take each other for neighbours once they have timed a short round trip, which a busy machine puts off.
@@ -121,5 +113,5 @@ fn a_peer_that_its_city_starves_leaves_its_relays() {
     });
     let counters = counters();
     assert!(counters.keys_without_body > 0 && counters.bypasses_asked > 0, "{counters:?}");
-    assert!(counters.orders_repaired < on_real_daemons(DESPITE_FAMINE), "{counters:?}");
+    assert!(counters.orders_repaired < DESPITE_FAMINE, "{counters:?}");
 }

@@ -62,7 +62,7 @@ fn a_past_that_does_not_fit_in_memory_is_proven_whole_over_a_lossy_path() {
 
 #[test]
 fn a_late_node_holds_each_batch_under_the_signature_that_it_was_published_with() {
-    let mut net = Net::new(5, 3).with_clerks([1, 3, 4]).started();
+    let mut net = Net::new(5, 3).started();
     net.kill(2);
     let mut orders = net.publish(0, 200, 100, ms(4));
     net.run(ms(500));

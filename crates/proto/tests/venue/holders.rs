@@ -361,7 +361,7 @@ fn a_new_disk_takes_no_order_while_it_tries_one_peers_piece_under_an_ended_key()
 #[test]
 fn a_new_disk_passes_one_peers_piece_under_an_ended_key_while_another_peer_is_down() {
     for down in [0, 1] {
-        let mut net = Net::new(5, 3).with_clerks([3]).started();
+        let mut net = Net::new(5, 3).started();
         net.publish(0, 20, 1000, ms(4));
         net.run(ms(500));
         net.kill(KEEPER);
@@ -612,7 +612,7 @@ fn a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to() {
 
 #[test]
 fn a_new_disk_does_not_wait_long_for_unconfirmed_orders_whose_start_has_been_retired() {
-    let mut net = Net::new(6, 2).with_clerks([4, 5]).started();
+    let mut net = Net::new(6, 2).started();
     net.publish(0, 1, 10, ms(1000));
     split(&mut net, &[&[0, 1, 2, 3], &[4, 5]]);
     net.publish(0, 20, 10, ms(100));

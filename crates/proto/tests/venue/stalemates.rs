@@ -21,7 +21,7 @@ fn return_with_nothing(net: &mut Net) {
 }
 
 fn venue_with_an_order() -> Net {
-    let mut net = Net::new(5, 1).with_clerks(1..5).started();
+    let mut net = Net::new(5, 1).started();
     net.publish(0, 1, 10, ms(500));
     net
 }

@@ -79,7 +79,7 @@ fn a_late_node_that_was_given_a_false_opening_first_goes_back_for_the_confirmed_
 
 #[test]
 fn an_opening_by_the_thief_of_a_revoked_key_does_not_shut_the_new_holder_out() {
-    let mut net = Net::new(5, 4).with_clerks(1..5).started();
+    let mut net = Net::new(5, 4).started();
     net.publish(0, 1, 10, ms(500));
     split(&mut net, &[&[0, 1], &[2, 3, 4]]);
     let previous = head(&mut net, 1);
