@@ -1,4 +1,4 @@
-# 101.1: answers pass every order of a borrower whose clock is behind (open, no test in CI)
+# 101.1: answers pass every order of a borrower whose clock is behind
 
 **Found by** a tester, a model, on real daemons and Linux routers at 311b138f.
 
@@ -12,7 +12,11 @@ In release 971e8a31 no answer passed in either case. There the borrower's own su
 
 **Cause, by reading.** `Borrower::send_shares` names the tick by the host's clock, through `Core::by_host`, while the batch's header goes by the venue's time. The lenders' clocks are right, so they send early by the whole difference. A borrower allows only for a clock that is ahead, and the fix of [95.5](95.5-owners-step-back.md) covers only its own posts. Its verdict asks whether its clock is tight only if it has posts.
 
-**Script.** tests/open_bugs/fairness_finds/answers-pass-a-borrower-with-a-slow-clock.py.
+**Script.** Commit 8d7e447d has it, as tests/open_bugs/fairness_finds/answers-pass-a-borrower-with-a-slow-clock.py.
+
+**Fix.** The tick is named by the venue's time, as far as the host's clock may be behind. That is chrony's bound, and any step back that the node or most of its lenders have seen. The venue's time alone would not do, since it can lead the lenders' clocks by seconds. The borrower can still say `fair`, since its peers read together.
+
+**Test.** `nobody_reads_before_the_signed_instant_of_a_borrower_whose_clock_is_behind` in crates/proto/tests/venue/audits.rs. It fails without the fix.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed. In one run of the script, answers passed none of 298 orders.

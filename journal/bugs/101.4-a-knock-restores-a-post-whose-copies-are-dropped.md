@@ -1,4 +1,4 @@
-# 101.4: a post whose copies are dropped keeps getting its peers back (open, no test in CI)
+# 101.4: a post whose copies are dropped keeps getting its peers back
 
 **Found by** a tester, a model, on real daemons and Linux routers at 311b138f.
 
@@ -8,7 +8,11 @@
 
 **Cause, by reading.** The peers tell the owner that their copies do not come. `Fleet::handle_unserved` only has the post be heard anew. Its knock is small, so it serves again at once, and nothing remembers the complaint.
 
-**Script.** tests/open_bugs/fairness_finds/owner-is-fair-while-its-posts-copies-are-dropped.py.
+**Script.** Commit 8d7e447d has it, as tests/open_bugs/fairness_finds/owner-is-fair-while-its-posts-copies-are-dropped.py.
+
+**Fix.** This has the cause and the fix of [101.5](101.5-fair-on-a-lossy-route.md). The post's peers still read by repair for as long as the filter stands.
+
+**Test.** `no_publisher_is_fair_while_a_town_misses_many_of_its_copies` in crates/proto/tests/venue/audits.rs. It fails without the fix.
 
 ## State
-It is open, and no fix has been tried.
+It is fixed. In one run of the script, on a very busy machine, none of 477 orders went under `fair`.

@@ -117,7 +117,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                         self.offers.handle_released(now);
                     }
                 }
-                Change::Advanced { publisher, timed } => {
+                Change::Advanced { publisher, timed, arrival } => {
+                    self.fairness.misses.handle_batch(now, publisher, arrival);
                     self.assessor.handle_advance(context, publisher);
                     if self.leases.handle_advance(now, publisher, timed) {
                         context.send(publisher, &Frame::Unserved {});

@@ -48,12 +48,15 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn handle_booked(&mut self, now: Now, booked: Booked) {
         let (batch, instant) = self.publisher.handle_booked(booked);
         self.borrower.handle_batch();
+        let by_lenders = self.by_lenders(now);
         let (ahead_ns, now) = (batch.header().instant.nanos_after(now.wall), self.by_host(now));
         if let Some(shares) = self.publisher.planner.shares.take() {
-            let haul = self.borrower.load(now, &self.context, &mut self.publisher.planner, instant, shares);
+            let haul =
+                self.borrower.load(by_lenders, &self.context, &mut self.publisher.planner, instant, shares);
             self.fleet.hauls.extend(haul);
         } else {
-            let trial = self.borrower.try_lenders(now, &self.context, &mut self.publisher.planner, instant);
+            let trial =
+                self.borrower.try_lenders(by_lenders, &self.context, &mut self.publisher.planner, instant);
             self.fleet.hauls.extend(trial);
             let named = self.publisher.planner.stamp(now, instant).max(now.shifted(ahead_ns).wall);
             let instant = Now { mono: instant, wall: named };

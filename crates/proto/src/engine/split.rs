@@ -8,6 +8,7 @@ use evencast_types::{Instant, NodeId, Now, WallTime};
 use super::Core;
 use crate::crypto::Suite;
 use crate::fairness::{Claim, audit_frame};
+use crate::post::clock::{micros, span_of};
 use crate::post::handshake::owner_of;
 use crate::post::split::audit::AuditNote;
 use crate::post::split::desk;
@@ -20,29 +21,40 @@ const WORTH_BORROWING: usize = 400;
 
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
-        let now = self.by_host(now);
-        self.borrower.handle_timeout(now, &mut self.context);
+        let host = self.by_host(now);
+        self.borrower.handle_timeout(host, &mut self.context);
         self.review_way_out(now.mono, Duration::ZERO);
-        self.fleet.datagrams.extend(self.borrower.poll_hails(now, self.context.me));
+        self.fleet.datagrams.extend(self.borrower.poll_hails(host, self.context.me));
         self.check_clock(now);
         self.note_way(now.mono);
     }
 
     /// A node that sends through posts names each instant as early as its clock may be ahead, and so is never early itself.
     pub(super) fn check_clock(&mut self, now: Now) {
-        let now = self.by_host(now);
+        let host = self.by_host(now);
         if !self.fleet.has_posts() {
-            self.fleet.clock.moved_us = self.borrower.ahead_us;
+            self.fleet.clock.moved_us = micros(span_of(self.borrower.gained_ns));
         }
         let wants_lenders = self.wants_lenders();
         let lateness =
-            self.fleet.clock.observe(now).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
+            self.fleet.clock.observe(host).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
+        let now = self.by_lenders(now);
         let planner = &mut self.publisher.planner;
         let terms = lateness
             .filter(|_| wants_lenders)
             .and_then(|lateness| self.borrower.terms(now, lateness, self.way_out.queue));
         planner.offer_loans(now.mono, terms);
         planner.clock_lateness = lateness.unwrap_or_default();
+    }
+
+    /// The time by which ticks are named. A slow clock would have peers read before the instant that was signed, so this is
+    /// the venue's time, as far as this host's clock may be behind.
+    pub(super) fn by_lenders(&self, now: Now) -> Now {
+        let host = self.by_host(now).wall;
+        Now {
+            wall: now.wall.clamp(host, host + self.fleet.clock.most_behind(self.borrower.gained_ns)),
+            ..now
+        }
     }
 
     /// Lenders with no posts halve round trips as this node would, and the way through them is longer. So they only
@@ -88,10 +100,13 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_sounded(&mut self, arrived: Now, lender: NodeId, volley: u32, came_ns: u64) {
-        let (clock_us, came) = (self.fleet.clock.state().error_us, WallTime::from_nanos(came_ns));
-        if let Some(queue) =
-            self.borrower.handle_sounded(self.by_host(arrived), clock_us, lender, volley, came)
-        {
+        let (host, came) = (self.by_host(arrived), WallTime::from_nanos(came_ns));
+        let clock = self.fleet.clock.observe(host);
+        let clock_us = clock.error_us.map(|us| {
+            us.saturating_add(clock.ahead_us)
+                .max(micros(self.fleet.clock.most_behind(self.borrower.gained_ns)))
+        });
+        if let Some(queue) = self.borrower.handle_sounded(host, clock_us, lender, volley, came) {
             self.review_way_out(arrived.mono, queue);
             self.check_clock(arrived);
         }
@@ -107,7 +122,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         );
         self.way_out.observe_spread(now, self.spread());
         (self.fleet.own_queue, self.fleet.own_swing) = (self.way_out.queue, self.way_out.swing);
-        self.borrower.set_swing(now, self.way_out.swing);
+        self.borrower.set_swing(self.way_out.swing);
     }
 
     pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {

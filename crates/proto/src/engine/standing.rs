@@ -62,6 +62,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             shortfall: Some(&self.fairness.shortfall),
             peers: self.context.peer_count(),
             unreached: self.fairness.unreached.running(),
+            missed_by: 0,
             spread: if self.publisher.planner.borrowing.is_some() {
                 Spread::default()
             } else {
@@ -78,7 +79,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn grounds(&self) -> Grounds<'_> {
-        let own = Grounds { is_placed_late: self.fairness.is_placed_late, ..self.own_grounds() };
+        let own = Grounds {
+            is_placed_late: self.fairness.is_placed_late,
+            missed_by: self.fairness.missed_by(),
+            ..self.own_grounds()
+        };
         match self.publisher.planner.borrowing {
             None => Grounds { lenders_fall_short: self.wants_lenders() && !self.fleet.serves_most, ..own },
             // Each lender's word stands for its own grounds.

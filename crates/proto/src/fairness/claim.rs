@@ -58,6 +58,8 @@ pub(crate) struct Grounds<'a> {
     pub peers: usize,
     /// Those that run, and that this node's datagrams do not reach.
     pub unreached: usize,
+    /// So many random peers say that its copies often do not come.
+    pub missed_by: usize,
     /// What receivers report.
     pub spread: Spread,
     pub uses_posts: bool,
@@ -77,6 +79,7 @@ pub enum Reason {
     Withheld,
     ManyLate,
     Unreached(usize),
+    Missed(usize),
     Spread { us: u32, uses_posts: bool },
     SendsLate,
     QueuesForLink,
@@ -97,6 +100,7 @@ impl Grounds<'_> {
             // Both count the same peers, so the wider says it all.
             is_too_wide(late, peers).then_some(Reason::ManyLate).or(withholds.then_some(Reason::Withheld)),
             (unreached > 0 && is_too_wide(late + unreached, peers)).then_some(Reason::Unreached(unreached)),
+            (self.missed_by > 0).then_some(Reason::Missed(self.missed_by)),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
             host.sends_late.then_some(Reason::SendsLate),
@@ -143,6 +147,13 @@ impl fmt::Display for Reason {
                     out,
                     "its datagrams do not reach {peers} of the members that are running, so those get its orders late; \
                      `evencast peers` shows them as down"
+                );
+            }
+            Self::Missed(peers) => {
+                return write!(
+                    out,
+                    "{peers} of the members that it asked miss over a tenth of its copies, and get those orders late; \
+                     look for loss or a filter on the routes from it and from its posts"
                 );
             }
             Self::Spread { us, uses_posts } => {

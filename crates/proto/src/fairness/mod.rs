@@ -7,6 +7,7 @@
 mod claim;
 mod clock;
 mod floor;
+mod misses;
 pub(crate) mod shortfall;
 mod spread;
 mod standing;
@@ -29,6 +30,7 @@ pub(crate) use self::claim::Grounds;
 pub use self::claim::{Claim, Host, Reason, SEVERAL_UPLINKS};
 use self::clock::{Clocks, Correction};
 use self::floor::Floor;
+use self::misses::Misses;
 use self::shortfall::Shortfall;
 pub(crate) use self::shortfall::verdict;
 pub use self::spread::Spread;
@@ -85,6 +87,10 @@ enum Note {
         heard: usize,
     },
     Audit(AuditNote),
+    /// Another answer to a poll: many of your copies did not come.
+    Missed {
+        serial: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,6 +150,7 @@ struct Answers {
 pub(crate) struct Fairness {
     pub shortfall: Shortfall,
     pub unreached: Unreached,
+    pub misses: Misses,
     pub host: Host,
     pub is_placed_late: bool,
     rng: ChaCha8Rng,
@@ -166,6 +173,7 @@ impl Fairness {
         Self {
             shortfall: Shortfall::default(),
             unreached: Unreached::default(),
+            misses: Misses::default(),
             host: Host::default(),
             is_placed_late: false,
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
@@ -211,6 +219,10 @@ impl Fairness {
 
     pub fn review_reach(&mut self, now: Instant, context: &mut Context, reach: impl Fn(NodeId) -> Reach) {
         self.unreached.review(now, context, &mut self.rng, reach);
+    }
+
+    pub fn missed_by(&self) -> usize {
+        self.pollster.missed_by
     }
 
     pub fn spread(&self) -> Spread {
@@ -294,6 +306,9 @@ impl Fairness {
                 }
             }
             Ok(Note::Poll { serial, age_s }) => {
+                if self.misses.are_many(arrived.mono, from) {
+                    send(context, from, &Note::Missed { serial });
+                }
                 let age = Duration::from_secs(age_s.into());
                 let floor_us = self.watched.get(&from).and_then(|it| it.floor.get(arrived.mono, age));
                 if let Some((offset_us, bound_us)) = floor_us.zip(self.clocks.bound_us) {
@@ -301,6 +316,7 @@ impl Fairness {
                 }
             }
             Ok(Note::Reading { serial, reading }) => self.pollster.handle_reading(from, serial, reading),
+            Ok(Note::Missed { serial }) => self.pollster.handle_missed(from, serial),
             Ok(Note::Seek { serial, peers }) if peers.len() <= PAGE => {
                 let heard = self.unreached.count_heard(context, &peers);
                 send(context, from, &Note::Sought { serial, heard });

@@ -13,6 +13,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use super::shortfall::is_too_wide;
 use super::window::LIFE;
 use super::{ANSWER_WITHIN, ASK_EVERY, Note, TOLERANCE_US, send};
 use crate::context::Context;
@@ -58,12 +59,18 @@ struct Poll {
     /// Each is asked in turn, and has one voice.
     members: Vec<(NodeId, Option<Reading>)>,
     asked: usize,
+    /// Those that have missed many copies.
+    missed_by: Vec<NodeId>,
+    /// The way has changed since it began, so its readings do not count.
+    is_mixed: bool,
     due: Instant,
 }
 
 #[derive(Default)]
 pub(super) struct Pollster {
     pub spread: Spread,
+    /// How many of the latest poll had missed many copies, if liars cannot account for them.
+    pub missed_by: usize,
     poll: Option<Poll>,
     serial: u32,
     next: Instant,
@@ -80,8 +87,8 @@ pub(super) struct Pollster {
 impl Pollster {
     pub fn set_way(&mut self, now: Instant, way: Way) {
         if way != self.way {
-            let Self { serial, next, orders, has_news, .. } = *self;
-            *self = Self { way, way_since: now, serial, next, orders, has_news, ..Self::default() };
+            (self.way, self.way_since, self.spread, self.against) = (way, now, Spread::default(), None);
+            self.poll.iter_mut().for_each(|poll| poll.is_mixed = true);
         }
     }
 
@@ -96,9 +103,14 @@ impl Pollster {
         let Some(poll) = self.poll.as_mut().filter(|poll| now >= poll.due) else { return };
         if poll.asked == poll.members.len() {
             let readings: Vec<_> = poll.members.iter().filter_map(|&(_, reading)| reading).collect();
-            let asked = poll.asked;
+            let (asked, missed_by, is_mixed) = (poll.asked, poll.missed_by.len(), poll.is_mixed);
+            let liars = most_liars(asked, context.peer_count() + 1, ODDS);
+            self.missed_by = if missed_by > liars && is_too_wide(missed_by, asked) { missed_by } else { 0 };
             self.poll = None;
-            return self.conclude(now, asked, &readings, most_liars(asked, context.peer_count() + 1, ODDS));
+            if !is_mixed {
+                self.conclude(now, asked, &readings, liars);
+            }
+            return;
         }
         // Copies that were on their way at a change are left out too.
         let age_s = (now - self.way_since).min(LIFE).as_secs().saturating_sub(2) as u16;
@@ -116,7 +128,7 @@ impl Pollster {
         let orders = context.counters.orders_published;
         let had_news = replace(&mut self.has_news, replace(&mut self.orders, orders) != orders);
         self.next = now + 2 * ANSWER_WITHIN.max(context.roster.rules().max_delay);
-        if !had_news && self.against.is_none() {
+        if !had_news && self.against.is_none() && self.missed_by == 0 {
             if now >= self.polled + LIFE {
                 self.spread = Spread::default();
             }
@@ -126,13 +138,21 @@ impl Pollster {
         let members = peers.map(|&id| (id, None)).choose_multiple(rng, SAMPLE);
         (self.polled, self.next) = (now, now + (PACE * members.len() as u32).max(self.next - now));
         self.serial = self.serial.wrapping_add(1);
-        self.poll = Some(Poll { members, asked: 0, due: now });
+        self.poll = Some(Poll { members, asked: 0, missed_by: Vec::new(), is_mixed: false, due: now });
     }
 
     pub fn handle_reading(&mut self, from: NodeId, serial: u32, reading: Reading) {
         let members = self.poll.iter_mut().flat_map(|poll| &mut poll.members[..poll.asked]);
         if let Some((_, slot)) = members.filter(|_| serial == self.serial).find(|(id, _)| *id == from) {
             slot.get_or_insert(reading);
+        }
+    }
+
+    pub fn handle_missed(&mut self, from: NodeId, serial: u32) {
+        if let Some(poll) =
+            self.poll.as_mut().filter(|it| serial == self.serial && !it.missed_by.contains(&from))
+        {
+            poll.missed_by.extend(poll.members[..poll.asked].iter().map(|it| it.0).find(|&id| id == from));
         }
     }
 

@@ -113,6 +113,11 @@ impl ClockWatch {
         std::mem::take(&mut self.untold_loss_ns)
     }
 
+    /// How far behind true time it may be, if other hosts' clocks show that it has gained so much.
+    pub fn most_behind(&self, gained_ns: i64) -> Duration {
+        self.error.unwrap_or_default() + span_of(self.stepped_ns.min(gained_ns).saturating_neg())
+    }
+
     pub fn state(&self) -> ClockState {
         ClockState { error_us: self.error.map(micros), ahead_us: micros(span_of(self.stepped_ns)) }
             .seen_ahead(self.moved_us)

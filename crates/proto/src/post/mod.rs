@@ -6,7 +6,7 @@
 //! A publisher with no posts can `split` its keys among those of others.
 
 mod channel;
-mod clock;
+pub(crate) mod clock;
 mod detour;
 mod drift;
 mod feed;

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Roster, Rules, Sequence};
+use evencast_types::{Arrival, Instant, NodeId, Roster, Rules, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::admission::pace::{Allowance, Pace};
@@ -51,6 +51,7 @@ pub(crate) enum Change {
     Advanced {
         publisher: NodeId,
         timed: bool,
+        arrival: Arrival,
     },
     Stalled {
         publisher: NodeId,

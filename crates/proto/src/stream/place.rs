@@ -130,7 +130,7 @@ impl<L: Store> Streams<L> {
         self.extend_tail(publisher, checked.place());
         self.rewound_from.remove(&publisher);
         self.embargo.add(now, &header);
-        self.changes.push(Change::Advanced { publisher, timed: checked.timed });
+        self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }
 

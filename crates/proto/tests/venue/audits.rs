@@ -95,3 +95,80 @@ fn a_borrowers_bodies_come_in_time_on_routes_that_are_far_slower_outward() {
     line.trade(BORROWER, ms(1000));
     assert_fair(line.try_out(BORROWER));
 }
+
+#[test]
+fn nobody_reads_before_the_signed_instant_of_a_borrower_whose_clock_is_behind() {
+    for error in [ms(0), ms(91)] {
+        let mut line = borrowing_with(1, &[]);
+        line.owner_behind = ms(90);
+        line.set_clock_error(BORROWER, Some(error));
+        for wait in [ms(10), ms(70_000)] {
+            line.run(wait);
+            let split = line.nodes[BORROWER].counters().batches_split;
+            assert_fair(line.try_out(BORROWER));
+            assert!(line.nodes[BORROWER].counters().batches_split > split);
+            assert!(line.soonest_after_instant_ns > -500_000, "{error:?}: {}", line.soonest_after_instant_ns);
+        }
+    }
+}
+
+#[test]
+fn a_borrower_does_not_take_the_mending_of_its_clock_for_a_queue() {
+    for is_reported in [false, true] {
+        let mut line = borrowing_with(1, &[]);
+        let hold = |line: &mut Line| {
+            let orders = line.trade(BORROWER, ms(100));
+            line.soonest_read(&FAR_PEERS, &orders)
+        };
+        let before = hold(&mut line);
+        for (ahead, wait) in [(ms(150), ms(3000)), (ms(0), ms(15_000))] {
+            line.clock_steps.insert(BORROWER, ahead);
+            line.set_clock_error(BORROWER, Some(ahead * u32::from(is_reported)));
+            line.run(wait);
+        }
+        line.trade(BORROWER, ms(3000));
+        assert_fair(line.try_out(BORROWER));
+        let after = hold(&mut line);
+        assert!(after < before + ms(5), "{after:?}, and {before:?} before");
+    }
+}
+
+#[test]
+fn a_borrower_allows_for_a_queue_that_comes_and_goes_on_the_way_to_some_posts() {
+    let mut line = borrowing_with(1, &[1, 2, 3]);
+    let pulse = |line: &mut Line| {
+        [(130, 300), (10, 840)].map(|(way_ms, span_ms)| {
+            line.change(|it| _ = it.routes.insert((BORROWER, SPARE_POST), ms(way_ms)));
+            line.trade(BORROWER, ms(span_ms))
+        })
+    };
+    (0..20).for_each(|_| _ = pulse(&mut line));
+    let orders: Vec<_> = (0..10).flat_map(|_| pulse(&mut line).concat()).collect();
+    assert_fair(line.spread_us(BORROWER, &orders));
+}
+
+#[test]
+fn no_publisher_is_fair_while_a_town_misses_many_of_its_copies() {
+    let alone = Line::new(FleetPlan::default(), true).started();
+    let owner = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true).started();
+    for (mut line, lost_in_ten) in [(alone, 3), (owner, 10), (borrowing_from(1, |_| {}), 6)] {
+        if line.owners < NODES {
+            // With no bounds on their clocks, members do not tell it that its routes are lopsided.
+            (1..NODES).for_each(|peer| line.set_clock_error(peer, None));
+        }
+        line.trade(OWNER, ms(5000));
+        assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+        line.passes = Box::new(move |_, to, bytes| {
+            let is_copy = bytes[1] != Lane::Control as u8 && bytes.len() > 500;
+            !(is_copy && FAR_PEERS.contains(&to) && bytes[100] % 10 < lost_in_ten)
+        });
+        line.trade(OWNER, ms(5000));
+        for _ in 0..50 {
+            line.trade(OWNER, ms(100));
+            assert_eq!(line.nodes[OWNER].claim(), Claim::Degraded, "{lost_in_ten} in ten");
+        }
+        line.passes = Box::new(|_, _, _| true);
+        line.run(ms(40_000));
+        assert_eq!(line.nodes[OWNER].claim(), Claim::Fair, "{lost_in_ten} in ten");
+    }
+}

@@ -134,6 +134,8 @@ pub struct Line {
     pub clock_steps: BTreeMap<usize, Duration>,
     /// How far the venue's time, by which nodes go, is ahead of the hosts' clocks.
     pub venue_ahead: Duration,
+    /// The owner's clock is this much behind, which the venue's time makes up for.
+    pub owner_behind: Duration,
     /// Both clocks of these hosts are behind by this much, as after a virtual machine has been moved.
     pub lost_time: BTreeMap<usize, Duration>,
     /// The far post sees this queue in its own link.
@@ -224,6 +226,7 @@ impl Line {
             paused: None,
             clock_steps: BTreeMap::new(),
             venue_ahead: Duration::ZERO,
+            owner_behind: Duration::ZERO,
             lost_time: BTreeMap::new(),
             queue: Duration::ZERO,
             hidden: None,
@@ -261,13 +264,18 @@ impl Line {
     }
 
     pub fn clock(&self, host: usize) -> Now {
-        self.host_clock(host).shifted(if host < NODES { self.venue_ahead.as_nanos() as i64 } else { 0 })
+        let ahead = self.venue_ahead * u32::from(host < NODES) + self.behind(host);
+        self.host_clock(host).shifted(ahead.as_nanos() as i64)
     }
 
     fn host_clock(&self, host: usize) -> Now {
         let mono = self.now - self.lost(host);
-        let wall = WallTime::from_nanos(EPOCH_NS + mono.as_nanos());
+        let wall = WallTime::from_nanos(EPOCH_NS + mono.as_nanos()) - self.behind(host);
         Now { mono, wall: wall + self.clock_steps.get(&host).copied().unwrap_or_default() }
+    }
+
+    fn behind(&self, host: usize) -> Duration {
+        self.owner_behind * u32::from(host == OWNER)
     }
 
     fn lost(&self, host: usize) -> Duration {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::fairness::audit_frame;
-use crate::post::clock::{ClockWatch, micros, span_of};
+use crate::post::clock::ClockWatch;
 use crate::post::drift::own_gain_ns;
 use crate::post::feed::{self, Feeding};
 use crate::post::{FleetPlan, LenderStatus, Lending};
@@ -27,8 +28,10 @@ use crate::publish::burst::{self, Burst, Payload};
 use crate::publish::planner::{Borrowing, Planner};
 use crate::wire::{Frame, Lane, Loan, PostAddress};
 
-/// Lenders are asked this often while there are orders or one has just fallen silent, and otherwise.
-const ASK_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+/// Lenders are asked, and their posts hailed, this often while there are orders or one has just fallen silent. It is drawn each
+/// time, so that no regular queue falls between the hails.
+const PRESSED_GAP: Range<Duration> = Duration::from_millis(700)..Duration::from_secs(1);
+const IDLE_GAP: Duration = Duration::from_secs(10);
 const CHOOSE_EVERY: Duration = Duration::from_secs(2);
 const HAIL_GAP: Duration = Duration::from_millis(1);
 /// After a batch's instant, the shares of a lender that sends at all have come by then.
@@ -43,6 +46,7 @@ pub(crate) struct Borrower<S: Suite> {
     is_owner: bool,
     asked: Now,
     ask_at: Instant,
+    pressed_gap: Duration,
     hail_at: Instant,
     pub soundings: Soundings,
     pub unsent_soundings: Vec<(NodeId, ProbeId, Bytes)>,
@@ -57,7 +61,7 @@ pub(crate) struct Borrower<S: Suite> {
     /// The most that a lender may need.
     most: Duration,
     /// How far this node's clock has moved ahead of most lenders'.
-    pub ahead_us: u32,
+    pub gained_ns: i64,
     /// What the quickest lenders that lend in full need, if they are enough to open a batch.
     whole_needs: Option<Duration>,
     /// Enough lend in full, one could be spared, and the peers do not say otherwise.
@@ -69,7 +73,7 @@ pub(crate) struct Borrower<S: Suite> {
 impl<S: Suite> Borrower<S> {
     pub fn new(seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let (lenders, later, audit, most, ahead_us, is_served) = Default::default();
+        let (lenders, later, audit, most, gained_ns, is_served) = Default::default();
         let (asked, ask_at) = (Now { mono: Instant::ZERO, wall: WallTime::ZERO }, Instant::NEVER);
         let counter = rng.random::<u64>() >> 1;
         Self {
@@ -79,6 +83,7 @@ impl<S: Suite> Borrower<S> {
             choose_at: Instant::NEVER,
             asked,
             ask_at,
+            pressed_gap: PRESSED_GAP.end,
             hail_at: Instant::NEVER,
             soundings: Soundings::new(Instant::NEVER),
             unsent_soundings: Vec::new(),
@@ -88,7 +93,7 @@ impl<S: Suite> Borrower<S> {
             audit,
             rng,
             most,
-            ahead_us,
+            gained_ns,
             whole_needs: None,
             is_served,
             lacks_posts: false,
@@ -150,13 +155,14 @@ impl<S: Suite> Borrower<S> {
             self.choose(now.mono, context);
         }
         if now.mono >= self.soundings.due {
-            self.sound(now);
+            self.sound(now.mono);
         }
         if now.mono < self.ask_at {
             return;
         }
         let is_pressed = self.lenders.iter().any(|lender| lender.unanswered <= MOST_UNANSWERED);
-        (self.asked, self.ask_at) = (now, now.mono + ASK_EVERY[usize::from(!is_pressed)]);
+        self.pressed_gap = self.rng.random_range(PRESSED_GAP);
+        (self.asked, self.ask_at) = (now, now.mono + if is_pressed { self.pressed_gap } else { IDLE_GAP });
         self.audit.review(now.mono);
         self.most = 2 * context.roster.rules().max_delay;
         for lender in &mut self.lenders {
@@ -170,7 +176,7 @@ impl<S: Suite> Borrower<S> {
         self.take_stock();
     }
 
-    fn sound(&mut self, now: Now) {
+    fn sound(&mut self, now: Instant) {
         let volley = self.soundings.begin(now, self.lenders.len(), &mut self.rng);
         let sounding = |(place, lender): (usize, &Lender<S>)| {
             Some((
@@ -196,14 +202,14 @@ impl<S: Suite> Borrower<S> {
         let lender = &mut self.lenders[place];
         let bounds = bounds(own_clock_us?, lender.loan()?);
         self.soundings
-            .handle_answer(volley, (place, count), |left| lender.quickest.rise([left, came], arrived, bounds))
+            .handle_answer(volley, (place, count), |left| lender.quickest.rise(left, came, arrived, bounds))
     }
 
     /// While there are orders, the loss of a lender or of a post must be seen soon.
     pub fn handle_batch(&mut self) {
         self.lenders.iter_mut().for_each(|lender| lender.is_wanted = true);
         if self.has_lenders() {
-            self.ask_at = self.ask_at.min(self.asked.mono + ASK_EVERY[0]);
+            self.ask_at = self.ask_at.min(self.asked.mono + self.pressed_gap);
         }
     }
 
@@ -217,18 +223,17 @@ impl<S: Suite> Borrower<S> {
     ) {
         let is_asked = |lender: &&mut Lender<S>| lender.id == Some(from) && lender.unanswered > 0;
         let Some(lender) = self.lenders.iter_mut().find(is_asked) else { return };
-        lender.handle_lent((self.asked, arrived), own_clock, loan, posts);
+        lender.handle_lent((self.asked, arrived), (own_clock, self.swing), loan, posts);
         self.hail_at = arrived.mono;
         if self.lenders.iter().all(|it| !(1..=MOST_UNANSWERED).contains(&it.unanswered)) {
-            self.ask_at = self.asked.mono + ASK_EVERY[1];
+            self.ask_at = self.asked.mono + IDLE_GAP;
         }
         self.take_stock();
     }
 
-    pub fn set_swing(&mut self, now: Instant, swing: Duration) {
-        if std::mem::replace(&mut self.swing, swing) > swing + feed::SLACK {
-            self.lenders.iter_mut().for_each(Lender::doubt_needs);
-            self.hail_at = now;
+    pub fn set_swing(&mut self, swing: Duration) {
+        if std::mem::replace(&mut self.swing, swing) != swing {
+            self.lenders.iter_mut().for_each(|lender| lender.take_stock(swing));
         }
     }
 
@@ -283,7 +288,7 @@ impl<S: Suite> Borrower<S> {
         let count = |has_posts| self.lenders.iter().filter(|it| it.has_posts() == Some(has_posts)).count();
         self.lacks_posts = count(false) > count(true);
         let answering = self.lenders.iter().filter(|lender| lender.loan().is_some());
-        self.ahead_us = micros(span_of(own_gain_ns(answering.map(|lender| lender.drift.moved_ns()))));
+        self.gained_ns = own_gain_ns(answering.map(|lender| lender.drift.moved_ns()));
     }
 
     /// How long before its instant a batch must leave. With no lender to spare, a lost share makes a peer late. That is still
@@ -390,7 +395,9 @@ impl<S: Suite> Borrower<S> {
             let Some(((_, cipher), id)) = lender.loan.as_ref().zip(lender.id) else { continue };
             let frames = Frame::Hold { tick, share }.to_bytes();
             later.push((feed_time(lender.node_needs(self.swing)), id, frames.clone()));
-            for (address, needs) in lender.posts.iter().filter_map(|post| Some((post.address, post.needs?))) {
+            for (address, needs) in
+                lender.posts.iter().filter_map(|post| Some((post.address, post.needs.get(self.swing)?)))
+            {
                 feedings.push(Feeding { at: feed_time(needs), post: links.len(), payload: payloads.len() });
                 links.push(Some(burst::Link { source_port: None, address, cipher: cipher.clone() }));
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use super::LoanKey;
+use super::needs::Needs;
 use super::soundings::Quickest;
 use crate::crypto::Suite;
 use crate::post::clock::{ClockWatch, micros};
@@ -17,28 +18,22 @@ use crate::wire::{Loan, PostAddress};
 pub(super) const MOST_UNANSWERED: u8 = 2;
 /// A little under the time between an idle borrower's askings.
 const HAIL_EVERY: Duration = Duration::from_secs(9);
-/// What a post has said of its need is believed until two more rounds of hails have failed.
-const NEED_LIFE: Duration = Duration::from_secs(35);
 /// A fleet counts once all but one in this many of its posts have answered.
 const SILENT_PARTS: usize = 10;
 /// More would wait for each other, and so make their posts seem farther.
 const HAILS_AT_ONCE: usize = 16;
-const LEAST_RISE: Duration = Duration::from_millis(1);
 /// A post's need is by this node's clock, so it is asked again once that has moved by this much.
 const REHAIL_NS: u64 = 500_000;
 
 pub(super) struct LentPost {
     number: u8,
     pub address: SocketAddrV4,
-    /// How long before its tick a share must leave for it. Until it has said, it gets none.
-    pub needs: Option<Duration>,
-    answered: Instant,
-    /// The hails since then.
+    /// Until it has answered, it gets no share.
+    pub needs: Needs,
+    /// The hails since its last answer.
     unanswered: u8,
     /// It is to be hailed.
     is_due: bool,
-    /// Its last answer named a longer need, which may have been a stall of this node's.
-    has_risen: bool,
 }
 
 pub(super) struct Lender<S: Suite> {
@@ -104,7 +99,7 @@ impl<S: Suite> Lender<S> {
     pub fn handle_lent(
         &mut self,
         (asked, arrived): (Now, Now),
-        own_clock: &ClockWatch,
+        (own_clock, swing): (&ClockWatch, Duration),
         loan: Loan,
         posts: &[PostAddress],
     ) {
@@ -122,32 +117,22 @@ impl<S: Suite> Lender<S> {
         }
 
         let is_wanted = std::mem::take(&mut self.is_wanted);
+        let mut known = std::mem::take(&mut self.posts);
         let lent = |&PostAddress { number, ip, port }| {
             let address = SocketAddrV4::new(ip.into(), port);
-            let known = self.posts.iter().find(|it| it.address == address);
-            let (needs, answered, unanswered, has_risen) =
-                known.map(|it| (it.needs, it.answered, it.unanswered, it.has_risen)).unwrap_or_default();
-            let needs = needs.filter(|_| now < answered + NEED_LIFE);
-            let is_due =
-                is_wanted || has_moved || has_risen || needs.is_none() || now >= answered + HAIL_EVERY;
-            LentPost {
-                number,
-                address,
-                needs,
-                answered,
-                unanswered,
-                is_due,
-                has_risen: has_risen || has_moved,
+            let known = known.extract_if(.., |it| it.address == address).next();
+            let (mut needs, unanswered) = known.map(|it| (it.needs, it.unanswered)).unwrap_or_default();
+            needs.expire(now);
+            if has_moved {
+                needs.doubt();
             }
+            let is_stale = needs.answered().is_none_or(|at| now >= at + HAIL_EVERY);
+            let is_due = is_wanted || has_moved || is_stale || needs.has_risen(swing);
+            LentPost { number, address, needs, unanswered, is_due }
         };
         self.posts = posts.iter().take(MOST_POSTS).map(lent).collect();
         (self.loan, self.unanswered) = (Some((loan, LoanKey(loan.key).cipher::<S>())), 0);
-        self.take_stock();
-    }
-
-    /// The swing that stood in for a queue in this node's link has gone, and the queue may not have.
-    pub fn doubt_needs(&mut self) {
-        self.posts.iter_mut().for_each(|post| (post.is_due, post.has_risen) = (true, true));
+        self.take_stock(swing);
     }
 
     /// A hail for some of the posts that are due one. They must leave at once, since each tells the time.
@@ -163,25 +148,20 @@ impl<S: Suite> Lender<S> {
         self.posts.iter_mut().filter(|post| post.is_due).take(HAILS_AT_ONCE).map(send).collect()
     }
 
-    /// None if it is not from one of this lender's posts. While a queue in this node's link comes and goes, only the
-    /// quickest answer counts, since the whole `swing` is added to it.
+    /// None if it is not from one of this lender's posts.
     pub fn handle_answer(&mut self, now: Instant, swing: Duration, datagram: &[u8]) -> Option<()> {
         let key = LoanKey(self.loan.as_ref()?.0.key).for_answers();
         let (number, needs) = siblings::read_hail(&key, datagram)?;
         let post = self.posts.iter_mut().find(|post| post.number == number)?;
-        let (needs, old) = (needs - WallTime::ZERO, post.needs.unwrap_or(Duration::MAX));
-        let rise = needs.saturating_sub(old);
-        let is_news = rise > swing + LEAST_RISE;
-        let is_believed = rise <= LEAST_RISE || (is_news && post.has_risen);
-        (post.has_risen, post.answered, post.unanswered) = (is_news && !is_believed, now, 0);
-        post.needs = Some(if is_believed { needs } else { old });
-        self.take_stock();
+        post.needs.add(now, needs - WallTime::ZERO);
+        post.unanswered = 0;
+        self.take_stock(swing);
         Some(())
     }
 
-    fn take_stock(&mut self) {
-        let needs = self.posts.iter().filter_map(|post| post.needs);
-        let silent = self.posts.len() - needs.clone().count();
+    pub fn take_stock(&mut self, swing: Duration) {
+        let needs = self.posts.iter().filter_map(|post| post.needs.get(swing));
+        let silent = self.posts.iter().filter(|post| post.needs.answered().is_none()).count();
         self.needs = needs.max().filter(|_| silent * SILENT_PARTS <= self.posts.len());
     }
 

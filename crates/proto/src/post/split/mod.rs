@@ -10,6 +10,7 @@ pub(crate) mod desk;
 pub(crate) mod gather;
 mod lender;
 mod nearest;
+mod needs;
 pub(crate) mod shamir;
 mod soundings;
 

@@ -35,24 +35,29 @@ const MARK: u64 = 1 << 63;
 
 /// The quickest that the way to one lender has been.
 pub(super) struct Quickest {
-    /// The way there and the round trip, negated.
-    peaks: [Peak<i64>; 2],
+    /// The way there, the round trip, and the most that the clocks' bounds allow the way there to have been, all negated.
+    peaks: [Peak<i64>; 3],
     there_ns: i64,
 }
 
 impl Quickest {
     pub fn new() -> Self {
-        Self { peaks: [(); 2].map(|()| Peak::new(QUICKEST_KEPT)), there_ns: i64::MAX }
+        Self { peaks: [(); 3].map(|()| Peak::new(QUICKEST_KEPT)), there_ns: i64::MAX }
     }
 
     /// How much longer this sounding took to get there. The two clocks are within `bounds` of each other.
-    pub fn rise(&mut self, [left, came]: [WallTime; 2], back: Now, bounds: Duration) -> Duration {
-        let (there_ns, round_ns) = (came.nanos_after(left), back.wall.nanos_after(left));
-        self.there_ns = self.peaks[0].add(back.mono, there_ns.saturating_neg()).saturating_neg();
+    pub fn rise(&mut self, left: Instant, came: WallTime, back: Now, bounds: Duration) -> Duration {
+        let (there_ns, round_ns) = (came.nanos_after(back.wall_at(left)), back.mono.nanos_after(left));
+        let bounds_ns = bounds.as_nanos() as i64;
+        let mut least =
+            |at: usize, ns: i64| self.peaks[at].add(back.mono, ns.saturating_neg()).saturating_neg();
+        self.there_ns = least(0, there_ns);
         let there = span_of(there_ns.saturating_sub(self.there_ns));
-        let round = span_of(round_ns.saturating_add(self.peaks[1].add(back.mono, round_ns.saturating_neg())));
+        let round = span_of(round_ns.saturating_sub(least(1, round_ns)));
+        let proven_ns =
+            there_ns.saturating_sub(bounds_ns).saturating_sub(least(2, there_ns.saturating_add(bounds_ns)));
         // Clocks that wander leave the round trip alone. So does a queue that turns round, but it has no such bound.
-        there.min(round).max(there.saturating_sub(2 * bounds))
+        there.min(round).max(span_of(proven_ns))
     }
 
     /// A way that took `there_ns`, without as much of a queue's `swing` as it may have met.
@@ -63,9 +68,8 @@ impl Quickest {
 
 struct Volley {
     number: u32,
-    began: Now,
     /// By the lender's place, until it has answered.
-    left: [Option<WallTime>; MOST_LENDERS],
+    left: [Option<Instant>; MOST_LENDERS],
     /// In ascending order.
     rises: SmallVec<[Duration; 5]>,
 }
@@ -84,9 +88,9 @@ impl Soundings {
     }
 
     /// Returns the new volley's number.
-    pub(super) fn begin(&mut self, now: Now, lenders: usize, rng: &mut impl Rng) -> u32 {
+    pub(super) fn begin(&mut self, now: Instant, lenders: usize, rng: &mut impl Rng) -> u32 {
         let number = rng.random();
-        self.due = now.mono + rng.random_range(GAP);
+        self.due = now + rng.random_range(GAP);
         let answered =
             self.volleys.get(VOLLEYS_KEPT / 4).into_iter().flat_map(|it| it.rises.windows(most_of(lenders)));
         if let Some(spread) = answered.map(|alike| alike[alike.len() - 1] - alike[0]).min() {
@@ -94,12 +98,7 @@ impl Soundings {
             self.jitter = ((self.jitter.0 * (count - 1) + spread.min(MOST_QUEUE)) / count, count);
         }
         self.volleys.truncate(VOLLEYS_KEPT - 1);
-        self.volleys.push_front(Volley {
-            number,
-            began: now,
-            left: Default::default(),
-            rises: SmallVec::new(),
-        });
+        self.volleys.push_front(Volley { number, left: Default::default(), rises: SmallVec::new() });
         number
     }
 
@@ -116,7 +115,7 @@ impl Soundings {
     pub fn handle_sent(&mut self, ProbeId(id): ProbeId, left: Instant) -> bool {
         let is_sounding = id & MARK != 0;
         if let Some(volley) = self.volley(id as u32).filter(|_| is_sounding) {
-            volley.left[(id >> u32::BITS) as usize % MOST_LENDERS] = Some(volley.began.wall_at(left));
+            volley.left[(id >> u32::BITS) as usize % MOST_LENDERS] = Some(left);
         }
         is_sounding
     }
@@ -126,7 +125,7 @@ impl Soundings {
         &mut self,
         number: u32,
         (place, lenders): (usize, usize),
-        rise: impl FnOnce(WallTime) -> Duration,
+        rise: impl FnOnce(Instant) -> Duration,
     ) -> Option<Duration> {
         let (jitter, count) = self.jitter;
         let least = if count < JITTER_VOLLEYS / 4 { MOST_QUEUE } else { LEAST_QUEUE.0 };
