@@ -127,6 +127,18 @@ def test_a_lease_outlasts_one_long_call(nodes):
         writer.publish(b"after", timeout_s=60)
 
 
+def test_a_lease_outlasts_a_long_call_after_refused_and_stale_orders():
+    with (
+        Venue(1, rules={"max_orders_per_s": 100}) as venue,
+        Writer("maker", venue.unix(0), lease_s=3, silence_limit_s=PATIENCE_S) as writer,
+    ):
+        orders = [writer.submit(b"quote", timeout_s=60) for _ in range(250)]
+        writer.submit(b"stale", timeout_s=0)
+        ctypes.PyDLL(None).sleep(6)
+        numbers = [*(it.confirmed() for it in orders), writer.publish(b"after", timeout_s=60)]
+        assert numbers == sorted(set(numbers))
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_it_lapses_if_the_process_dies_or_freezes_in_that_call(fault):
     script = (

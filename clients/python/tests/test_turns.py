@@ -1,7 +1,9 @@
 """A writer's turns, with no socket and no clock. The Rust library's `writer_tests.rs` has the same cases."""
 
+import itertools
+import mmap
 import multiprocessing
-from contextlib import closing
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -9,19 +11,22 @@ from venue import PATIENCE_S
 
 from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
 from evencast._blocks import Part, Taping
+from evencast._board import BOARD_BYTES, UnderstudysSide, WritersSide
 from evencast._connection import Target
+from evencast._endpoints import Nodes
 from evencast._turns import Turns
-from evencast._understudy import Understudy, _renew
+from evencast._understudy import Understudy
+
+OPENING = ("m", 0, 1000, False)
 
 
 class Desk:
-    def __init__(self, monkeypatch):
-        monkeypatch.setattr(_wire, "publish", self.note)
+    def __init__(self, monkeypatch, board, now=0):
         monkeypatch.setattr("evencast._conditions.encode", lambda _, tag: tag)
-        self.turns = Turns(1, Opening("m", 0, 1000, False), has_other_nodes=False, new_id=lambda: 99)
-        self.now, self.block, self.sent = 0, 5, []
+        self.turns = Turns(1, Opening(*OPENING), board, has_other_nodes=False, new_id=lambda: 99)
+        self.monkeypatch, self.board, self.now, self.block, self.sent = monkeypatch, board, now, 5, []
         self.hear(Heartbeat(0), _wire.Firm(1, 0), Taping(5))
-        self.tape(self.sent_after(0) + self.sent_after(0))
+        self.sent_after(0)
 
     def note(self, id, data, *terms):
         self.sent.append(
@@ -38,19 +43,45 @@ class Desk:
         self.block += 1
         self.hear(Part(SimpleNamespace(block=lambda: block), False))
 
-    def add(self, timeout_s=30):
-        self.turns.add(order := Pending(7, b"buy", is_retry=False, now=self.now, timeout_s=timeout_s))
+    def add(self, timeout_s=30, id=7, data=b"buy"):
+        self.turns.add(order := Pending(id, data, is_retry=False, now=self.now, timeout_s=timeout_s))
         return order
 
     def sent_after(self, seconds):
         self.now, self.sent = self.now + seconds, []
+        self.monkeypatch.setattr(_wire, "publish", self.note)
         self.turns.take_frames(self.now)
         return self.sent
 
 
 @pytest.fixture
-def desk(monkeypatch):
-    return Desk(monkeypatch)
+def memory():
+    return mmap.mmap(-1, BOARD_BYTES)
+
+
+@pytest.fixture
+def desk(monkeypatch, memory):
+    desk = Desk(monkeypatch, WritersSide(memory, pytest.fail))
+    desk.tape(desk.sent_after(0))
+    return desk
+
+
+@pytest.fixture
+def take_over(desk, memory):
+    """Each call begins a spell of the writer's understudy."""
+    board = UnderstudysSide(memory)
+
+    def begin():
+        desk.board.note_awake(*desk.turns.progress())
+        understudy = Desk(desk.monkeypatch, board, desk.now)
+        understudy.turns.resume(*board.take_over())
+        return understudy
+
+    return begin
+
+
+def turns_of(sent):
+    return [(it.writer.turn, it.data) for it in sent]
 
 
 def test_a_stale_orders_turn_is_sent_empty_and_under_another_id(desk):
@@ -99,36 +130,73 @@ def test_a_backlog_gets_through_to_a_far_node(desk):
     pytest.fail("each try began with an order that came too late")
 
 
-def test_an_understudys_renewals_take_no_orders_turn(desk):
-    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
-
-    def renewed(sent):
-        desk.turns.note_awake()
-        desk.sent = []
-        _renew(link, desk.turns.understudy._board, "m", sent)
-        return desk.sent
-
+def test_an_understudys_renewals_take_no_orders_turn(desk, take_over):
     first, [its_copy] = desk.add(), desk.sent_after(0)
-    renewals = renewed(0) + renewed(2)
-    assert [it.writer.turn for it in (its_copy, *renewals)] == [1, 2, 3]
+    understudy = take_over()
+    again, *renewals = understudy.sent_after(0) + understudy.sent_after(1)
+    assert again == its_copy and turns_of([again, *renewals]) == [(1, b"buy"), (2, b""), (3, b"")]
     desk.tape([its_copy, renewals[0]])
     second, sent = desk.add(), desk.sent_after(0)
-    assert [(it.writer.turn, it.data) for it in sent] == [(3, b""), (4, b"buy")]
+    assert turns_of(sent) == [(3, b""), (4, b"buy")]
     desk.tape([renewals[1], sent[1]])
     assert first.done() and second.done() and first.confirmed() == second.confirmed() == 0
 
 
-def test_a_beat_is_not_spent_on_a_turn_that_the_understudy_has_sent(desk):
-    link = SimpleNamespace(read=lambda _: None, send=lambda: None, messages=[], output=b"")
-    desk.turns.note_awake()
-    for sent in range(3):
-        _renew(link, desk.turns.understudy._board, "m", sent)
+def test_a_beat_is_not_spent_on_a_turn_that_the_understudy_has_sent(desk, take_over):
+    understudy = take_over()
+    for _ in range(3):
+        understudy.sent_after(1)
     assert desk.sent_after(desk.turns.beat_s)[-1].writer.turn == 4
+
+
+def test_an_understudy_waits_out_a_refusal_of_the_writers_order(desk, take_over):
+    order, _ = desk.add(), desk.sent_after(0)
+    understudy = take_over()
+    understudy.sent_after(0)
+    understudy.hear(_wire.Refusing(7, Refusal.OVER_RATE))
+    assert turns_of(sent := understudy.sent_after(0.1)) == [(1, b"buy"), (2, b"")]
+    desk.tape(sent)
+    assert order.done() and order.confirmed() == 0
+
+
+def test_an_understudy_fills_the_turns_of_stale_orders(desk, take_over):
+    desk.add(timeout_s=1), desk.add(timeout_s=0, id=8), desk.sent_after(0)
+    assert turns_of(take_over().sent_after(1)) == [(1, b""), (2, b"")]
+
+
+@pytest.mark.parametrize("stuck_at", range(7))
+def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, take_over, stuck_at):
+    understudy, theirs, steps = take_over(), [], itertools.count()
+
+    class Sticking(nullcontext):
+        def __enter__(self):
+            if next(steps) == stuck_at:
+                theirs.extend(understudy.sent_after(0) + understudy.sent_after(1))
+                desk.monkeypatch.setattr(_wire, "publish", desk.note)
+
+    desk.board._fence = Sticking()
+    desk.add()
+    ours = desk.sent_after(0) + desk.sent_after(0)
+    assert theirs and [it.data for it in ours].count(b"buy") == 1
+    assert theirs == ours[: len(theirs)] and take_over().sent_after(0)[:-1] == ours
+
+
+def test_orders_wait_for_room_on_the_board_and_renewals_go_on(desk, take_over):
+    for id in range(100, 4100):
+        desk.add(id=id, data=id.to_bytes(2) * 2048)
+    counts = []
+    while desk.turns.open:
+        sent = desk.sent_after(0) + desk.sent_after(1)
+        assert sent[-1].data == b"" and take_over().sent_after(0)[:-1] == sent
+        desk.tape(sent)
+        desk.board.note_awake(*desk.turns.progress())
+        counts.append(sum(bool(it.data) for it in sent))
+    assert (len(counts), sum(counts)) == (3, 4000)
 
 
 def test_a_forked_worker_does_not_keep_the_understudy_alive():
     with closing(Understudy()) as understudy:
-        understudy.start(Target("unix:unused", None, 1), "m", 1)
+        understudy.start(Nodes(Target("unix:unused", None, 1)), 1, Opening(*OPENING))
         with multiprocessing.get_context("fork").Pool(1):
             # An `exec` does just this.
             understudy._process.stdin.close()

@@ -201,9 +201,11 @@ class Publisher:
             self._nodes.stop_searching()
             if self._link:
                 self._link.close()
-            if isinstance(self._ledger, Turns):
-                self._ledger.understudy.close()
+            self._handle_end()
             self._ended.release()
+
+    def _handle_end(self) -> None:
+        """It will send nothing more."""
 
     def _take_turn(self) -> None:
         if self._link:

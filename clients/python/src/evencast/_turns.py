@@ -12,18 +12,19 @@ from dataclasses import dataclass, field
 
 from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
+from ._board import OpenTurn, UnderstudysSide, WritersSide
 from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, Fenced, Refused
 from ._events import Health, Heartbeat, Refusal
 from ._pending import RENEWAL, Pending, State
-from ._understudy import Understudy
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
 _FENCED = "the writer has been fenced, since its name was opened again"
 _LAPSED = "the writer's lease has lapsed"
 
 _BEATS_PER_LEASE = 5
+_TICKS_PER_BEAT = 10
 _SILENT_BEATS = 3
 # A standby opens so much more often while the name seems about to become free.
 _HURRY = 8
@@ -33,14 +34,6 @@ _MOST_DOUBLINGS = 3
 _REST_S = 0.1
 _OPENING_EXPIRY_S = 10.0
 _WINDOW_AFTER_A_REFUSAL = 1024
-
-
-@dataclass(slots=True)
-class _OpenTurn:
-    id: int
-    expires_ns: int | None = None
-    # None for a renewal, and for an order whose timeout is over. Both are sent empty.
-    order: Pending | None = None
 
 
 @dataclass(slots=True)
@@ -72,7 +65,13 @@ class _Link:
 
 class Turns:
     def __init__(
-        self, firm: int, opening: Opening, *, has_other_nodes: bool, new_id: Callable[[], int]
+        self,
+        firm: int,
+        opening: Opening,
+        board: WritersSide | UnderstudysSide,
+        *,
+        has_other_nodes: bool,
+        new_id: Callable[[], int],
     ) -> None:
         # By id, as in a publisher's ledger.
         self.open: dict[int, Pending] = {}
@@ -80,7 +79,8 @@ class Turns:
         self.number: int | None = None
         # Why it takes no more orders.
         self.ended: str | None = None
-        self.beat_s = min(opening.lease_ms / 1000 / _BEATS_PER_LEASE, _LONGEST_BEAT_S)
+        self.beat_s = beat_of(opening.lease_ms)
+        self.tick_s = self.beat_s / _TICKS_PER_BEAT
         self._firm, self._opening, self._opening_id = firm, opening, new_id()
         self._has_other_nodes = has_other_nodes
         self._next_block: int | None = None
@@ -88,17 +88,20 @@ class Turns:
         self._hash: str | None = None
         self._unsent: deque[Pending] = deque()
         # By number, the turns after the last that the tape has shown.
-        self._turns: dict[int, _OpenTurn] = {}
+        self._turns: dict[int, OpenTurn] = {}
         self._settled = self._node = self._fruitless_moves = 0
         self._beat_at, self._opening_beat_s = -math.inf, self.beat_s
         # The instants of the last two orders of the name's present holder.
         self._holder_heard: deque[float] = deque(maxlen=2)
         self._link = _Link()
-        self.understudy = Understudy()
+        self._board = board
 
-    def note_awake(self) -> None:
-        number = None if self.ended else self.number
-        self.understudy.note_awake(number, self._settled, self._settled + len(self._turns))
+    def progress(self) -> tuple[int | None, int, int]:
+        """Its number while it has a lease, the last turn that the tape has shown, and the next block."""
+        return None if self.ended else self.number, self._settled, self._next_block or 0
+
+    def resume(self, number: int, next_block: int, settled: int) -> None:
+        self.number, self._next_block, self._settled = number, next_block, settled
 
     def bound_to(self) -> None:
         """Its orders may go to any node."""
@@ -150,7 +153,7 @@ class Turns:
                 send(
                     self._opening_id, None, at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening
                 )
-            elif turn := self._turns.get(next_turn):
+            elif turn := self._turn(next_turn):
                 fresh = turn.order if turn.order and now < turn.order._stale_at() else None
                 fresh = fresh if fresh and link.too_late < fresh._deadline else None
                 id = turn.id if fresh else _stand_in_for(turn.id)
@@ -158,22 +161,32 @@ class Turns:
                     link.turns[id] = next_turn
                 send(id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
-            elif self.understudy.has_renewed(next_turn) or (
-                self._unsent and not self.understudy.leaves_to_an_order(next_turn)
-            ):
-                self._turns[next_turn] = _OpenTurn(RENEWAL)
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
-                turn = self._turns[next_turn] = _OpenTurn(order.id if order else RENEWAL, None, order)
+                turn = OpenTurn(order.id if order else RENEWAL, None, order)
                 if order and order._expires_in_s < math.inf:
                     turn.expires_ns = at_node_ns(order._submitted + order._expires_in_s) + link.skew_ns
-                self._beat_at = now + self.beat_s
+                if self._board.claim(next_turn, turn):
+                    self._turns[next_turn], self._beat_at = turn, now + self.beat_s
+                elif order:
+                    order._state = State.WAITING
+                    self._unsent.appendleft(order)
+                else:
+                    break
             else:
                 break
         return b"".join(frames)
 
+    def _turn(self, number: int) -> OpenTurn | None:
+        """Whether the writer or its understudy gave it that number."""
+        if number not in self._turns and (turn := self._board.theirs(number)):
+            self._turns[number] = turn
+            if turn.order:
+                self.open[turn.id] = turn.order
+        return self._turns.get(number)
+
     def _take_unsent(self, now: float, wall: float) -> Pending | None:
         """The next order that is still worth a turn. The sweep sees to the others."""
-        while self._unsent:
+        while self._unsent and self._board.has_room():
             order = self._unsent.popleft()
             order._count_sleep(now, wall)
             if order._state is State.WAITING and now < order._stale_at():
@@ -209,7 +222,7 @@ class Turns:
             case Taping(next_block):
                 self._next_block = next_block
             case Lacking(first) if first is not None:
-                self._give_up(_LAPSED)
+                self.give_up(_LAPSED)
             case _wire.Firm(firm):
                 link.is_of_firm = firm == self._firm
                 link.is_unfit |= not link.is_of_firm
@@ -230,7 +243,7 @@ class Turns:
         block = part.columns.block()
         # The venue has begun a new tape, or has restarted its tape from an earlier block.
         if self._hash not in (None, block.parent):
-            self._give_up(_LAPSED)
+            self.give_up(_LAPSED)
         self._hash = block.parent if part.has_more else block.hash
         if any(lapse.number == self.number for lapse in block.lapsed):
             self._end(_LAPSED)
@@ -241,7 +254,6 @@ class Turns:
             if self.number is None:
                 if is_own and not order.void:
                     self.number = block.number
-                    self.note_awake()
                 elif is_own and order.void is Void.TOO_MANY:
                     self._end("the firm has as many writers open as it may")
                 elif isinstance(tag, Turn) and order.void in (None, Void.EXPIRED):
@@ -263,11 +275,9 @@ class Turns:
             self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
     def _settle(self, number: int, taped: TapeOrder) -> None:
-        if self.understudy.has_renewed(number):
-            self._turns.setdefault(number, _OpenTurn(RENEWAL))
-        if number not in self._turns or self._turns[number].id not in (taped.id, _stand_in_for(taped.id)):
+        if not (turn := self._turn(number)) or turn.id not in (taped.id, _stand_in_for(taped.id)):
             # Another program of the firm's has used this writer's number, so the later turns are unknown.
-            self._give_up(_FENCED)
+            self.give_up(_FENCED)
         elif order := self._turns.pop(number).order:
             order.publisher = taped.publisher
             if stands := not taped.void and (taped.id, taped.data) == (order.id, order._data):
@@ -280,7 +290,7 @@ class Turns:
 
     def sweep(self, now: float) -> None:
         if self.turned_away:
-            self._give_up(self.turned_away)
+            self.give_up(self.turned_away)
         self._time_out(now)
 
     def _time_out(self, now: float) -> None:
@@ -292,7 +302,7 @@ class Turns:
         while self._unsent and self._unsent[0]._state is State.DONE:
             self._unsent.popleft()
 
-    def _give_up(self, cause: str) -> None:
+    def give_up(self, cause: str) -> None:
         """Ends it without the tape's word, so the orders that were sent are unknown."""
         self._time_out(math.inf)
         self._end(cause)
@@ -306,6 +316,10 @@ class Turns:
     def _finish(self, order: Pending, error: EvencastError | None) -> None:
         del self.open[order.id]
         order._finish(error)
+
+
+def beat_of(lease_ms: int) -> float:
+    return min(lease_ms / 1000 / _BEATS_PER_LEASE, _LONGEST_BEAT_S)
 
 
 def _stand_in_for(id: int) -> int:

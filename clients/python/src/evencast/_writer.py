@@ -16,8 +16,8 @@ from ._pending import MARKED
 from ._publisher import READY_POLL_S, Publisher
 from ._tls import CaFile
 from ._turns import OTHER_FIRM, Turns
+from ._understudy import Understudy
 
-_TICKS_PER_BEAT = 10
 _LEAST_AUCTIONS = 3
 _OPENING_TIMEOUT_S = 30.0
 
@@ -56,12 +56,15 @@ class Writer(Publisher):
         self.firm = told.firm
         opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
         self._mark = int.from_bytes(os.urandom(3)) or 1
-        self._turns = Turns(self.firm, opening, has_other_nodes=nodes.has_others, new_id=self._new_id)
-        connection, _ = nodes.connect(lambda it: self._turns.follow(it.welcome.node))
-        self._turns.understudy.start(nodes.target, name, self._turns.beat_s)
-        self._start(nodes, connection, self._turns, self._turns.beat_s / _TICKS_PER_BEAT)
+        connection, node = nodes.connect(lambda it: it.welcome.node)
+        self._understudy = Understudy()
+        self._board = board = self._understudy.start(nodes, self.firm, opening)
+        self._turns = Turns(self.firm, opening, board, has_other_nodes=nodes.has_others, new_id=self._new_id)
+        self._turns.follow(node)
+        self._number: int | None = None
+        self._start(nodes, connection, self._turns, self._turns.tick_s)
         try:
-            while self._turns.number is None:
+            while self._number is None:
                 if self.ended:
                     raise Rejected(self.ended)
                 if time.monotonic() >= deadline:
@@ -70,7 +73,7 @@ class Writer(Publisher):
         except BaseException:
             self.close()
             raise
-        self.number = self._turns.number
+        self.number = self._number
         """The number of the block in which it opened."""
 
     @property
@@ -80,10 +83,15 @@ class Writer(Publisher):
 
     def _take_turn(self) -> None:
         super()._take_turn()
-        self._turns.understudy.note_endpoint(self._nodes.place())
-        self._turns.note_awake()
+        self._board.note_endpoint(self._nodes.place())
+        self._board.note_awake(*self._turns.progress())
+        # Only now, since the program's very next call may be a long one.
+        self._number = self._turns.number
         if self._turns.ended:
-            self._turns.understudy.close()
+            self._handle_end()
+
+    def _handle_end(self) -> None:
+        self._understudy.close()
 
     def _id_for(self, chosen: int | None) -> int:
         if chosen is not None:

@@ -1,0 +1,155 @@
+"""The memory in which a writer and its understudy share the turns that the tape has yet to show.
+
+The writer's thread can stick at any line, so the understudy never waits for it.
+"""
+
+import mmap
+import struct
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ._pending import RENEWAL, Pending
+
+# The places of the shared numbers. The understudy writes the last three, and the writer the rest.
+_AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL, _WANTED, _RUN, _RENEWED = range(10)
+_NUMBERS_BYTES = 80
+# The writer's turns lie in a ring, from `_HEAD` to `_TAIL`. Its last eighth is kept for renewals.
+_RING_BYTES = 8 << 20
+BOARD_BYTES = _NUMBERS_BYTES + _RING_BYTES
+# A turn's number, id and expiry, then its order's deadline, staleness and length. The order's bytes follow.
+_RECORD = struct.Struct("<Q16sQddH")
+_LONGEST_CLAIM_S = 1.0
+
+
+@dataclass(slots=True)
+class OpenTurn:
+    id: int
+    expires_ns: int | None = None
+    # None for a renewal, and for an order whose timeout is over. Both are sent empty.
+    order: Pending | None = None
+
+
+class _Side:
+    def __init__(self, memory: mmap.mmap) -> None:
+        self._numbers = memoryview(memory)[:_NUMBERS_BYTES].cast("Q")
+        self._ring = memoryview(memory)[_NUMBERS_BYTES:]
+        # Taking any lock keeps the processor from moving a read or a write past it.
+        self._fence = threading.Lock()
+
+    def _get(self, place: int) -> int:
+        with self._fence:
+            return self._numbers[place]
+
+    def _set(self, place: int, value: int) -> None:
+        with self._fence:
+            self._numbers[place] = value
+
+
+class WritersSide(_Side):
+    def __init__(self, memory: mmap.mmap, end_understudy: Callable[[], None]) -> None:
+        super().__init__(memory)
+        self._end_understudy = end_understudy
+        # The number of each turn in the ring, and where it ends.
+        self._ends: deque[tuple[int, int]] = deque()
+
+    def note_endpoint(self, place: int) -> None:
+        self._set(_ENDPOINT, place)
+
+    def note_awake(self, number: int | None, settled: int, next_block: int) -> None:
+        """With no number, the writer has no lease to renew."""
+        self._set(_SETTLED, settled)
+        while self._ends and self._ends[0][0] <= settled:
+            self._set(_HEAD, self._ends.popleft()[1])
+        self._set(_NEXT_BLOCK, next_block)
+        self._set(_AWAKE_NS, time.monotonic_ns())
+        self._set(_NUMBER, 0 if number is None else number + 1)
+
+    def has_room(self) -> bool:
+        return self._numbers[_TAIL] - self._numbers[_HEAD] < _RING_BYTES // 8 * 7
+
+    def theirs(self, number: int) -> OpenTurn | None:
+        return OpenTurn(RENEWAL) if number <= self._get(_RENEWED) else None
+
+    def claim(self, number: int, turn: OpenTurn) -> bool:
+        """False if the understudy has got that number first, or the ring is full."""
+        order, tail = turn.order, self._numbers[_TAIL]
+        data, *times = (order._data, order._deadline, order._stale_at()) if order else (b"", 0.0, 0.0)
+        record = _RECORD.pack(number, turn.id.to_bytes(16), turn.expires_ns or 0, *times, len(data)) + data
+        if tail + len(record) - self._numbers[_HEAD] > _RING_BYTES:
+            return False
+        at = tail % _RING_BYTES
+        fits = min(len(record), _RING_BYTES - at)
+        with self._fence:
+            self._ring[at : at + fits], self._ring[: len(record) - fits] = record[:fits], record[fits:]
+        self._ends.append((number, tail + len(record)))
+        self._set(_TAIL, tail + len(record))
+        # The understudy wants it too, and is about to see whether this record came first.
+        began = time.monotonic()
+        while (now := time.monotonic()) and self._get(_WANTED) == number:
+            if now > began + _LONGEST_CLAIM_S:
+                self._end_understudy()
+                break
+        # Its latest renewals are `_RUN` to `_RENEWED`. It may have sent this turn, and gone on after it.
+        return self._get(_RENEWED) < number or number < self._get(_RUN)
+
+
+class UnderstudysSide(_Side):
+    def __init__(self, memory: mmap.mmap) -> None:
+        super().__init__(memory)
+        # The ring may hold the writer's failed claim to one of these.
+        self._renewed: set[int] = set()
+        self._unread = 0
+        self._read: dict[int, OpenTurn] = {}
+
+    def idle_s(self) -> float:
+        """How long a writer that has a lease has not run."""
+        return (time.monotonic_ns() - self._get(_AWAKE_NS)) / 1e9 if self._get(_NUMBER) else 0.0
+
+    def endpoint(self) -> int:
+        return self._get(_ENDPOINT)
+
+    def take_over(self) -> tuple[int, int, int]:
+        """The writer's number, a block from which to read on, and the last turn that the tape has shown."""
+        number, next_block, settled = self._get(_NUMBER) - 1, self._get(_NEXT_BLOCK), self._get(_SETTLED)
+        self._renewed, self._unread, self._read = {it for it in self._renewed if it > settled}, 0, {}
+        return number, next_block, settled
+
+    def has_room(self) -> bool:
+        return False
+
+    def theirs(self, number: int) -> OpenTurn | None:
+        if number in self._renewed:
+            return OpenTurn(RENEWAL)
+        if self._unread < (tail := self._get(_TAIL)):
+            self._read_to(tail)
+        return self._read.get(number)
+
+    def claim(self, number: int, turn: OpenTurn) -> bool:
+        self._set(_WANTED, number)
+        if is_free := not self.theirs(number) and self._get(_SETTLED) < number:
+            self._renewed.add(number)
+            if number != self._get(_RENEWED) + 1:
+                self._set(_RUN, number)
+            self._set(_RENEWED, number)
+        self._set(_WANTED, 0)
+        return is_free
+
+    def _read_to(self, tail: int) -> None:
+        start = min(max(self._unread, self._get(_HEAD)), tail)
+        with self._fence:
+            copy = bytes(self._ring[start % _RING_BYTES :][: tail - start])
+            copy += self._ring[: tail - start - len(copy)]
+        # The writer may have woken meanwhile, and written over turns that are settled.
+        at, self._unread = max(self._get(_HEAD) - start, 0), tail
+        while at < len(copy):
+            number, id, expires_ns, deadline, stale_at, length = _RECORD.unpack_from(copy, at)
+            at += _RECORD.size + length
+            turn = self._read[number] = OpenTurn(int.from_bytes(id), expires_ns or None)
+            if turn.id != RENEWAL:
+                data = copy[at - length : at]
+                turn.order = Pending(
+                    turn.id, data, is_retry=False, now=0.0, timeout_s=deadline, expires_in_s=stale_at
+                )
