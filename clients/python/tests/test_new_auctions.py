@@ -1,11 +1,11 @@
 """A writer that is open while the signers lengthen the venue's auctions."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from venue import PATIENCE_S, Venue
 
-from evencast import Fenced, Writer
+from evencast import Opening, Tape, Writer
 from evencast._connection import Target
 from evencast._writer import _firm_of
 
@@ -19,7 +19,6 @@ def begin_auctions(venue):
         venue.run(f"venue {step}")
 
 
-@pytest.mark.xfail(raises=Fenced, strict=True, reason="open bug 91.1")
 def test_a_lease_outlasts_a_change_to_longer_auctions():
     venue = Venue(1)
     venue.run("venue found")
@@ -30,3 +29,17 @@ def test_a_lease_outlasts_a_change_to_longer_auctions():
             assert time.monotonic() < deadline
         for _ in range(3):
             writer.publish(b"quote", timeout_s=60)
+
+
+def test_a_standby_that_has_waited_through_the_change_gets_a_lease_that_fits():
+    venue = Venue(1)
+    venue.run("venue found")
+    with venue, Tape(venue.unix(0)) as tape, ThreadPoolExecutor() as pool:
+        orders = (it for block in tape for it in block.orders)
+        openings = (it for it in orders if isinstance(it.writer, Opening) and it.writer.standby)
+        with Writer("maker", venue.unix(0), lease_s=3, timeout_s=PATIENCE_S):
+            waiting = pool.submit(Writer, "maker", venue.unix(0), standby=True, timeout_s=PATIENCE_S)
+            assert next(openings).writer.lease_ms == 1000
+            begin_auctions(venue)
+        with waiting.result():
+            assert next(it for it in openings if not it.void).writer.lease_ms == 3000

@@ -67,6 +67,8 @@ pub struct Terms {
     clerks: Clerks,
     /// Each naming of a firm, with its roster's number. Only amendments have them.
     firms: Vec<(u32, Vec<NodeId>)>,
+    /// Each amendment that has lengthened the auctions, with their new step in ms.
+    longer_auctions: Vec<(u32, u16)>,
     tape: TapeRules,
     wire: WireSwitch,
     lenders: BTreeSet<NodeId>,
@@ -92,6 +94,7 @@ impl Terms {
             digests: vec![roster.digest()],
             clerks: Clerks::found(roster),
             firms: Vec::new(),
+            longer_auctions: Vec::new(),
             tape: roster.tape(),
             wire: roster.wire(),
             lenders: roster.lenders().iter().copied().collect(),
@@ -175,6 +178,7 @@ impl Terms {
             roster
                 .with_history(self.number, self.key_spans.clone())
                 .with_firms(firms)
+                .with_longer_auctions(self.longer_auctions.clone())
                 .with_digests(self.digests.clone())
                 .with_committees(self.clerks.committees().to_vec())
                 .with_tape(self.tape)
@@ -424,6 +428,9 @@ impl Terms {
                     return Err(format!("an auction may last {} ms at most", TapeRules::LONGEST_AUCTION_MS));
                 }
                 let ms = |ms: u32| Duration::from_millis(ms.into());
+                if ms(auction_ms) > self.tape.auction {
+                    self.longer_auctions.push((number, auction_ms as u16));
+                }
                 self.tape = TapeRules {
                     receipt_lead: ms(receipt_lead_ms),
                     hold: hold_ms.map(ms),

@@ -64,6 +64,14 @@ pub struct Parent<'a> {
     pub cut: &'a Cut,
 }
 
+/// What becomes of the open leases in a block whose roster lengthens the auctions.
+#[derive(Clone, Copy)]
+enum Leases {
+    FitAuctions,
+    /// As in release 0.4.0. A clerk votes for either, or a committee of both releases could make no such block.
+    Stay,
+}
+
 impl Proposal {
     /// The ballot from which `bench` goes on after `ledger`, if it has made no block yet in this epoch.
     pub fn opening(ledger: &Ledger, bench: &Bench) -> Ballot {
@@ -118,6 +126,16 @@ impl Proposal {
         welcomed: &[u64],
         links: &impl Links,
     ) -> Result<Self, Vec<Row>> {
+        Self::build_with(Leases::FitAuctions, parent, bundles, welcomed, links)
+    }
+
+    fn build_with(
+        leases: Leases,
+        parent: Parent<'_>,
+        bundles: &[Bundle],
+        welcomed: &[u64],
+        links: &impl Links,
+    ) -> Result<Self, Vec<Row>> {
         let (bench, mut tip, mut cut) = (parent.bench, parent.ballot.tip.clone(), parent.cut.clone());
         let (mut rounds, mut writers, mut bytes) = (Vec::new(), 0, 0);
         for (at, bundle) in bundles.iter().enumerate() {
@@ -152,8 +170,14 @@ impl Proposal {
                 .zip(&block.entries)
                 .map(|(row, it)| (links.batch(&row).expect("an entry has its batch"), it.time));
             let placed: Vec<_> = placed.filter(|it| it.0.has_writers()).collect();
-            block.writers =
-                cut.writers.changes(&block, &placed, parent.roster, cut.publishers()).ok_or(Vec::new())?;
+            let fitted_to = match leases {
+                Leases::FitAuctions => tip.roster.number,
+                Leases::Stay => block.roster.number,
+            };
+            block.writers = cut
+                .writers
+                .changes(&block, &placed, parent.roster, cut.publishers(), fitted_to)
+                .ok_or(Vec::new())?;
             writers += block.writers.count();
             cut.advance(&block);
             let next = bundle.successor(bench, tip.epoch);
@@ -188,7 +212,9 @@ impl Proposal {
         bundles: &[Bundle],
         links: &impl Links,
     ) -> Result<bool, Vec<Row>> {
-        Self::build(parent, bundles, self.welcomed(), links).map(|it| it == *self)
+        let is_built_with =
+            |leases| Self::build_with(leases, parent, bundles, self.welcomed(), links).map(|it| it == *self);
+        Ok(is_built_with(Leases::Stay)? || is_built_with(Leases::FitAuctions)?)
     }
 
     fn welcomed(&self) -> &[u64] {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Header, Order};
-use evencast_types::{Act, Lapse, NodeId, OrderId, Roster, Void, WallTime, WriterName};
+use evencast_types::{Act, Lapse, NodeId, OrderId, Roster, Void, WallTime, WriterName, least_lease_ms};
 use serde::{Deserialize, Serialize};
 
 use crate::{Block, slot};
@@ -92,21 +92,24 @@ impl Writers {
     }
 
     /// What `block` must say, in a venue of so many `publishers`. `batches` are those of its batches that have writers,
-    /// with their times, in the tape's order. None if that takes a later roster.
+    /// with their times, in the tape's order. It lengthens the leases that are too short for the auctions of a roster
+    /// after `fitted_to`. None if that takes a later roster.
     pub fn changes(
         &self,
         block: &Block,
         batches: &[(&Batch, WallTime)],
         roster: &Roster,
         publishers: usize,
+        fitted_to: u32,
     ) -> Option<WriterChanges> {
-        if !batches.is_empty() && roster.number() < block.roster.number {
+        let may_lengthen = !self.0.is_empty() && fitted_to < block.roster.number;
+        if (may_lengthen || !batches.is_empty()) && roster.number() < block.roster.number {
             return None;
         }
         let open =
             self.0.iter().flat_map(|(&firm, names)| names.iter().map(move |(&name, it)| ((firm, name), it)));
         let mut holders: BTreeMap<Key, Option<Holder>> =
-            open.filter(|(_, it)| it.lapses_by(block)).map(|(key, _)| (key, None)).collect();
+            open.clone().filter(|(_, it)| it.lapses_by(block)).map(|(key, _)| (key, None)).collect();
         let share = (MOST_IN_ALL / publishers.max(1)).clamp(LEAST_EACH, MOST_EACH);
         let (mut firms, mut counts) = (BTreeMap::new(), BTreeMap::new());
         for &(batch, time) in batches {
@@ -132,6 +135,13 @@ impl Writers {
                     tag.act,
                 );
             }
+        }
+        if let Some(least) = roster.longer_auction_between(fitted_to, block.roster.number).map(least_lease_ms)
+        {
+            for (key, holder) in open.filter(|(_, it)| it.lease_ms < least) {
+                holders.entry(key).or_insert(Some(*holder));
+            }
+            holders.values_mut().flatten().for_each(|it| it.lease_ms = it.lease_ms.max(least));
         }
         let changes = holders.into_iter().map(|(key, after)| Change { key, before: self.get(key), after });
         Some(WriterChanges { firms, changes: changes.collect() })

@@ -24,4 +24,4 @@ pub use sequence::Sequence;
 pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};
 pub use wire_switch::WireSwitch;
-pub use writer::{Act, LEASES_MS, Lapse, WriterName, WriterNameError, WriterTag};
+pub use writer::{Act, LEASES_MS, Lapse, WriterName, WriterNameError, WriterTag, least_lease_ms};

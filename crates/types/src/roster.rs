@@ -144,6 +144,8 @@ pub struct Roster {
     names_clerks: bool,
     committees: Vec<Committee>,
     firms: Firms,
+    /// Each roster that has lengthened the auctions, with their new step in ms.
+    longer_auctions: Vec<(u32, u16)>,
     tape: TapeRules,
     wire: WireSwitch,
     lenders: Vec<NodeId>,
@@ -199,6 +201,7 @@ impl Roster {
             names_clerks: false,
             committees: Vec::new(),
             firms: Firms::default(),
+            longer_auctions: Vec::new(),
             tape: TapeRules::default(),
             wire: WireSwitch::default(),
             lenders: Vec::new(),
@@ -269,6 +272,16 @@ impl Roster {
 
     pub fn firms(&self) -> &Firms {
         &self.firms
+    }
+
+    #[must_use]
+    pub fn with_longer_auctions(self, longer_auctions: Vec<(u32, u16)>) -> Self {
+        Self { longer_auctions, ..self }
+    }
+
+    /// The longest step, in ms, to which a roster after `first` and up to `last` has lengthened the auctions.
+    pub fn longer_auction_between(&self, first: u32, last: u32) -> Option<u16> {
+        self.longer_auctions.iter().filter(|it| first < it.0 && it.0 <= last).map(|it| it.1).max()
     }
 
     /// None for a roster later than this one.

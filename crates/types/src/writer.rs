@@ -12,6 +12,11 @@ use crate::NodeId;
 const MAX_NAME_BYTES: usize = 24;
 pub const LEASES_MS: RangeInclusive<u16> = 100..=60_000;
 
+/// A lease is renewed only once in each auction, so it must last for several.
+pub fn least_lease_ms(auction_ms: u16) -> u16 {
+    auction_ms.saturating_mul(3)
+}
+
 /// Each firm has its own names.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "String")]

@@ -23,6 +23,8 @@ OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes
 _FENCED = "the writer has been fenced, since its name was opened again"
 _LAPSED = "the writer's lease has lapsed"
 
+# A lease is renewed only once in each auction.
+_LEAST_AUCTIONS = 3
 _BEATS_PER_LEASE = 5
 _TICKS_PER_BEAT = 10
 _SILENT_BEATS = 3
@@ -223,7 +225,9 @@ class Turns:
                 self._next_block = next_block
             case Lacking(first) if first is not None:
                 self.give_up(_LAPSED)
-            case _wire.Firm(firm):
+            case _wire.Firm(firm, auction_ms):
+                self._opening.lease_ms = max(self._opening.lease_ms, _LEAST_AUCTIONS * auction_ms)
+                self.beat_s = beat_of(self._opening.lease_ms)
                 link.is_of_firm = firm == self._firm
                 link.is_unfit |= not link.is_of_firm
                 if self.number is None and not link.is_of_firm:

@@ -18,7 +18,6 @@ from ._tls import CaFile
 from ._turns import OTHER_FIRM, Turns
 from ._understudy import Understudy
 
-_LEAST_AUCTIONS = 3
 _OPENING_TIMEOUT_S = 30.0
 
 
@@ -52,9 +51,8 @@ class Writer(Publisher):
             timeout_s = math.inf if standby else _OPENING_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
         nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
-        told = _firm_of(nodes.target, name)
-        self.firm = told.firm
-        opening = Opening(name, 0, max(round(lease_s * 1000), _LEAST_AUCTIONS * told.auction_ms), standby)
+        self.firm = _firm_of(nodes.target, name).firm
+        opening = Opening(name, 0, round(lease_s * 1000), standby)
         self._mark = int.from_bytes(os.urandom(3)) or 1
         connection, node = nodes.connect(lambda it: it.welcome.node)
         self._understudy = Understudy()

@@ -95,7 +95,7 @@ pub struct Connection {
     /// What is left of the answer's body.
     proof: Option<Passage>,
     /// What a writer was last told of the node's firm.
-    firm: Option<NodeId>,
+    firm: Option<(NodeId, u16)>,
 }
 
 impl Connection {

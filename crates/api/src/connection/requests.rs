@@ -345,11 +345,11 @@ impl Connection {
         }
     }
 
-    /// The node's firm, which the client is told unless it knows it.
+    /// The node's firm. The client is told that and the step of the auctions, unless it knows both.
     pub(super) fn tell_firm(&mut self, context: &Context) -> NodeId {
-        let (firm, roster) = (context.firm(), context.roster.load());
-        if self.firm.replace(firm) != Some(firm) {
-            self.wire.send(&Message::Firm { firm, auction_ms: roster.tape().auction.as_millis() as u16 });
+        let (firm, auction_ms) = (context.firm(), context.roster.load().tape().auction.as_millis() as u16);
+        if self.firm.replace((firm, auction_ms)) != Some((firm, auction_ms)) {
+            self.wire.send(&Message::Firm { firm, auction_ms });
         }
         firm
     }

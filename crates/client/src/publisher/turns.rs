@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_types::{
     Act, Conditions, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName, WriterTag,
+    least_lease_ms,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -393,7 +394,11 @@ impl Account for Turns {
             self.link.unanswered = self.link.unanswered.saturating_sub(1);
         }
         match *message {
-            Message::Firm { firm, .. } if firm == self.firm => self.link.is_of_firm = true,
+            Message::Firm { firm, auction_ms } if firm == self.firm => {
+                self.link.is_of_firm = true;
+                self.options.lease =
+                    self.options.lease.max(Duration::from_millis(least_lease_ms(auction_ms).into()));
+            }
             Message::Firm { .. } if self.standing() == Standing::Opening => self.end(WriterEnd::OtherFirm),
             Message::Firm { .. } => {
                 self.link.is_of_firm = false;

@@ -13,9 +13,6 @@ use super::turns::{Standing, Turns};
 use crate::endpoints::{ANSWER_TIME, most_telling};
 use crate::{Connection, Error, Message, Request, Target};
 
-/// A lease is renewed only once in each auction.
-const LEAST_AUCTIONS: u32 = 3;
-
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
     /// The writer lapses if the tape has none of its orders for this long. It is from 0.1 to 60 s. In a venue with
@@ -96,8 +93,7 @@ impl Writer {
         options: WriterOptions,
     ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
         options.check()?;
-        let (firm, auction) = firm_of(&target, name).await?;
-        let options = WriterOptions { lease: options.lease.max(LEAST_AUCTIONS * auction), ..options };
+        let firm = firm_of(&target, name).await?;
         let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         let publisher = Publisher::start(target, turns).await?;
         Ok((publisher.clone(), async move {
@@ -136,9 +132,8 @@ impl Deref for Writer {
     }
 }
 
-/// Asks every node, so that a stranger among them shows now, and not when it is needed. With the firm comes the step of
-/// the venue's auctions.
-async fn firm_of(target: &Target, name: WriterName) -> Result<(NodeId, Duration), Error> {
+/// Asks every node, so that a stranger among them shows now, and not when it is needed.
+async fn firm_of(target: &Target, name: WriterName) -> Result<NodeId, Error> {
     let mut answers: JoinSet<_> = target.each().map(|node| ask_firm(node, name)).collect();
     let (due, mut errors) = (Instant::now() + ANSWER_TIME, Vec::new());
     let first = loop {
@@ -149,21 +144,19 @@ async fn firm_of(target: &Target, name: WriterName) -> Result<(NodeId, Duration)
         }
     };
     while let Ok(Some(answer)) = timeout_at(due, answers.join_next()).await {
-        if matches!(answer, Ok(Ok((firm, _))) if firm != first.0) {
+        if matches!(answer, Ok(Ok(firm)) if firm != first) {
             return Err(WriterEnd::OtherFirm.into());
         }
     }
     Ok(first)
 }
 
-async fn ask_firm(node: Target, name: WriterName) -> Result<(NodeId, Duration), Error> {
+async fn ask_firm(node: Target, name: WriterName) -> Result<NodeId, Error> {
     let (mut connection, _) = Connection::greet(&node).await?;
     connection.send(&Request::Writer { name, from: None });
     loop {
         match connection.receive().await? {
-            Message::Firm { firm, auction_ms } => {
-                return Ok((firm, Duration::from_millis(auction_ms.into())));
-            }
+            Message::Firm { firm, .. } => return Ok(firm),
             Message::Invalid { .. } => return Err(Error::NoTape),
             _ => {}
         }

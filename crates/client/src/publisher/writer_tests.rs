@@ -27,12 +27,17 @@ struct Desk {
 }
 
 impl Desk {
-    fn open() -> Self {
+    fn unopened() -> Self {
         let (turns, standing) = Turns::new((FIRM, "m".parse().unwrap()), Default::default(), true);
         let mut desk = Self { turns, standing, now: Instant::now(), block: 5, terms: Terms::default() };
         desk.hear(Message::Event(Event::Heartbeat { time: NODE_TIME }));
         desk.hear(Message::Firm { firm: FIRM, auction_ms: 0 });
         desk.hear(Message::Tape(TapeMessage::Taping { next: 5 }));
+        desk
+    }
+
+    fn open() -> Self {
+        let mut desk = Self::unopened();
         let opening = desk.sent_after(Duration::ZERO);
         desk.tape(opening);
         desk
@@ -162,4 +167,12 @@ fn a_backlog_gets_through_to_a_far_node() {
         }
     }
     panic!("each try began with an order that came too late");
+}
+
+#[test]
+fn a_writer_that_waits_for_its_name_fits_its_lease_to_longer_auctions() {
+    let mut desk = Desk::unopened();
+    desk.hear(Message::Firm { firm: FIRM, auction_ms: 1000 });
+    let opening = desk.sent_after(SECOND).remove(0).conditions.writer.unwrap();
+    assert!(matches!(opening.act, Act::Open { lease_ms: 3000, .. }));
 }

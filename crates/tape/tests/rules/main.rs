@@ -96,13 +96,14 @@ struct Tape {
     bench: Bench,
     ledger: Ledger,
     slot: Slot,
+    stance: Stance,
 }
 
 impl Tape {
     fn new(clerks: u16) -> Self {
         let roster = roster("venue", clerks);
         let ledger = Ledger::genesis(&roster);
-        Self { bench: ledger.bench(&roster).unwrap(), roster, ledger, slot: SLOT }
+        Self { bench: ledger.bench(&roster).unwrap(), roster, ledger, slot: SLOT, stance: Stance::default() }
     }
 
     fn ballot(&self) -> Ballot {
@@ -113,7 +114,7 @@ impl Tape {
 
     fn report(&self, seat: usize, on_time: &[&Batch], late: &[&Batch]) -> Report {
         let sighting = Sighting { since: 0, slot: self.slot, on_time: rows(on_time), late: rows(late) };
-        Report::sign::<Production>(sighting, Stance::default(), &self.bench, &key(seat))
+        Report::sign::<Production>(sighting, self.stance.clone(), &self.bench, &key(seat))
     }
 
     fn unanimous(&self, on_time: &[&Batch], late: &[&Batch]) -> Bundle {

@@ -39,6 +39,14 @@ impl Venue {
         venue
     }
 
+    /// The clerks report a roster that begins auctions of 200 ms.
+    fn lengthen_auctions(&mut self) {
+        let roster = self.tape.roster.clone();
+        let spans = roster.all_key_spans().to_vec();
+        self.tape.roster = roster.with_history(1, spans).with_longer_auctions(vec![(1, 200)]);
+        self.tape.stance.roster = RosterMark { number: 1, digest: self.tape.roster.digest() };
+    }
+
     /// Puts each order in a batch of its own, in this order.
     fn block(&mut self, orders: &[(u16, Conditions)]) -> Vec<Option<Void>> {
         let before = Ledger::decode(&self.tape.ledger.encode()).unwrap();
@@ -167,4 +175,31 @@ fn a_flood_of_names_takes_only_its_own_firms_room_and_only_for_a_lease() {
     assert!((3000..5000).contains(&venue.tape.ledger.encode().len()));
     (0..5).for_each(|_| drop(venue.block(&[])));
     assert!(venue.tape.ledger.encode().len() < 1000);
+}
+
+#[test]
+fn longer_auctions_lengthen_a_lease_to_three_of_them() {
+    let mut venue = Venue::new();
+    venue.lengthen_auctions();
+    (0..12).for_each(|_| drop(venue.block(&[])));
+    assert_eq!(venue.lapsed, [0; 0]);
+    venue.block(&[]);
+    assert_eq!(venue.lapsed, [0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug 91.1")]
+fn a_lease_outlasts_longer_auctions_that_begin_under_a_leader_of_release_0_4_0() {
+    let mut venue = Venue::new();
+    venue.lengthen_auctions();
+    let (tape, held) = (&mut venue.tape, Held::default());
+    let roster = tape.roster.clone();
+    tape.roster = roster.clone().with_longer_auctions(Vec::new());
+    let proposal = tape.propose(tape.unanimous(&[], &[]), &held).unwrap();
+    tape.roster = roster;
+    assert!(tape.would_vote_for(&proposal, &held));
+    tape.ledger.append::<Production>(&tape.certify(&proposal, 0..3), &tape.roster).unwrap();
+    tape.slot += 1;
+    (0..11).for_each(|_| drop(venue.block(&[])));
+    assert_eq!(venue.lapsed, [0; 0], "open bug 91.1");
 }
