@@ -4,9 +4,15 @@ The manual says that a lease is renewed even if your own code hangs. But one bui
 
 ## The choice
 
-Each writer starts a second process, and shares seven numbers with it in memory. When the writer's thread has not run for a beat, and `/proc` says that its process is not stopped, the understudy connects to the writer's node and renews the lease.
+Each writer starts a second process, and shares a board with it in memory. The board holds each turn that the tape has yet to show, with its bytes. When the writer's thread has not run for a beat, and `/proc` says that its process is not stopped, the understudy takes over. It runs the writer's own `Turns` on those, so refusals, timeouts and changes of node have one set of rules.
 
-It sends only renewals, and only after the writer's last order. Renewals are all alike, so it does not matter who sends one, or whether both do. The two must only never give one turn to both an order and a renewal. Each writes its claim and then reads the other's, which needs no lock.
+The only turns that it adds are renewals. The two must never give one number to both an order and a renewal, and the writer can stick at any line. So the writer puts its turn on the board, and the understudy decides which came first. The writer waits only if the understudy is deciding that very number, and ends it if that takes a second.
+
+## The first design
+
+At first the two shared seven numbers, and the understudy sent only renewals after the writer's last order. Those could not count behind a refused order ([99.2](bugs/99.2-unsent-turn-defeats-the-understudy.md)). It also read no tape, so it stayed at a paused node. With leases of 1 and 2 s, a pause of the writer's node during a long call ended the lease in eight trials of eight. It now does so in none of eight.
+
+In a draft of the second design, a writer that woke took any later renewal to mean that its own claim had failed. It would have sent one order in two turns. The board now says where the latest run of renewals begins, and a test stops the writer at each step of a claim.
 
 ## Options that lost
 
@@ -23,4 +29,4 @@ It sends only renewals, and only after the writer's last order. Renewals are all
 
 On a busy machine, an understudy took 0.2 s of processor time to start, 12 MB of its own memory, and 0.2% of a core while idle. The program has one more child process for each writer.
 
-It needs Linux, and a `sys.executable` that is Python. It cannot send a writer's orders again, so the lease still lapses if a node dies with some during the long call.
+It needs Linux, and a `sys.executable` that is Python. The board takes up to 8 MB more. A writer with 7 MB of unconfirmed orders sends no further ones until some are confirmed. A long call sends the open turns again, as a new connection does.

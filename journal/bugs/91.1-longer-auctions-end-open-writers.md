@@ -6,14 +6,30 @@ A tester, a model, suspected it by reading. The developer, a model, then showed 
 
 **Cause.** A lease is renewed once in each auction. The libraries make it last three auctions, but only when the writer opens.
 
-**The attempt.** Only an opening states a lease. So a script watched the node's step without a pause, and opened each name again as soon as that rose, which is the best that a library could do. In four changes, a lease of 1 s was replaced in time in all, and one of 0.5 s lapsed first in one. The new opening must itself wait for the first long auction.
+**An attempt in the client.** Only an opening states a lease. So a script watched the node's step without a pause, and opened each name again as soon as that rose, which is the best that a library could do. In four changes, a lease of 1 s was replaced in time in all, and one of 0.5 s lapsed first in one. The new opening must itself wait for the first long auction.
 
 In the other seven, the tape fenced the old writer. An engine may cancel its quotes for that as for a lapse, so a library that did this in silence would hide from its program what a lapse now reports. It was dropped.
 
-**What is left to try.** The tape could lengthen every open lease in the block whose roster lengthens the auctions. That was not built. Clerks of 0.4.0 would reject such a block, so it needs a switch of the wire, and rosters would have to keep each earlier step.
+**Fix.** The block whose roster lengthens the auctions also lengthens every open lease to three of them. A block already states each writer before and after, so no format changes, and a reader of 0.4.0 judges it rightly. A node also tells its writers of the new step, so that a standby which has waited through the change opens with a lease that fits.
 
-**Test.** `clients/python/tests/test_new_auctions.py` is expected to fail.
+Four real nodes had writers with leases of 0.1, 0.25, 0.5 and 1 s, and changed to auctions of 1 s:
+
+| Clerks of 0.4.0 | Runs | Writers that lapsed | Longest wait for a block |
+|---|---|---|---|
+| None, before the fix | 2 | 8 of 8 | 0.4 s |
+| None | 8 | 0 of 32 | 0.4 s |
+| One | 1 | 0 of 4 | 0.4 s |
+| Two or three | 7 | 28 of 28 | 2.0 s |
+
+**What is left.** A clerk of 0.4.0 votes only for the block that leaves the leases as they were. So a new clerk votes for either, and a leader that is old or false can still choose that one. An opening that is on its way as the roster changes, for about one hold, also keeps its short lease.
+
+| Option | Why not |
+|---|---|
+| Vote only for the longer leases | With two clerks of each release, neither block would get three votes, and the tape would stop |
+| Fit every lease in every block | A program may open a shorter lease at 0.4.0. While it ran, old clerks would refuse every block of a new leader |
+
+**Tests.** Both in `clients/python/tests/test_new_auctions.py` failed before. `longer_auctions_lengthen_a_lease_to_three_of_them` in `crates/tape/tests/rules/writers.rs` has the rule, and the test after it is expected to fail.
 
 ## State
 
-A real attempt in the client failed. The rule for the tape is untried.
+It is fixed for the writers that are open or waiting, under an honest leader of this release. The rest cannot be fixed on wire 4. A false leader can make just the block that a leader of 0.4.0 does, and a rolling upgrade needs that block to pass.

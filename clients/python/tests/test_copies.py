@@ -3,12 +3,23 @@
 import json
 import random
 import struct
+import time
 
 import pytest
 from stand_in import frame, stand_in
 from test_cursor import FIXTURES, order, reopened
 
-from evencast import Abandoned, Disconnected, Order, Restart, Subscriber, Superseded, Turn, _conditions
+from evencast import (
+    Abandoned,
+    Disconnected,
+    Order,
+    Rejected,
+    Restart,
+    Subscriber,
+    Superseded,
+    Turn,
+    _conditions,
+)
 from evencast._cursor import Cursor
 from evencast._pending import MARKED, RENEWAL
 
@@ -139,3 +150,17 @@ def test_a_subscriber_that_has_another_version_goes_back_to_what_is_on_the_tape(
             assert "diverged" in next(events).detail
             assert next(events) == told if told else "diverged" in next(events).detail
             assert subscriber.cursor == {7: confirmed}
+
+
+def test_a_subscriber_rests_and_then_gives_up_on_a_fit_node_that_keeps_another_version(monkeypatch):
+    monkeypatch.setattr("evencast._endpoints._MOST_RESTS", 1)
+    cursor = Cursor({})
+    cursor.admit(order(0, 0)), cursor.confirm({7: 1})
+    with stand_in() as node:
+        node.feed, began = [(99, frame(0x17, b"\7\0"))], time.monotonic()
+        with Subscriber(node.endpoint, start=cursor.save(), silence_limit_s=60) as subscriber:
+            losses = (it for it in subscriber if isinstance(it, Disconnected))
+            next(losses)
+            with pytest.raises(Rejected, match="diverged"):
+                next(losses)
+        assert time.monotonic() - began >= 1

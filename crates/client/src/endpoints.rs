@@ -19,6 +19,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Before an endpoint is asked again that will most likely say the same.
 const REST: Duration = Duration::from_secs(1);
+/// A node that is fit, and has not caught up after so many rests, never will.
+const MOST_RESTS: u32 = 90;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fitness {
@@ -65,6 +67,8 @@ struct Slot {
     last_word: Option<Error>,
     /// Zero, or its place among the endpoints that were left as useless since one served.
     let_down: u64,
+    /// How often it was left to catch up while it was fit, since one served.
+    rests: u32,
     attempt: Option<Pin<Box<dyn Future<Output = Answer> + Send>>>,
     /// When the attempt began, or the next will.
     due: Instant,
@@ -88,6 +92,7 @@ impl Endpoints {
             heard: Heard::Nothing,
             last_word: None,
             let_down: 0,
+            rests: 0,
             attempt: None,
             due: Instant::now(),
             pause: Duration::ZERO,
@@ -107,7 +112,7 @@ impl Endpoints {
 
     /// The client has got something that it wanted, so what the endpoints said before is out of date.
     pub fn handle_service(&mut self) {
-        self.slots.iter_mut().for_each(|it| (it.last_word, it.let_down) = (None, 0));
+        self.slots.iter_mut().for_each(|it| (it.last_word, it.let_down, it.rests) = (None, 0, 0));
     }
 
     /// What an endpoint must be, for a client to leave this connection for it.
@@ -135,6 +140,14 @@ impl Endpoints {
             self.distrust();
         }
         if matches!(error, Error::Unfit) { Ok(()) } else { self.handle_failure(self.current, error) }
+    }
+
+    /// The same, for an error that is final unless the node has yet to read a block.
+    pub fn leave_to_catch_up(&mut self, error: Error, fitness: Fitness) -> Result<(), Error> {
+        self.slots[self.current].rests += u32::from(fitness == Fitness::Fit);
+        self.leave(if self.slots[self.current].rests > MOST_RESTS { error } else { Error::Unfit })?;
+        self.slots[self.current].pause = REST;
+        Ok(())
     }
 
     pub fn stop_searching(&mut self) {
@@ -288,6 +301,20 @@ pub fn most_telling(errors: impl IntoIterator<Item = Error>) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_may_catch_up_is_asked_once_a_second_until_it_has_been_fit_for_90() {
+        let mut endpoints = Endpoints::new(&Target::new("unix:/nonexistent".parse().unwrap()), Need::Node);
+        let diverged = || Error::Closed(CloseReason::Diverged { publisher: NodeId(1) });
+        endpoints.settle("venue");
+        for fitness in [[Fitness::Unfit; 90], [Fitness::Fit; 90]].concat() {
+            let began = Instant::now();
+            endpoints.leave_to_catch_up(diverged(), fitness).unwrap();
+            endpoints.begin_search(Duration::ZERO);
+            assert!(endpoints.slots[0].due >= began + Duration::from_secs(1));
+        }
+        assert!(endpoints.leave_to_catch_up(diverged(), Fitness::Fit).is_err());
+    }
 
     #[tokio::test]
     async fn the_next_endpoint_is_dialled_at_once_when_a_node_that_calls_itself_fit_hangs() {

@@ -129,14 +129,17 @@ impl Subscriber {
                 // The publisher has signed two versions. They can differ only past what is on the tape.
                 Err(error @ Error::Closed(CloseReason::Diverged { publisher })) => {
                     let Some(numbers) = self.cursor.in_doubt(publisher) else { break error };
+                    let fitness = connection.fitness();
                     self.connection = None;
                     if !numbers.is_empty() {
                         return Ok(self.withdraw(publisher, numbers));
                     }
                     // The node has the false one, until it reads that block.
-                    self.endpoints.distrust();
                     let detail = error.to_string();
-                    return self.endpoints.leave(Error::Ended).map(|()| Event::Disconnected { detail });
+                    return self
+                        .endpoints
+                        .leave_to_catch_up(error, fitness)
+                        .map(|()| Event::Disconnected { detail });
                 }
                 Err(error) => break error,
             }

@@ -24,6 +24,8 @@ _FIRST_PAUSE_S = 0.01
 _LONGEST_PAUSE_S = 0.25
 # Before an endpoint is asked again that will most likely say the same.
 _REST_S = 1.0
+# A node that is fit, and has not caught up after so many rests, never will.
+_MOST_RESTS = 90
 _TAPE_ONLY = _wire.Closed("tape_only")
 _OTHER_NODE = (
     "another node now answers at this address, and an unknown order that the first has taken could count "
@@ -47,6 +49,8 @@ class _Slot:
     last_word: Exception | None = None
     # Zero, or its place among the endpoints that were left as useless since one served.
     let_down: int = 0
+    # How often it was left to catch up while it was fit, since one served.
+    rests: int = 0
     attempt: Attempt | None = None
     # When the attempt began, or the next will.
     due: float = 0.0
@@ -92,7 +96,7 @@ class Nodes:
     def handle_service(self) -> None:
         """The client has got something that it wanted, so what the endpoints said before is out of date."""
         for slot in self._slots:
-            slot.last_word, slot.let_down = None, 0
+            slot.last_word, slot.let_down, slot.rests = None, 0, 0
 
     def better_than(self, connection: Connection) -> Fitness | None:
         """What an endpoint must be, for a client to leave this connection for it."""
@@ -118,6 +122,12 @@ class Nodes:
             self.distrust()
         if not isinstance(error, Useless):
             self._handle_failure(self._current, error)
+
+    def leave_to_catch_up(self, error: Exception, fitness: Fitness) -> None:
+        """The same, for an error that is final unless the node has yet to read a block."""
+        self._current.rests += fitness is Fitness.FIT
+        self.leave(error if self._current.rests > _MOST_RESTS else Useless())
+        self._current.pause_s = _REST_S
 
     def stop_searching(self) -> None:
         if self._is_searching:

@@ -172,21 +172,21 @@ class Subscriber:
             if not self._is_closed:
                 self._disconnect()
                 if isinstance(error, _wire.Diverged) and error.publisher in self._cursor.confirmed:
-                    self._go_back(error.publisher)
+                    self._go_back(error, link)
                 else:
                     self._nodes.leave(error)
                 return Disconnected(str(error))
         return None
 
-    def _go_back(self, publisher: int) -> None:
+    def _go_back(self, error: _wire.Diverged, link: Connection) -> None:
         """The publisher has signed two versions. They can differ only past what is on the tape."""
+        publisher = error.publisher
         lost = Abandoned(publisher, self._cursor.confirmed[publisher], self._cursor.positions[publisher])
         if lost.start < lost.end:
             self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(lost)), True
         else:
             # The node has the false one, until it reads that block.
-            self._nodes.distrust()
-            self._nodes.leave(ConnectionError())
+            self._nodes.leave_to_catch_up(error, link.fitness)
 
     def _next_withdrawal(self) -> Event:
         self._cursor.admit(event := self._withdrawals[0])

@@ -388,6 +388,7 @@ async fn one_that_knows_what_is_on_the_tape_goes_back_there_and_reads_on() {
 #[tokio::test]
 async fn one_whose_version_is_on_the_tape_keeps_it_and_tries_again() {
     let (_rig, mut subscriber) = moved_to_another_version(3).await;
+    let began = std::time::Instant::now();
     for _ in 0..2 {
         next_where(&mut subscriber, |it| {
             assert!(!matches!(it, Event::Abandoned { .. } | Event::Order(_)), "{it:?}");
@@ -395,6 +396,7 @@ async fn one_whose_version_is_on_the_tape_keeps_it_and_tries_again() {
         })
         .await;
     }
+    assert!(began.elapsed().as_secs() >= 1, "it asked again with no rest");
 }
 
 #[tokio::test]
