@@ -25,7 +25,7 @@ Both were built, and each row ran once on real daemons.
 | Signatures suffice unless members object | It spreads, but no order is confirmed | Not run |
 | That, and a third of the clerks may take over | Passes | One colluder of 40 captures a node, and the tapes differ at block 39 |
 
-The signers' restart is the one thing that settles the second case, since they then answer for any block that is given up.
+The signers' restart is the one thing that settles the second case, since they then answer for any block that is given up. The testers' scripts of [73.8](73.8-new-clerks-never-join.md) and [73.9](73.9-a-left-seats-vote-stops-the-engine.md) also wait for two of four to take over, and so do not pass either. With the manual's restart added, all three pass on real daemons. In that of 73.8, the restart names the two survivors as clerks, since the joiners have yet to start.
 
 ## State
 
