@@ -3,17 +3,26 @@
 import dataclasses
 import json
 import os
+import re
+import ssl
 import subprocess
 import time
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import takewhile
 
-from test_other_interfaces import hear, stream
+from test_other_interfaces import hear
 from venue import PATIENCE_S
+from websockets.exceptions import InvalidStatus
+from websockets.sync.client import connect
 
 import evencast
 
 # The Rust library's example `one_step`, which CI always names.
 RUST_CLIENT = os.environ.get("EVENCAST_RUST_CLIENT")
+
+
+class TurnedAway(Exception):
+    """For its token."""
 
 
 class Client:
@@ -22,6 +31,15 @@ class Client:
     def __init__(self, venue):
         self.venue, self.cursor = venue, venue.directory / f"{type(self).__name__}.cursor"
         self.used, self.undone = {}, set()
+        self.token_file, self.ca_file = None, venue.directory / "api.crt"
+
+    def as_(self, token):
+        self.token_file = self.venue.directory / f"{token}.token"
+        return self
+
+    def api(self, node):
+        """`node` is a node's number, or a list of endpoints."""
+        return self.venue.unix(node) if isinstance(node, int) else ",".join(node)
 
     def publish(self, node, text, id, retry=False, timeout_s=60, expires_in_s=None):
         told = self.send(node, text=text, id=id, retry=retry, timeout_s=timeout_s, expires_in_s=expires_in_s)
@@ -43,21 +61,30 @@ class Client:
 
 
 def lines_of(*command):
-    done = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, timeout=2 * PATIENCE_S)
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=2 * PATIENCE_S)
+    print(done.stderr, end="")
+    if done.returncode and not done.stdout:
+        assert re.search("Forbidden|Unauthorized|lacks a scope|credential is missing or wrong", done.stderr)
+        raise TurnedAway
     return [json.loads(line) | {"exit": done.returncode} for line in done.stdout.splitlines()]
 
 
 class Rust(Client):
+    def step(self, node, **step):
+        access = [self.token_file, self.ca_file] if self.token_file else []
+        return lines_of(RUST_CLIENT, self.api(node), json.dumps(step), *access)
+
     def send(self, node, **order):
-        return lines_of(RUST_CLIENT, self.venue.unix(node), json.dumps({"publish": order}))[0]
+        return self.step(node, publish=order)[0]
 
     def events(self, node):
-        return lines_of(RUST_CLIENT, self.venue.unix(node), json.dumps({"read": str(self.cursor)}))
+        return self.step(node, read=str(self.cursor))
 
 
 class Commands(Client):
     def run(self, node, *words):
-        return lines_of(self.venue.binary, *words, "--json", "--api", self.venue.unix(node))
+        access = ["--credential-file", self.token_file, "--ca-file", self.ca_file] if self.token_file else []
+        return lines_of(self.venue.binary, *words, "--json", "--api", self.api(node), *access)
 
     def send(self, node, text, id, retry, timeout_s, expires_in_s):
         words = ["--retry" if retry else "--id", f"{id:x}", "--timeout", timeout_s]
@@ -72,8 +99,19 @@ class Commands(Client):
 
 
 class Python(Client):
+    @contextmanager
+    def open(self, kind, node, **terms):
+        if self.token_file:
+            terms |= {"credential": self.token_file.read_text(), "ca_file": self.ca_file}
+        try:
+            with kind(self.api(node), **terms) as client:
+                yield client
+        except evencast.Rejected as error:
+            assert re.search("forbidden|unauthorized", str(error))
+            raise TurnedAway from error
+
     def send(self, node, text, id, retry, **terms):
-        with evencast.Publisher(self.venue.unix(node)) as publisher:
+        with self.open(evencast.Publisher, node) as publisher:
             try:
                 terms["retry_of" if retry else "id"] = id
                 return {"type": "confirmed", "sequence": publisher.publish(text.encode(), **terms)}
@@ -86,7 +124,7 @@ class Python(Client):
 
     def events(self, node):
         start = json.loads(self.cursor.read_text()) if self.cursor.exists() else "beginning"
-        with evencast.Subscriber(self.venue.unix(node), start=start) as subscriber:
+        with self.open(evencast.Subscriber, node, start=start) as subscriber:
             for event in takewhile(lambda it: not isinstance(it, evencast.Live), subscriber):
                 it = dataclasses.asdict(event) | {"type": type(event).__name__.lower()}
                 yield it | {
@@ -104,8 +142,27 @@ class WebSocket(Client):
         super().__init__(venue)
         self.positions, self.turns = {}, {}
 
+    @contextmanager
+    def stream(self, node):
+        """At the first endpoint that lets it in and is not cut off, or else at the last that lets it in."""
+        token = self.token_file and self.token_file.read_text().strip()
+        headers, socket = {"Authorization": f"Bearer {token}"} if token else {}, None
+        with ExitStack() as sockets:
+            for endpoint in [self.venue.tcp(node)] if isinstance(node, int) else node:
+                tls = ssl.create_default_context(cafile=self.ca_file) if endpoint.startswith("tls:") else None
+                url = f"{'wss' if tls else 'ws'}://{endpoint.removeprefix('tls:')}/v1/stream"
+                with suppress(ConnectionRefusedError, InvalidStatus):
+                    socket = sockets.enter_context(
+                        connect(url, ssl=tls, additional_headers=headers, proxy=None)
+                    )
+                    if not hear(socket, "health")["cut_off"]:
+                        break
+            if not socket:
+                raise TurnedAway
+            yield socket
+
     def send(self, node, text, id, retry, timeout_s, expires_in_s):
-        with stream(self.venue, node) as socket:
+        with self.stream(node) as socket:
             now_ns = hear(socket, "heartbeat")["time_ns"]
             terms = {"type": "terms", "retry": retry, "deadline_ns": now_ns + int(timeout_s * 1e9)}
             terms |= {"expires_ns": now_ns + int(expires_in_s * 1e9)} if expires_in_s else {}
@@ -121,10 +178,13 @@ class WebSocket(Client):
         return {"type": "unknown"}
 
     def events(self, node):
-        with stream(self.venue, node) as socket:
+        with self.stream(node) as socket:
             socket.send(json.dumps({"type": "subscribe", "cursor": self.positions}))
             moves = {"order": "sequence", "gap": "to", "restart": "next", "abandoned": "from"}
-            while (kind := (event := hear(socket, "live", *moves))["type"]) != "live":
+            while (kind := (event := hear(socket, "live", "closed", *moves))["type"]) != "live":
+                if kind == "closed":
+                    assert event["reason"] == "forbidden"
+                    raise TurnedAway
                 self.positions[event["publisher"]] = event[moves[kind]] + (kind == "order")
                 if "writer" in event:
                     self.turns[event["publisher"], event["sequence"]] = (

@@ -4,12 +4,13 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import takewhile
 
-from every_client import KINDS
-from secure import wait_until
+import pytest
+from every_client import KINDS, TurnedAway
+from secure import Secure, wait_until
 from test_other_interfaces import hear, stream
-from venue import Venue
+from venue import Venue, spare_address
 
-from evencast import Tape
+from evencast import Publisher, Tape
 
 
 def each(clients, step):
@@ -19,10 +20,10 @@ def each(clients, step):
         return dict(zip(names, pool.map(step, clients, names, range(1, 10)), strict=True))
 
 
-def taped(venue):
+def taped(venue, node=0):
     """The outcome that the tape gives each text. No text may count twice."""
-    venue.run(f"publish end --timeout 60 --api {venue.unix(0)}")
-    with Tape(venue.unix(0), start=0) as tape:
+    venue.run(f"publish end --timeout 60 --api {venue.unix(node)}")
+    with Tape(venue.unix(node), start=0) as tape:
         orders = takewhile(lambda it: it.data != b"end", (it for block in tape for it in block.orders))
         outcomes = [(it.data.decode(), (it.void or "confirmed", it.sequence)) for it in orders if it.data]
     assert len(dict(outcomes)) == len(outcomes)
@@ -62,6 +63,53 @@ def test_an_order_that_is_void_on_the_tape_is_expired_at_every_attempt():
         assert each(clients, lambda it, name, id: it.publish(0, name, id)) == first
         assert each(clients, lambda it, name, id: it.publish(0, name, id, retry=True)) == first
         assert taped(venue) == first
+
+
+def test_a_token_does_only_what_its_scope_allows_until_it_is_withdrawn():
+    with Secure(2) as venue:
+        clients, api = [it(venue) for it in KINDS], [venue.endpoint]
+        told = each(clients, lambda it, name, id: it.as_("publish").publish(api, name, id))
+        each(clients, lambda it, *_: wait_until(lambda: it.as_("read").read(api) == sorted(told)))
+        for client in clients:
+            assert client.as_("read").publish(api, "a reader's", 20) == ("refused", "forbidden")
+            for token in "publish", "metrics":
+                with pytest.raises(TurnedAway):
+                    client.as_(token).read(api)
+        for token in "read", "publish":
+            venue.run(f"token remove {token} --config 0.toml")
+        venue.reload(lambda: venue.page("/health", "publish")[0] == 401)
+        for client in clients:
+            with pytest.raises(TurnedAway):
+                client.as_("read").read(api)
+            for token in "publish", "metrics":
+                with pytest.raises(TurnedAway):
+                    client.as_(token).publish(api, "a stranger's", 21)
+        assert taped(venue, 1) == told
+
+
+def test_a_client_passes_over_endpoints_that_are_down_or_do_not_know_its_token():
+    with Secure(3) as venue:
+        venue.run("token add other --scope read --config 1.toml")
+        venue.kill(1), venue.start(1)
+        clients, api = [it(venue) for it in KINDS], [venue.tcp(1), spare_address(), venue.endpoint]
+        for client in clients:
+            with pytest.raises(TurnedAway):
+                client.as_("read").read(api[:1] * 2)
+        told = each(clients, lambda it, name, id: it.as_("publish").publish(api, name, id))
+        each(clients, lambda it, *_: wait_until(lambda: it.as_("read").read(api) == sorted(told)))
+        assert taped(venue, 2) == told
+
+
+def test_a_client_passes_over_a_node_that_is_cut_off_and_its_retry_finds_the_order():
+    with Venue(5) as venue:
+        venue.run("venue remove node-4")
+        with Publisher(venue.unix(4)) as publisher:
+            wait_until(lambda: publisher.health and publisher.health.cut_off)
+        clients, api = [it(venue) for it in KINDS], [venue.tcp(4), venue.tcp(1)]
+        told = each(clients, lambda it, name, id: it.publish(api, name, id))
+        assert each(clients, lambda it, name, id: it.publish(api, name, id, retry=True)) == told
+        each(clients, lambda it, *_: wait_until(lambda: it.read(api) == sorted(told)))
+        assert taped(venue) == told
 
 
 def accept(socket, id, text, **writer):

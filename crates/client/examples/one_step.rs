@@ -2,13 +2,15 @@
 //! its cases through this.
 //!
 //!     one_step ENDPOINT '{"publish": {"text": "buy", "id": 7, "retry": false, "timeout_s": 30}}'
-//!     one_step ENDPOINT '{"read": "cursor.json"}'
+//!     one_step ENDPOINT '{"read": "cursor.json"}' [TOKEN_FILE CA_FILE]
+//!
+//! Commas separate several endpoints.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use evencast_client::{
-    Cursor, Event, OrderId, PublishError, Publisher, Start, Submission, Subscriber, Target,
+    Cursor, Event, OrderId, PublishError, Publisher, Start, Submission, Subscriber, Target, Trust,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -30,7 +32,16 @@ enum Step {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument = |place| std::env::args().nth(place).ok_or("it takes an endpoint and a step");
-    let target = Target::new(argument(1)?.parse()?);
+    let mut nodes = Vec::new();
+    for endpoint in argument(1)?.split(',') {
+        let mut node = Target::new(endpoint.parse()?);
+        if let Ok(token) = argument(3) {
+            let trust = Trust::from_file(argument(4)?)?;
+            node = node.with_credential(std::fs::read_to_string(token)?.trim()).with_trust(trust);
+        }
+        nodes.push(node);
+    }
+    let target = nodes.into_iter().reduce(Target::or).expect("a split has a part");
     match serde_json::from_str(&argument(2)?)? {
         Step::Publish { text, id, retry, timeout_s, expires_in_s } => {
             let (id, order) =
