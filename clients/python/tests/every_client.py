@@ -99,6 +99,8 @@ class Commands(Client):
 
 
 class Python(Client):
+    is_brief = True
+
     @contextmanager
     def open(self, kind, node, **terms):
         if self.token_file:
@@ -132,7 +134,7 @@ class Python(Client):
                     "from": it.get("start"),
                     "to": it.get("end"),
                 }
-            self.cursor.write_text(json.dumps(subscriber.save(brief=True)))
+            self.cursor.write_text(json.dumps(subscriber.save(brief=self.is_brief)))
 
 
 class WebSocket(Client):

@@ -1,12 +1,15 @@
 """An archive, read by the library and by a stock WebSocket client."""
 
 import json
+import struct
+import subprocess
 import time
 from itertools import islice
 
 import pytest
 from secure import Secure, wait_until
 from stand_in import frame, stand_in
+from test_node_clock import SHIM
 from test_other_interfaces import hear
 
 from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, TooOld, Writer
@@ -71,3 +74,25 @@ def test_an_archive_shows_the_marks_that_its_node_does() -> None:
         assert (marks[b"too late"], marks[b"stale"]) == ("expired", "fenced")
         with Tape(f"tls:{venue.start_archive()}", start=0, **venue.as_("read")) as archived:
             assert list(islice(archived, len(blocks))) == blocks
+
+
+@pytest.fixture
+def ailing(monkeypatch, tmp_path):
+    """A venue, its archive whose clock is an hour fast, and the file of that archive's faults."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
+    (fault := tmp_path / "fault").write_bytes(struct.pack("<qq", 3600 * 10**9, 0))
+    with Secure() as venue:
+        monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
+        monkeypatch.setenv("FAULT_FILE", str(fault))
+        yield venue, f"tls:{venue.start_archive()}", fault
+
+
+def test_an_archives_health_goes_by_the_venues_time_and_fails_while_its_disk_hangs(ailing) -> None:
+    venue, archive, fault = ailing
+    with Tape(archive, start=0, **venue.as_("read")) as tape:
+        next(iter(tape))
+    sound, sync_hangs = 0, 7
+    for disk, code in (sound, 200), (sync_hangs, 503), (sound, 200):
+        with fault.open("r+b") as file:
+            file.seek(8), file.write(struct.pack("<q", disk))
+        wait_until(lambda code=code: get_page("/health", archive, **venue.as_("read"))[0] == code)

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 from venue import PATIENCE_S, Venue
 
@@ -41,5 +42,7 @@ def test_a_standby_that_has_waited_through_the_change_gets_a_lease_that_fits():
             waiting = pool.submit(Writer, "maker", venue.unix(0), standby=True, timeout_s=PATIENCE_S)
             assert next(openings).writer.lease_ms == 1000
             begin_auctions(venue)
+            # An opening that is on its way at the change keeps its lease, so the name is held until later.
+            assert any(it.writer.lease_ms == 3000 for it in islice(openings, 200))
         with waiting.result():
             assert next(it for it in openings if not it.void).writer.lease_ms == 3000

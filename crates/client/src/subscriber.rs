@@ -7,7 +7,9 @@ use evencast_types::NodeId;
 
 use crate::endpoints::{Endpoints, Fitness, Found, Need};
 use crate::node_clock::{NodeClock, SteadyClock};
-use crate::{CloseReason, Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
+use crate::{
+    CloseReason, Connection, Cursor, Error, Event, Message, Order, Positions, Request, Target, Welcome,
+};
 
 #[derive(Clone, Debug)]
 pub enum Start {
@@ -178,6 +180,11 @@ impl Subscriber {
     /// Just past the last event that [`next`](Self::next) returned. [`Cursor::save`] it to resume in another process.
     pub fn cursor(&self) -> &Cursor {
         &self.cursor
+    }
+
+    /// See [`Cursor::recall`].
+    pub fn recall(&mut self, order: &Order, copy: (NodeId, u64)) {
+        self.cursor.recall(order, copy);
     }
 
     /// The cursor's positions, which are not enough to resume from after lost disks.

@@ -129,8 +129,9 @@ impl Args {
                 .await;
         };
         let options = WriterOptions { lease: self.lease, standby: self.standby };
-        let (publisher, opening) =
-            self.node.explain(Writer::begin(self.node.target()?, name, options).await)?;
+        let (publisher, opening) = self.node.explain(
+            Writer::begin_by(self.node.target()?, name, options, (!self.standby).then_some(deadline)).await,
+        )?;
         let opening = async {
             let opened = timeout(if self.standby { Duration::MAX } else { self.timeout() }, opening).await;
             let late = "the writer's opening did not reach the tape in time, and `evencast status` says why";

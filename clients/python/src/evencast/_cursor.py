@@ -129,7 +129,7 @@ class Cursor:
             return False
         abandoned, its_mark = self._abandoned[publisher], mark(order)
         if (firm := order.firm) is not None:
-            judged = self.copies.judge(order, firm)
+            judged = self.copies.judge(order, firm, self._recent_copies)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
@@ -140,6 +140,14 @@ class Cursor:
             del abandoned[its_mark]
             order.repeat = True
         return True
+
+    def _recent_copies(self, order: Order) -> dict[int, int]:
+        """By publisher, the numbers of its other copies that are not known to be on the tape."""
+        its_mark = mark(order)
+        found = (
+            (key, it.number_of(its_mark, self.confirmed.get(key, 0))) for key, it in self._recent.items()
+        )
+        return {key: number for key, number in found if key != order.publisher and number is not None}
 
     def _abandon(self, publisher: int, start: int, change: Change) -> None:
         position, jumps = start, self._jumps[publisher].copy()

@@ -79,6 +79,8 @@ class Turns:
         self.open: dict[int, Pending] = {}
         self.turned_away: str | None = None
         self.number: int | None = None
+        # No opening counts later, since the program is then told that it has failed.
+        self.opens_by = math.inf
         # Why it takes no more orders.
         self.ended: str | None = None
         self.beat_s = beat_of(opening.lease_ms)
@@ -152,9 +154,8 @@ class Turns:
                 if link.follows and now < self._beat_at:
                     break
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
-                send(
-                    self._opening_id, None, at_node_ns(now + _OPENING_EXPIRY_S) + link.skew_ns, self._opening
-                )
+                expires_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
+                send(self._opening_id, None, expires_ns, self._opening)
             elif turn := self._turn(next_turn):
                 fresh = turn.order if turn.order and now < turn.order._stale_at() else None
                 fresh = fresh if fresh and link.too_late < fresh._deadline else None

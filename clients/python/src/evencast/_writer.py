@@ -26,7 +26,7 @@ class Writer(Publisher):
 
     Making one waits until the tape has given it the name, which fences the firm's last writer of that name. A
     `standby` fences nobody, and waits until the name is free. After `timeout_s` it raises `TimeoutError`. By
-    default that is 30 s, or never for a standby.
+    default that is 30 s, or never for a standby. The opening expires then too.
 
     It renews its lease until it is closed, and waits out refusals. A lease lasts three auctions at least.
     """
@@ -58,6 +58,7 @@ class Writer(Publisher):
         self._understudy = Understudy()
         self._board = board = self._understudy.start(nodes, self.firm, opening)
         self._turns = Turns(self.firm, opening, board, has_other_nodes=nodes.has_others, new_id=self._new_id)
+        self._turns.opens_by = deadline
         self._turns.follow(node)
         self._number: int | None = None
         self._start(nodes, connection, self._turns, self._turns.tick_s)

@@ -105,7 +105,10 @@ impl Cursor {
         match *event {
             Event::Order(ref mut order) => {
                 let is_news = self.stream(order.publisher).admit(order);
-                order.repeat |= is_news && self.copies.note(order);
+                if is_news && self.copies.note(order) {
+                    order.repeat = true;
+                    self.recall_from_recent(order);
+                }
                 return is_news;
             }
             Event::Gap { publisher, to, .. } => {
@@ -134,6 +137,35 @@ impl Cursor {
             _ => {}
         }
         true
+    }
+
+    /// The other copies of a writer's order that have been shown, and may yet be abandoned.
+    pub fn other_copies(&self, order: &Order) -> Vec<(NodeId, u64)> {
+        self.copies.others(order)
+    }
+
+    /// Takes in that a writer's order has a copy under that number, if the cursor was moved past it unseen.
+    pub fn recall(&mut self, order: &Order, copy @ (publisher, sequence): (NodeId, u64)) {
+        if self
+            .streams
+            .get(&publisher)
+            .is_some_and(|it| (it.confirmed.unwrap_or(0)..it.next).contains(&sequence))
+        {
+            self.copies.recall(order, copy);
+        }
+    }
+
+    /// A cursor of 0.4.0 has the first copy's number only among its recent orders.
+    fn recall_from_recent(&mut self, order: &Order) {
+        if !self.copies.is_unnumbered(order) {
+            return;
+        }
+        let mark = mark(order);
+        for (&publisher, stream) in self.streams.iter().filter(|it| *it.0 != order.publisher) {
+            if let Some(sequence) = stream.recent.number_of(&mark, stream.confirmed.unwrap_or(0)) {
+                self.copies.recall(order, (publisher, sequence));
+            }
+        }
     }
 
     /// True, once, if the last event calls for a new subscription from [`positions`](Self::positions).

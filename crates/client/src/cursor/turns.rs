@@ -23,6 +23,12 @@ const COPIES_APART_S: u64 = 120;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriterKey(NodeId, u64, WriterName, u32);
 
+impl WriterKey {
+    pub fn unmarked(self) -> Self {
+        Self(self.0, self.1, self.2, 0)
+    }
+}
+
 /// By firm, so that no stranger can have a writer's order taken for a repeat.
 #[derive(Clone, Debug, Default)]
 pub struct ShownTurns {

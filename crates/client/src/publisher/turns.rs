@@ -95,6 +95,8 @@ pub struct Turns {
     open: VecDeque<Turn>,
     settled: u64,
     beat_at: Option<Instant>,
+    /// No opening counts later.
+    pub opens_by: Option<Instant>,
     /// The instants of the last two orders of the name's present holder.
     holder_heard: [Option<WallTime>; 2],
     is_hurried: bool,
@@ -126,6 +128,7 @@ impl Turns {
             open,
             settled,
             beat_at,
+            opens_by: None,
             hash: None,
             spacing: Spacing::default(),
             holder_heard: [None; 2],
@@ -334,7 +337,8 @@ impl Account for Turns {
                 (Standing::Ended(_), _) => return None,
                 (Standing::Opening, _) if is_beat || !self.link.follows => {
                     let (lease_ms, standby) = (self.options.lease.as_millis() as u16, self.options.standby);
-                    let expires = Some(clock.at_venue(now + OPENING_EXPIRY));
+                    let last = self.opens_by.into_iter().fold(now + OPENING_EXPIRY, Instant::min);
+                    let expires = Some(clock.at_venue(last));
                     self.send(
                         self.opening,
                         (Bytes::new(), None),

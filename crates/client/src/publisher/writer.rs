@@ -80,7 +80,8 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Waits, however long that takes, until the tape has given it the name. Dropping the future ends the attempt.
+    /// Waits, however long that takes, until the tape has given it the name. Dropping the future ends the attempt, though
+    /// an opening that has been sent can count for 10 s more.
     pub async fn open(target: Target, name: WriterName, options: WriterOptions) -> Result<Self, Error> {
         Self::begin(target, name, options).await?.1.await
     }
@@ -92,9 +93,20 @@ impl Writer {
         name: WriterName,
         options: WriterOptions,
     ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
+        Self::begin_by(target, name, options, None).await
+    }
+
+    /// The same, but the opening expires at `deadline`. So a caller that gives up then fences nobody later.
+    pub async fn begin_by(
+        target: Target,
+        name: WriterName,
+        options: WriterOptions,
+        deadline: Option<Instant>,
+    ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
         options.check()?;
         let firm = firm_of(&target, name).await?;
-        let (turns, mut standing) = Turns::new((firm, name), options, target.has_others());
+        let (mut turns, mut standing) = Turns::new((firm, name), options, target.has_others());
+        turns.opens_by = deadline;
         let publisher = Publisher::start(target, turns).await?;
         Ok((publisher.clone(), async move {
             let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;

@@ -14,11 +14,13 @@ use evencast_replica::{Mender, Vault, VaultError};
 use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
+use evencast_types::Instant;
 use tokio::sync::Notify;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::source::{Download, goes_on_at, is_lack};
+use super::venue_clock::VenueClock;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
@@ -40,6 +42,8 @@ pub struct Progress {
     /// The disk has failed the last write of a block or a roster.
     pub fails_writes: bool,
     pub fails_syncs: bool,
+    /// When the last sync ended, well or not.
+    pub synced_at: Option<Instant>,
 }
 
 /// Its tasks share one thread, and none holds a cell while it waits.
@@ -49,6 +53,7 @@ pub struct Follower {
     vault: RefCell<Vault>,
     /// The sources are about to retire the blocks that it has leapt over.
     has_leapt: Notify,
+    clock: Arc<VenueClock>,
     progress: Arc<ArcSwap<Progress>>,
     wake_readers: Box<dyn Fn() + Send>,
 }
@@ -58,6 +63,7 @@ impl Follower {
         config: ArchiveConfig,
         venue: Venue,
         vault: Vault,
+        clock: Arc<VenueClock>,
         progress: Arc<ArcSwap<Progress>>,
         wake_readers: Box<dyn Fn() + Send>,
     ) -> Self {
@@ -66,6 +72,7 @@ impl Follower {
             venue: venue.into(),
             vault: vault.into(),
             has_leapt: Notify::new(),
+            clock,
             progress,
             wake_readers,
         };
@@ -128,6 +135,7 @@ impl Follower {
             if self.progress.load().source.is_none() {
                 tracing::info!("following {} at block {}", source.api, self.next() - 1);
             }
+            download.venue_time.inspect(|&it| self.clock.follow(it));
             self.announce_growth(Some(source));
             yield_now().await;
         }
@@ -293,7 +301,9 @@ impl Follower {
             unsynced.iter().for_each(|error| tracing::error!("the disk does not sync its blocks: {error}"));
             untended.iter().for_each(|why| tracing::error!("{why}"));
             let has_failed = unsynced.is_some() || matches!(untended, Some(VaultError::Disk(_)));
-            self.report(|progress| progress.fails_syncs = has_failed);
+            self.report(|progress| {
+                (progress.fails_syncs, progress.synced_at) = (has_failed, Some(clock::mono()))
+            });
         }
     }
 
@@ -307,7 +317,7 @@ impl Follower {
     }
 
     fn announce_growth(&self, source: Option<&SourceConfig>) {
-        let (vault, now) = (self.vault.borrow(), clock::now());
+        let (vault, now) = (self.vault.borrow(), self.clock.now());
         self.report(|progress| (progress.source, progress.trouble) = (source.map(|it| it.api.clone()), None));
         if self.next() > 0 {
             vault.reader().set_lag(now.mono, now.wall - vault.ledger().tip().end);

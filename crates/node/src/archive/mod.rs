@@ -9,6 +9,7 @@
 mod follower;
 mod source;
 mod status;
+mod venue_clock;
 
 use std::fs::{self, File};
 use std::os::fd::AsFd;
@@ -29,10 +30,12 @@ use crate::config_watch::{ConfigWatch, Reading};
 use crate::horizon::Horizon;
 use follower::{Follower, Progress};
 pub use status::ArchiveStatus;
+use venue_clock::VenueClock;
 
 /// What an archive calls itself in its welcome.
 const NO_MEMBER: NodeId = NodeId(u16::MAX);
 const ROUND: Duration = Duration::from_millis(500);
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// Runs until SIGTERM or SIGINT. Call it from the main thread before any other has started.
 pub fn run(config_file: &Path) -> anyhow::Result<()> {
@@ -92,12 +95,19 @@ impl Archive {
         let vault = Vault::open(started, &dir, &venue.roster).with_context(|| dir.display().to_string())?;
         let tape = vault.reader().clone();
         let rosters_file = kept_venue_file(&files.data_dir);
+        let venue_clock = Arc::<VenueClock>::default();
+        let for_clients = Arc::clone(&venue_clock);
         let settings = Settings {
             listen: files.api.listen.clone(),
             access: config.access.clone(),
             node: NO_MEMBER,
             roster: Arc::new(venue.roster.clone()),
-            tape: TapeView { reader: tape.clone(), rosters_file, ..TapeView::default() },
+            tape: TapeView {
+                reader: tape.clone(),
+                rosters_file,
+                clock: Arc::new(move || for_clients.now()),
+                ..TapeView::default()
+            },
         };
         let bell = Arc::new(WakeFd::new()?);
         let for_api = Arc::clone(&bell);
@@ -105,7 +115,14 @@ impl Archive {
         let (name, progress) = (venue.roster.name().to_owned(), Arc::default());
         let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
         tracing::info!("archive of venue {name:?}; clients connect to {}", endpoints.join(" or "));
-        let follower = Follower::new(files, venue, vault, Arc::clone(&progress), Box::new(link.tape_bell()));
+        let follower = Follower::new(
+            files,
+            venue,
+            vault,
+            venue_clock,
+            Arc::clone(&progress),
+            Box::new(link.tape_bell()),
+        );
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new()
             .name("follower".into())
@@ -119,7 +136,8 @@ impl Archive {
         let status = self.status(now);
         let is_level = status.behind_because.is_none();
         let progress = self.progress.load_full();
-        let disk_ok = status.missing.is_empty() && !progress.fails_writes && !progress.fails_syncs;
+        let hangs = now - progress.synced_at.unwrap_or(self.started) > HUNG_AFTER;
+        let disk_ok = !hangs && status.missing.is_empty() && !progress.fails_writes && !progress.fails_syncs;
         self.link.set_health(Health {
             refusal: Some(Refusal::ReadOnly),
             caught_up: is_level,

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::{Bytes, BytesMut};
-use evencast_client::{Connection, Error, Message, Request, TapeMessage, Wanted};
+use evencast_client::{Connection, Error, Event, Message, Request, TapeMessage, Wanted};
 use evencast_config::SourceConfig;
 use evencast_replica::Entry;
+use evencast_sys::host::clock;
+use evencast_types::Now;
 use tokio::time::timeout;
 
 /// Even an idle tape has two blocks a second.
@@ -14,14 +16,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// All that a source can make the archive hold.
 const MOST_BYTES: usize = 1 << 30;
 
-pub struct Download(Connection);
+pub struct Download {
+    connection: Connection,
+    /// By the heartbeat that has waited least behind blocks.
+    pub venue_time: Option<Now>,
+}
 
 impl Download {
     pub async fn open(source: &SourceConfig, venue: &str, wanted: Wanted) -> anyhow::Result<Self> {
         let (mut connection, welcome) = Connection::open(&source.target()?).await?;
         ensure!(welcome.venue == venue, "it is of the venue {:?}", welcome.venue);
         connection.send(&Request::Copy(wanted));
-        Ok(Self(connection))
+        Ok(Self { connection, venue_time: None })
     }
 
     /// Its certificate is yet to be checked.
@@ -44,7 +50,14 @@ impl Download {
 
     async fn piece(&mut self) -> Result<(bool, Bytes), Error> {
         loop {
-            match self.0.receive().await? {
+            match self.connection.receive().await? {
+                Message::Event(Event::Heartbeat { time: wall }) => {
+                    // The source's clock may run a little slower than this host's.
+                    let mono = clock::mono();
+                    if self.venue_time.is_none_or(|it| it.wall + (mono - it.mono) * 99 / 100 < wall) {
+                        self.venue_time = Some(Now { mono, wall });
+                    }
+                }
                 Message::Tape(TapeMessage::Piece { more, bytes }) => return Ok((more, bytes)),
                 Message::Tape(TapeMessage::TooOld { first }) => return Err(Error::TooOld { first }),
                 Message::Tape(TapeMessage::Unreadable { number }) => {

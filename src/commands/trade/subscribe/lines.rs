@@ -1,6 +1,6 @@
 //! Moves a cursor past lines that the command printed earlier.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
@@ -17,15 +17,17 @@ const ID_DIGITS: usize = 32;
 
 /// The writers' orders among plain lines, which tell a cursor no turns.
 #[derive(Default)]
-pub struct Handled(HashSet<blake3::Hash>);
+pub struct Handled(HashMap<blake3::Hash, (NodeId, u64)>);
 
 impl Handled {
-    pub fn has_a_copy_of(&self, order: &Order) -> bool {
+    /// Its publisher and number.
+    pub fn copy_of(&self, order: &Order) -> Option<(NodeId, u64)> {
+        if self.0.is_empty() || !is_a_writers(order.id) {
+            return None;
+        }
         let mut text = Vec::new();
-        !self.0.is_empty()
-            && is_a_writers(order.id)
-            && print_text(order, &mut text).is_ok()
-            && self.0.contains(&Self::hash(order.id, &text))
+        print_text(order, &mut text).ok()?;
+        self.0.get(&Self::hash(order.id, &text)).copied()
     }
 
     /// A shell's `read` trims a line.
@@ -114,7 +116,11 @@ fn pass_plain(cursor: &mut Cursor, handled: &mut Handled, line: &[u8]) -> Option
     // The id shows that the number is whole.
     let id = words.next().filter(|id| id.len() == ID_DIGITS)?;
     if let Some(id) = json::parse_id(id).ok().filter(|&id| is_a_writers(id)) {
-        handled.0.extend(line.splitn(6, |&byte| byte == b' ').nth(5).map(|text| Handled::hash(id, text)));
+        handled.0.extend(
+            line.splitn(6, |&byte| byte == b' ')
+                .nth(5)
+                .map(|text| (Handled::hash(id, text), (publisher, sequence))),
+        );
     }
     cursor.move_to(publisher, sequence.checked_add(1)?);
     Some(())

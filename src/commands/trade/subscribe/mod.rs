@@ -4,6 +4,7 @@ mod lines;
 mod output;
 mod place;
 mod record;
+mod repeats;
 mod text;
 
 use std::io::{self, BufWriter, Write};
@@ -22,6 +23,7 @@ use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
 use lines::Handled;
 use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
+use repeats::Repeats;
 
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
@@ -137,6 +139,9 @@ impl Args {
             match &self.after {
                 Some(path) => {
                     lines::pass_handled(path, &mut cursor, handled).with_context(|| about(path))?;
+                    self.repeats()
+                        .map_or(Ok(()), |it| it.recall(&mut cursor))
+                        .context("cannot read the repeats")?;
                     resumes |= !cursor.positions().is_empty();
                 }
                 None => ensure!(
@@ -155,6 +160,10 @@ impl Args {
         Ok((start, out))
     }
 
+    fn repeats(&self) -> Option<Repeats> {
+        self.after.as_ref().and(self.cursor.as_deref()).map(Repeats::beside)
+    }
+
     async fn print_events(
         &self,
         subscriber: &mut Subscriber,
@@ -165,6 +174,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
         let is_json = self.json || self.output.is_some();
+        let mut repeats = self.repeats().filter(|_| !is_json);
         // A backlog never waits, so it would not hear the stop otherwise.
         while self.count != Some(orders) && stopped.has_changed().is_ok() {
             let event = tokio::select! {
@@ -184,8 +194,19 @@ impl Args {
             {
                 order.arrival = Arrival::Late;
             }
-            if let Event::Order(order) = &mut event {
-                order.repeat |= handled.has_a_copy_of(order);
+            if let Event::Order(order) = &mut event
+                && let Some(copy) = handled.copy_of(order)
+            {
+                order.repeat = true;
+                subscriber.recall(order, copy);
+            }
+            if let (Some(repeats), Event::Order(order)) = (&mut repeats, &event) {
+                let kept = match order.repeat.then(|| subscriber.cursor().other_copies(order)) {
+                    Some(others) if others.is_empty() => Ok(()),
+                    Some(others) => repeats.add(&event, &others),
+                    None => repeats.sync(),
+                };
+                kept.context("cannot keep the repeats beside the cursor")?;
             }
             line.clear();
             match &event {
