@@ -1,4 +1,4 @@
-# 102.1: A subscriber that resumes is told to undo a writer's confirmed order (open, no test in CI)
+# 102.1: A subscriber that resumes is told to undo a writer's confirmed order (open)
 
 A tester, a model, found it at 311b138f on real daemons. It is a part of [74.5](74.5-confirmed-writers-order-is-undone.md) that the fix left.
 
@@ -10,8 +10,17 @@ That happened in two runs of two. It also did so in two of two when the command 
 
 **Cause.** `Copies` divides an abandonment only among the copies whose numbers and turns it knows. A plain line has no turn, so `pass_plain` only moves the position. `Handled` then marks the repeat by its id, but does not tell the cursor. A cursor of 0.4.0 has the turns without their numbers. By reading, Python has the same fault with such a cursor.
 
-**Script.** `tests/open_bugs/operator_finds/resumed-subscriber-undoes-a-confirmed-order.py`. `OLD` names the command of 0.4.0, for the second case.
+**Fix.** When the second copy comes, the cursor learns the first one's number. The command has it from the handled line. A whole cursor of 0.4.0 has it among its recent orders, where both libraries now look.
+
+That mends only one run, since `--after` saves no cursor, and a later run does not read the second copy again. So with plain lines the command keeps each such repeat in a file beside its cursor, and syncs that before it prints a later order.
+
+| Option | Why not |
+|---|---|
+| Print repeats, or turns, on standard output | Programs that read plain lines would double orders, or fail |
+| Search the node's log at each `abandoned` | The lost node may return after the log has retired the second copy |
+
+**Tests.** `clients/python/tests/test_resumed_copies.py`. Three cases failed before, and the fourth is expected to fail. The tester's script passes, also with the command of 0.4.0.
 
 ## State
 
-It is open.
+It is fixed for plain lines, and for a whole cursor of 0.4.0 that was saved before the second copy. No fix is possible for a brief one. It does not say which order had the lost number, and the only node that knew has lost its disk. A file of handled lines that leaves out the first copy says no more. A cursor that 0.4.0 saved after both copies has their ids but not their firms, so any member could pass for the second.

@@ -1,4 +1,4 @@
-# 102.2: An archive that is far behind says that it is healthy (open, no test in CI)
+# 102.2: An archive that is far behind says that it is healthy
 
 A tester, a model, found it at 311b138f on real daemons.
 
@@ -10,8 +10,10 @@ It was healthy in two runs of two, and in one more in which only its own clock w
 
 **Cause.** `Follower::announce_growth` subtracts the block's end, which is in the venue's time, from the host's wall clock. A negative lag counts as none. The source's heartbeats have the venue's time, and are ignored.
 
-**Script.** `tests/open_bugs/operator_finds/archive-is-healthy-while-behind.py`. `SLOW=1` sets only the archive's clock.
+**Fix.** An archive takes the venue's time from the heartbeats of the source that it follows, if that differs from its own by over half a second. It goes by the one that has waited least behind blocks. Its own heartbeats pass that time on to a second archive.
+
+**Test.** The last of `clients/python/tests/test_archive.py` failed before. The tester's script passes in both forms.
 
 ## State
 
-It is open.
+It is fixed.

@@ -1,4 +1,4 @@
-# 102.4: A writer that failed to open fences the running one later (open, no test in CI)
+# 102.4: A writer that failed to open fences the running one later
 
 A tester, a model, found it at 311b138f on real daemons, from [an earlier lead](81-leads.md).
 
@@ -6,10 +6,12 @@ A tester, a model, found it at 311b138f on real daemons, from [an earlier lead](
 
 **How it shows.** A Python `Writer` opens a running writer's name with `timeout_s=1`, at a node that has just been cut off. It raises `TimeoutError`, and the running writer goes on trading. The node returns 3 s later, and the running writer is fenced, so the name has no live writer. That happened in three runs of three, and not without the second opening. A writer that opened after the error was not fenced.
 
-**Cause.** `Turns.take_frames` gives every opening an expiry of 10 s, whatever is left of its timeout. The Rust library was not tried.
+**Cause.** `Turns.take_frames` gives every opening an expiry of 10 s, whatever is left of its timeout. The command did the same.
 
-**Script.** `tests/open_bugs/operator_finds/failed-opening-fences-a-writer.py`.
+**Fix.** An opening expires with the timeout, so no fence has a later time on the tape than the error. Rust's `Writer::open` has no timeout and reports no such failure. A caller that has one gives it to `Writer::begin_by`, as the command does.
+
+**Test.** `test_an_opening_expires_when_its_writer_would_give_up` in `clients/python/tests/test_failover_corners.py` failed before. The tester's script passes.
 
 ## State
 
-It is open.
+It is fixed.

@@ -20,5 +20,5 @@ The developer of those fixes, a model, made these checks at 2a71da4c, on a machi
 
 ## Leads
 
-- None of the seven records had a `superseded` event. An earlier one with the same fixes of cursors had 39.
-- `test_every_client.py` has no case of rights or of several endpoints. Other tests have those, but not for all four clients.
+- None of the seven records had a `superseded` event. An earlier one with the same fixes of cursors had 39. [Seven later records](../twelve-records.md) have some.
+- `test_every_client.py` had no case of rights or of several endpoints. It now has three, which found no bug.

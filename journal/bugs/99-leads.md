@@ -45,3 +45,9 @@ Load is the likely cause of the failures, since the controls failed. The node sa
 - By reading, `restart` and `gap` move a cursor's `confirmed` without the tape's word. I could not make a node open while an earlier order was kept from the clerks.
 - By reading, an understudy leaves a paused node only after `silence_limit_s`, which is longer than the default lease.
 - I only read the changes for 3.11, 83.11 and the late retries of 3.5. I did not try 77.8 among seven clerks, or a false clerk.
+
+## What became of the leads
+
+- The loop is [106.1](106.1-diverged-subscriber-spins.md).
+- By a second reading, `restart` is sound. A node shows an opening only once it is final, and all before it is then final too. A `gap` moves `confirmed` only for the marks of retries, and does not confirm a writer's copies. What it can hide is 11.3.
+- The understudy did stay at a paused node, in eight trials of eight. [Its second design](../understudy.md) mends that.
