@@ -10,6 +10,8 @@ In one more run, none of an archive's syncs ended for 40 s, and it stayed health
 
 **Cause.** If the disk reads nothing at all, `Reader::held_entry` and `Reader::check` rightly keep the blocks as held. But they record no failure, and an archive's `disk_ok` looks only at missing blocks and at failed writes and syncs. `keep_synced` reports a sync only once it has returned.
 
+**A disk that hangs.** An archive now reports one once no sync has ended for 10 s. Its `status` also ignored every failure of the disk, and now says `DISK` and fails. The last test of `clients/python/tests/test_archive.py` has both.
+
 **Script.** `tests/open_bugs/operator_finds/archive-is-healthy-on-a-dead-disk.py`. `DISK=sync-hangs` shows the second case. The node's case has no script.
 
 ## State

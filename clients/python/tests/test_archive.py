@@ -96,3 +96,6 @@ def test_an_archives_health_goes_by_the_venues_time_and_fails_while_its_disk_han
         with fault.open("r+b") as file:
             file.seek(8), file.write(struct.pack("<q", disk))
         wait_until(lambda code=code: get_page("/health", archive, **venue.as_("read"))[0] == code)
+        if disk:
+            status, said = venue.command("status", "metrics", api=archive)
+            assert status != 0 and "DISK" in said

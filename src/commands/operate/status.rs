@@ -50,9 +50,10 @@ impl Args {
         }
         let json = fetch(&target, "/status")?;
         let (page, is_well) = match serde_json::from_str::<ArchiveStatus>(&json) {
-            Ok(archive) => {
-                (render_archive(&archive), archive.behind_because.is_none() && archive.missing.is_empty())
-            }
+            Ok(archive) => (
+                render_archive(&archive),
+                archive.behind_because.is_none() && archive.missing.is_empty() && !archive.disk_fails,
+            ),
             Err(_) => parse(&json).map(|status| (render(&status, None), troubles(&status).is_empty()))?,
         };
         print(if self.json { &json } else { &page })?;
@@ -104,6 +105,7 @@ fn render_archive(status: &ArchiveStatus) -> String {
         },
     ];
     lines.extend(status.source.iter().map(|source| format!("following {source}")));
+    lines.extend(status.disk_fails.then(|| "DISK: it fails or hangs".into()));
     lines.extend(status.behind_because.iter().map(|why| format!("BEHIND: {}", plain(why))));
     lines.extend(
         status

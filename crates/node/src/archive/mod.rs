@@ -135,9 +135,7 @@ impl Archive {
         self.bell.clear();
         let status = self.status(now);
         let is_level = status.behind_because.is_none();
-        let progress = self.progress.load_full();
-        let hangs = now - progress.synced_at.unwrap_or(self.started) > HUNG_AFTER;
-        let disk_ok = !hangs && status.missing.is_empty() && !progress.fails_writes && !progress.fails_syncs;
+        let disk_ok = status.missing.is_empty() && !status.disk_fails;
         self.link.set_health(Health {
             refusal: Some(Refusal::ReadOnly),
             caught_up: is_level,
@@ -153,9 +151,10 @@ impl Archive {
     }
 
     fn status(&mut self, now: Instant) -> ArchiveStatus {
-        let Progress { source, trouble, roster_number, venue_error, .. } =
+        let Progress { source, trouble, roster_number, venue_error, fails_writes, fails_syncs, synced_at } =
             Progress::clone(&self.progress.load());
         let (blocks, lag) = (self.tape.numbers(), self.tape.lag(now));
+        let hangs = now - synced_at.unwrap_or(self.started) > HUNG_AFTER;
         let is_behind = blocks.is_empty() || lag > STOPPED_AFTER;
         ArchiveStatus {
             archive_of: self.venue.clone(),
@@ -165,6 +164,7 @@ impl Archive {
             first: blocks.start,
             next: blocks.end,
             missing: self.tape.missing(),
+            disk_fails: fails_writes || fails_syncs || hangs,
             oldest_ns: self.horizon.oldest(now).tape_ns,
             lag_ms: lag.as_millis() as u64,
             source,

@@ -19,6 +19,9 @@ pub struct ArchiveStatus {
     pub first: u64,
     pub next: u64,
     pub missing: Vec<Range<u64>>,
+    /// The disk fails or hangs. Release 0.4.0 does not say.
+    #[serde(default)]
+    pub disk_fails: bool,
     /// When its first block ended.
     pub oldest_ns: Option<WallTime>,
     /// How long ago its last block ended.
