@@ -19,8 +19,8 @@ Each case ran once.
 
 None of these has a script.
 
-- Subscribers that changed release at every resumption, and a plain WebSocket client, undid 30 or 31 confirmed orders of writers after a lost disk. One was shown four orders twice, and the one that we traced came through 0.4.0 both times. We take these for 71.1, 74.5 and 102.1. But docs/client-api.md does not tell the author of a client that an `abandoned` order may stand through another node.
+- Subscribers that changed release at every resumption, and a plain WebSocket client, undid 30 or 31 confirmed orders of writers after a lost disk. One was shown four orders twice, and the one that we traced came through 0.4.0 both times. We take these for 71.1, 74.5 and 102.1. docs/client-api.md now tells the author of a client that an `abandoned` order may stand through another node. [A node cannot always know that](../copies-of-an-order.md#why-the-node-cannot-decide-alone).
 - An archive that has fetched older blocks has two files numbered 0. If its operator removes only the large one, the archive fetches that history again.
 - A Python writer lapsed in a long call after a burst of 12 MB, under the default rules. The node had refused two orders, so that is probably 99.2.
-- `evencast publish` with no `--rate` does not wait out `over_rate`. It had 1,974 of 2,000 lines refused at a limit of 100 a second, though the manual says that it waits out passing refusals.
+- `evencast publish` with no `--rate` does not wait out `over_rate`. It had 1,974 of 2,000 lines refused at a limit of 100 a second, though the manual says that it waits out passing refusals. The code means to do so only with `--rate`, and the manual now says that.
 - The package and a switch of the wire were not run.

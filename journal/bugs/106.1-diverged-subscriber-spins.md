@@ -8,7 +8,7 @@ A tester, a model, left this as [a lead](99-leads.md), which it had shown with a
 
 **Fix.** Both libraries ask such a node once a second. Its answer is final once it has been fit at 90 of those, and the subscriber ends as `diverged` if no other endpoint serves it.
 
-**Tests.** The last of `clients/python/tests/test_copies.py` failed before. In Rust they are `one_whose_version_is_on_the_tape_keeps_it_and_tries_again` and the first test in `crates/client/src/endpoints.rs`.
+**Tests.** The last of `clients/python/tests/test_copies.py` failed before. In Rust they are `one_whose_version_is_on_the_tape_keeps_it_and_tries_again`, which fails without the rest, and the first test in `crates/client/src/endpoints.rs`.
 
 ## State
 

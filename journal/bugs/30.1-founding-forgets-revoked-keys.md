@@ -30,7 +30,7 @@ A member that was removed before the founding leaves no key in `departures`, so 
 
 `venue remove` noted no key. Nor had `venue revoke` since 0.4.0, so the first fix covered only files of 0.3.0. Both now add the key to `departures`, which every release since 0.3.0 reads. Until the founding, whoever edits the file can still add that key, as they can any other. After it, a member that left needs a new key to come back.
 
-`a_key_that_ends_before_the_founding_is_noted_so_that_no_roster_brings_it_back` in `crates/config/tests/files.rs` shows it.
+`a_key_that_ends_before_the_founding_is_noted_so_that_no_roster_brings_it_back` in `crates/config/tests/files.rs` fails without the fix.
 
 ## State
 

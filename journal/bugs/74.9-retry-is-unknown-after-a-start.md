@@ -20,3 +20,5 @@ The file has a hash, and names the last restart of the tape. If either is wrong 
 ## State
 
 A restart is fixed. No fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.
+
+That argument takes the tape's limit in bytes as given. If peers kept 90 s of blocks whatever that limit, a new disk could fetch the block. That option was judged by its cost, and was never built.

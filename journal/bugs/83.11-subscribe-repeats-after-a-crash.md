@@ -10,7 +10,7 @@ A model that read [an earlier account](../resuming-the-command.md) found that it
 
 **Why the rest cannot be.** Kill the command just after it has written a line. In one history the reader then takes the line, and in another it dies first. The next run starts from the same files in both. It either repeats the line for the first reader, or loses it for the second.
 
-**Tests.** `test_a_crash_forgets_no_order_that_can_come_again_and_the_cursor_keeps_no_other` in `clients/python/tests/test_subscribe.py`. The test after it plays the first history, and is expected to fail.
+**Tests.** `test_a_crash_forgets_no_order_that_can_come_again_and_the_cursor_keeps_no_other` in `clients/python/tests/test_subscribe.py` fails without the fix. The test after it plays the first history, and is expected to fail.
 
 ## State
 

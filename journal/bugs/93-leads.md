@@ -32,9 +32,9 @@ Four series missed the limit for trading, seven times in all. Five series were t
 
 ## Leads
 
-- In the twentieth run of 93.5, node 4 did not confirm a new client's order in time after its return. That was not traced.
+- In the twentieth run of 93.5, node 4 did not confirm a new client's order in time after its return. That was not traced, and did not come again in 20 runs after the fix.
 - Two archives both missed 25 blocks when their source was paused and the tapes wrapped within 2 s. An archive tries its sources one at a time, and waits for each silent one.
-- A member's key was revoked twice while the tape was stopped, and subscribers got one `key_replaced`. The holder in between had confirmed nothing.
+- A member's key was revoked twice while the tape was stopped, and subscribers got one `key_replaced`. The holder in between had confirmed nothing, so one event lay between the old orders and the new, as NewHolder asks.
 - A node that has leapt lists blocks as missing that are only past every peer's retention.
 - By reading, an archive gets no answer from a source that awaits its block, as in 93.3.
 - TLS, tokens, false members and upgrades were not tried.

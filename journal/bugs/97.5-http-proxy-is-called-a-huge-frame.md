@@ -8,4 +8,4 @@ A tester, a model, left this as [a lead](94-leads.md).
 
 ## State
 
-It is fixed. The test is `an_http_answer_is_not_taken_for_a_huge_frame` in crates/client/tests/encodings.rs.
+It is fixed. The test is `an_http_answer_is_not_taken_for_a_huge_frame` in crates/client/tests/encodings.rs, which fails without the fix.
