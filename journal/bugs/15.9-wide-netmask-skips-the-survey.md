@@ -33,3 +33,19 @@ One that ignores pings, inside the node's own /24, passes for a neighbour until 
 `a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken` showed a false `fair` over a joiner outside that /24 which ignores pings. The guess held up only the start. Members that only the netmask speaks for now count among those yet to be timed, at any time, and the test passes. On a small, wide LAN a joiner can so make the others `unknown` until its panel has had its time.
 
 The tests are `a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time` and `a_members_own_block_is_not_believed_at_once_if_it_answers_from_afar`.
+
+
+## A guess that outlived its panel
+
+A later tester [saw](92-leads.md#leads) a node with a /8 say `fair` while it credited a distant member nothing. That network was not kept, so the causes were found by reading.
+
+- The guess had the rank of a proven finding. A panel that placed the member replaced it, but one that named only distant beacons, or agreed on nothing, did not. The node then never used a survey of its own.
+- The guess was saved, and a restart took it for a panel's finding, so the node said `fair` at once.
+- Each new roster made the guess again, over a member that was in dispute.
+- The node's own survey believed the netmask if only the first router was silent.
+
+crates/survey/src/panel/own_link.rs now keeps the guesses apart. One ends when a panel places the member, or when the node has surveyed it. If that survey meets any router, the member is judged as if the netmask had said nothing. A guess counts against `fair` until then, and none is read back from the disk.
+
+The cost falls on a LAN that is wider than a /24. A restart there waits for the panels as a first start does.
+
+`a_wide_netmask_costs_no_credit_where_a_panel_cannot_place_a_member` and `a_restart_makes_no_finding_of_what_a_wide_netmask_said` both failed without the fix. In the first the member answers pings, so the old code never became fair. The second showed the false `fair`. The case was not run again on real routers.

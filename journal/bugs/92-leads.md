@@ -21,7 +21,7 @@ Each was run once, unless it says otherwise.
 - By the code, each lender has its own allowance of late peers, so a borrower can be `fair` with more late peers than any one allowance.
 - Auctions, dense fleets, posts in an open venue, an upgrade with the borrower last, and the cases of 78.1, 78.2 and 78.4 to 78.7 were not run. Only the script of 92.2 was looped. Each other control passed once.
 
-The replaced post became [95.6](95.6-fair-while-a-post-is-replaced.md), the step back [95.5](95.5-owners-step-back.md), and the four lenders [95.7](95.7-owner-needs-a-spare-lender.md). A borrower now [asks its readers](../asking-the-readers.md), which counts the peers that wait for any of its lenders together.
+The wide netmask is mended under [15.9](15.9-wide-netmask-skips-the-survey.md#a-guess-that-outlived-its-panel). The replaced post became [95.6](95.6-fair-while-a-post-is-replaced.md), the step back [95.5](95.5-owners-step-back.md), and the four lenders [95.7](95.7-owner-needs-a-spare-lender.md). A borrower now [asks its readers](../asking-the-readers.md), which counts the peers that wait for any of its lenders together.
 
 ## The tests that changed
 These were read, and not run.

@@ -96,6 +96,10 @@ pub struct Claim {
 }
 
 impl Claim {
+    pub(crate) fn has_met_no_router(&self) -> bool {
+        self.proof == Proof::OnLink && self.hints.parent.is_none()
+    }
+
     pub fn bare(proof: Proof) -> Self {
         Self { proof, beacon: None, is_close: false, hints: Hints::default(), rest: None, rise: Micros::ZERO }
     }

@@ -115,6 +115,11 @@ impl Duties {
         self.planned.insert((now, Reason::Hunt, from));
     }
 
+    /// Of a guess. A true one costs no router a reply, so it need not wait for other surveyors.
+    pub fn plan_test(&mut self, now: Instant, address: Ipv4Addr) {
+        self.planned.insert((now, Reason::Alone, address));
+    }
+
     fn next_start(&self) -> Instant {
         self.planned
             .first()
@@ -332,7 +337,7 @@ impl Panels {
             _ if self.awaited.contains(&id) => true,
             Reason::Vote => self.status(id) < Status::Placed && self.duties.cast_for(address).is_none(),
             Reason::Review => self.status(id) < Status::Given,
-            Reason::Alone => false,
+            Reason::Alone => self.guessed.contains(&id),
         };
         let place = self.members_in(from, Block::of(from).last());
         let members = &self.by_address[place.clone()];
@@ -431,6 +436,7 @@ impl Panels {
     fn finish(&mut self, now: Instant, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
         let (vote, block) = (Vote { first, last, claim }, Block::of(first));
         let covered = self.by_address[self.members_in(first, last)].to_vec();
+        covered.iter().for_each(|&(address, id)| self.end_guess(now, address, id, &claim));
         let is_voter = self.draw.panel(block).rank(self.me).is_some();
         if is_voter {
             self.duties.cast.retain(|earlier| earlier.first != first);

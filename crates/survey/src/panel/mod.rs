@@ -3,6 +3,7 @@
 mod cover;
 mod draw;
 mod duty;
+mod own_link;
 mod tally;
 mod votes;
 
@@ -20,6 +21,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use draw::Block;
 pub use draw::{Draw, PANEL_SIZE};
 use duty::Duties;
+use own_link::is_lone_guess;
 use tally::Tally;
 
 use crate::defence::Defences;
@@ -61,6 +63,8 @@ pub(crate) struct Panels {
     me: NodeId,
     roster: Arc<Roster>,
     own_subnet: Option<Ipv4Net>,
+    /// Members of other blocks that only the netmask puts on this host's link.
+    guessed: FxHashSet<NodeId>,
     draw: Draw,
     seats: Vec<Seat>,
     /// The members whose sites are not listed, in order.
@@ -105,6 +109,7 @@ impl Panels {
             draw: Draw::new(&roster),
             roster,
             own_subnet: None,
+            guessed: FxHashSet::default(),
             seats: Vec::new(),
             by_address: Vec::new(),
             tallies: FxHashMap::default(),
@@ -149,6 +154,7 @@ impl Panels {
             self.unsure.remove(&id);
             self.awaited.remove(&id);
             self.hunted.remove(&id);
+            self.guessed.remove(&id);
             // Other members of the block are asked for again if they need it.
             self.tallies.remove(&Block::of(address));
             self.duties.forget(address);
@@ -165,7 +171,9 @@ impl Panels {
         let mut new_blocks = BTreeSet::new();
         for (address, id) in arrivals {
             let own = address_in(&roster, self.me).filter(|_| id != self.me).unwrap_or(Ipv4Addr::UNSPECIFIED);
-            match (given(&roster, own, id), known(id)) {
+            // An earlier run may have ended before it had tested its guess.
+            let known = known(id).filter(|it| !is_lone_guess(it) || Block::of(address) == Block::of(own));
+            match (given(&roster, own, id), known) {
                 (Some(finding), _) => self.accept(id, finding, Status::Given),
                 (None, Some(finding)) => self.accept(id, finding, Status::Placed),
                 (None, None) => {
@@ -174,6 +182,7 @@ impl Panels {
                     self.duties.forget(address);
                     self.events.push_back(Event::Finding(id));
                     new_blocks.insert(Block::of(address));
+                    self.guess(address, id);
                 }
             }
         }
@@ -186,41 +195,6 @@ impl Panels {
         self.sittings = blocks.filter_map(|members| rank_in(Block::of(members[0].0))).collect();
         self.opened_at = now;
         self.open_blocks(now, new_blocks);
-        self.settle_own_link();
-    }
-
-    pub fn set_own_subnet(&mut self, subnet: Ipv4Net) {
-        self.own_subnet = Some(subnet);
-        self.settle_own_link();
-    }
-
-    /// A member on this host's own link is due no credit, so nothing waits for its panel or for its answer.
-    fn settle_own_link(&mut self) {
-        let Some(subnet) = self.own_subnet else { return };
-        for place in self.members_in(subnet.network(), subnet.broadcast()) {
-            let id = self.by_address[place].1;
-            if id != self.me && self.status(id) < Status::Proven {
-                self.accept(id, Finding::alone(Claim::bare(Proof::OnLink)), Status::Proven);
-            }
-        }
-    }
-
-    /// How many members of other blocks only the netmask puts on this host's link, while their panels may yet say otherwise.
-    /// A router may answer ARP for the far parts of a wide subnet. If members `answer_from_afar`, this host's own block counts too.
-    pub fn count_guessed_on_link(&self, answer_from_afar: bool) -> usize {
-        let Some((subnet, me)) = self.own_subnet.zip(self.roster.member(self.me)) else { return 0 };
-        if subnet.prefix_len() >= 24 && !answer_from_afar {
-            return 0;
-        }
-        let is_guessed = |id| {
-            self.finding(id).is_some_and(|(held, status)| {
-                status == Status::Proven && held.is_own && held.proof == Proof::OnLink
-            })
-        };
-        let open = self.open.iter().filter(|it| subnet.contains(&it.0.first()) || answer_from_afar);
-        open.filter(|it| *it.0 != Block::of(*me.address.ip()) || answer_from_afar)
-            .map(|(&block, _)| self.members_of(block).iter().filter(|it| is_guessed(it.1)).count())
-            .sum()
     }
 
     fn members_in(&self, first: Ipv4Addr, last: Ipv4Addr) -> std::ops::Range<usize> {
@@ -238,6 +212,7 @@ impl Panels {
 
     fn accept(&mut self, id: NodeId, finding: Finding, status: Status) {
         self.knows_something |= status != Status::Given;
+        self.guessed.remove(&id);
         let Some(member) = self.roster.member(id) else { return };
         let neighbours = self.members_of(Block::of(*member.address.ip())).iter();
         let shared =

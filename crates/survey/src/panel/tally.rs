@@ -99,8 +99,7 @@ impl Tally {
 
     /// Most of the panel has found no router between itself and the address.
     pub fn is_next_door(&self, panel: Panel, address: Ipv4Addr) -> bool {
-        let is_beside = |it: &Claim| it.proof == Proof::OnLink && it.hints.parent.is_none();
-        self.count(panel, address).ranks(is_beside).count_ones() as usize * 2 > panel.size()
+        self.count(panel, address).ranks(Claim::has_met_no_router).count_ones() as usize * 2 > panel.size()
     }
 
     pub fn voters(&self) -> usize {

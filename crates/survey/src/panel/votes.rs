@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::draw::{Block, PANEL_SIZE};
+use super::own_link::is_lone_guess;
 use super::tally::Decision;
 use super::{Event, Panels, Status};
 use crate::defence::Defence;
@@ -60,7 +61,13 @@ impl Panels {
         }
     }
 
-    fn judge(&mut self, now: Instant, block: Block, members: &[(Ipv4Addr, NodeId)], is_over: bool) {
+    pub(super) fn judge(
+        &mut self,
+        now: Instant,
+        block: Block,
+        members: &[(Ipv4Addr, NodeId)],
+        is_over: bool,
+    ) {
         let mut last: Option<(Ipv4Addr, Option<Decision>)> = None;
         for &(address, id) in members {
             let is_quorum =
@@ -117,6 +124,9 @@ impl Panels {
                 {
                     self.accept(id, finding, Status::Proven);
                 }
+                (Decision::Far(_) | Decision::Disputed, _) if self.guessed.contains(&id) => {
+                    self.duties.plan_test(now, address);
+                }
                 (Decision::Far(finding), Status::Proven) if self.unsure.contains_key(&id) => {
                     self.survey_alone(now, address, id, Some(finding));
                 }
@@ -153,9 +163,8 @@ impl Panels {
     fn is_bettered_by(&self, id: NodeId, better: &Finding) -> bool {
         let is_bare = |(held, _): (&Finding, _)| held.proof == better.proof && held.beacons.is_empty();
         // A neighbouring subnet can make a member seem to be on this node's own link.
-        let is_lone_guess = |(held, _): (&Finding, _)| held.is_own && held.proof == Proof::OnLink;
         self.status(id) == Status::Proven
-            && self.finding(id).is_some_and(|it| is_bare(it) || is_lone_guess(it))
+            && self.finding(id).is_some_and(|it| is_bare(it) || is_lone_guess(it.0))
     }
 
     fn is_down(&self, block: Block) -> bool {

@@ -52,7 +52,7 @@ impl Inquiry {
             greeting.is_some_and(|it| it.hops_back == 0) && could_share_a_link(self.plan.source, target);
         // A router may answer ARP for a part of this host's subnet that lies elsewhere.
         let is_in_subnet = self.plan.own_subnet.is_some_and(|it| it.contains(&target));
-        if says_so || (is_in_subnet && self.hop(Ttl::FIRST)?.is_none()) {
+        if says_so || (is_in_subnet && self.hop(Ttl::FIRST)?.is_none() && self.whole_trace()? == Ttl::ZERO) {
             return Ok(None);
         }
         let Some(greeting) = greeting else { return self.whole_trace().map(Some) };

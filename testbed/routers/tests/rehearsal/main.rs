@@ -30,6 +30,7 @@ use evencast_routers::{
 use evencast_survey::admission::{Admission, Application, admitted};
 use evencast_survey::{Defence, Distances};
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use ipnet::Ipv4Net;
 use network::{Fortune, Network};
 
 const MARGIN_US: i64 = 500;
@@ -185,6 +186,8 @@ struct Take {
     /// It has this much longer to say so.
     overtime: Duration,
     without: Option<Defence>,
+    /// The first member's interface has this subnet, and its router answers ARP for the far parts.
+    wide_subnet: Option<Ipv4Net>,
 }
 
 /// A venue at the end of its start.
@@ -214,7 +217,8 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
     let mut wakes = vec![began; nodes.len()];
     let mut inputs: BTreeMap<_, _> = (0..nodes.len()).map(|index| ((began, 0, index), Input::Wake)).collect();
     for (node, member) in nodes.iter_mut().zip(&world.members) {
-        let lan = world.plan.seat_of(member.host).0.prefix;
+        let wide = take.wide_subnet.filter(|_| member.host == world.members[0].host);
+        let lan = wide.unwrap_or(world.plan.seat_of(member.host).0.prefix);
         if lan.contains(&member.address) {
             node.set_own_subnet(began, lan);
         }

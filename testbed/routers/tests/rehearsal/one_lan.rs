@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use evencast_distance::{Estimator, Output, Probe, Readiness};
 use evencast_netmodel::packet::host_reply;
-use evencast_routers::{Block, Member, World};
+use evencast_routers::{Block, Member, World, path};
 use evencast_survey::Distances;
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
@@ -122,6 +122,43 @@ fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken(
     assert!(readiness != Readiness::Fair || !credit.is_zero(), "fair, with no credit");
     // No panel ever speaks here, and then the guess stands.
     assert!((0..6).any(|_| readiness_after_10_s(&mut node, &sites(&[2, 1])) == Readiness::Fair));
+}
+
+#[test]
+fn a_wide_netmask_costs_no_credit_where_a_panel_cannot_place_a_member() {
+    for is_own_router_silent in [false, true] {
+        let mut world = sites(&[1, 1, 1, 1]);
+        let [own, far] = [0, 1].map(|id| world.plan.seat_of(world.members[id].host).0.router());
+        // The only beacon is then the core, which is far from the member.
+        for step in path(&world.plan, own, far).into_iter().rev().take(3) {
+            world.plan[step.to].is_silent = true;
+        }
+        world.plan[own].is_silent = is_own_router_silent;
+        let [narrow, wide] = [None, "240.0.0.0/8".parse().ok()].map(|wide_subnet| {
+            let take = Take { wide_subnet, ..Take::default() };
+            let venue =
+                start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
+            assert!(venue.fair.is_some());
+            venue.nodes[0].one_way(NodeId(1)).unwrap()
+        });
+        assert!(!narrow.is_zero() && wide == narrow, "{narrow:?} and {wide:?}");
+    }
+}
+
+#[test]
+fn a_restart_makes_no_finding_of_what_a_wide_netmask_said() {
+    let (roster, now) = (roster(&sites(&[1, 1]), Mode::Open), Instant::from_nanos(1 << 40));
+    let mut saved = None;
+    for _ in 0..2 {
+        let mut node = Distances::new(NodeId(0), roster.clone(), [0; 32], saved.as_deref(), now);
+        node.set_own_subnet(now, "240.0.0.0/8".parse().unwrap());
+        while let Some(at) = node.poll_timeout().filter(|&at| at < now + Duration::from_secs(10)) {
+            node.handle_timeout(at);
+            while node.poll_output().is_some() {}
+        }
+        assert_eq!(node.readiness(), Readiness::Surveying);
+        saved = Some(node.save());
+    }
 }
 
 /// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.
