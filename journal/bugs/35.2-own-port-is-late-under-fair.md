@@ -1,4 +1,4 @@
-# 35.2: A host that keeps its own port leaves a peer late, and says `fair` (open, no test in CI)
+# 35.2: A host that keeps its own port leaves a peer late, and says `fair`
 
 The sixth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. It came with the fix of 31.1.
 
@@ -16,13 +16,23 @@ At 8dbe794, and with no rule, the peers read within 1 ms.
 
 This is by reading. `Outlet::seal` in crates/node/src/sender/outlet.rs ignores the race's winner, and the estimator is not told. It credits the quickest branch, and takes the peer to be on it.
 
-## The fix, and what is left
+## The first fix
 
-The node is `degraded` from the first copy for which it passes a winning port over, until its routes no longer go by port. It names the rule by address, which cures both.
+The node said `degraded` from the first copy for which it passed a winning port over. The peer was still 15 ms late, and any member could degrade such a host by naming another port as the winner.
 
-**The peer is still late**, by 15 ms in the tester's script, as it is behind the hosts of 5.8. The fix of 31.1 stays, since that bug made a peer 31 ms early under `fair`. Any member can make such a host `degraded` by naming another port as the winner.
-`no_copy_leaves_from_a_raced_port_where_the_host_picks_its_uplink_by_port` tests the flag, and tests/open_bugs/fairness_finds/own-port-leaves-a-peer-late.py shows the lateness.
+## The fix
 
-## State
+The kernel routes a raw packet with no regard to its ports, but a sender may name the packet's next hop. Probes already did that. Races and copies now do too, so all of them take the gateway of the node's own port, from whichever port they leave.
+`Routes::uplink` in crates/sys picks that gateway, for copies that go straight on the link as well. The flag that kept the node's own port is gone.
 
-It is open. A trial sent each raced copy, and each race, to the gateway that the node's own port would take. In one run of the script the peer then read within 1 ms of the others, under `fair`. Its unit tests have not been run, so it is not merged yet.
+In the tester's script the peer read 13.5 to 15.4 ms late in 12 rounds of 12 before the fix. With it, 11 rounds were within 1 ms and one was 2.2 ms off, on a busy machine. That is one run of each, and the script is deleted.
+
+The tests are `every_copy_takes_one_gateway_where_a_port_or_a_hash_picks_the_uplink` and `a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port`. The first replaces two tests of the flag. It asks what 31.1 needs, which is that a copy takes the uplink that was timed.
+The second had expected a race to take the other gateway.
+
+## Costs
+
+These follow from the code, and were not measured.
+- On such a host each copy takes a system call of its own, unless it goes straight on the link.
+- Every node now looks its members' routes up when a route or a neighbour changes, by three queries for each. Only nodes that send on the link did, by one.
+- Each probe takes three queries. It took two, or none on a node that sends on the link.

@@ -59,10 +59,16 @@ Among 4,000 members a lap takes half a minute, but a default route shows at the 
 The kernel cannot be asked what mark a firewall will give a packet. So a host whose marks never touch the node is `degraded` too, and so is one whose uplinks are equally long. The same rule cures both.
 A rule that matches every mark but one is seen by that one.
 
-Putting all probes and copies on one next hop would end the skew as well. It was not built, because the node would have to notice by itself when that gateway dies, and a mistake there loses every copy.
-So the peers still read apart, by 5.6 ms in one run, and the script stays as an expected failure. The node said `degraded` in that run, and `fair` in the control.
+All probes and copies are now [put on one next hop](35.2-own-port-is-late-under-fair.md#the-fix), which is the first that is up and has answered ARP. In `multipath-on-the-host` two peers then read 0.0 ms apart, against 10.1, in one run of each.
+Copies use only one uplink's bandwidth, and a gateway that answers ARP but forwards nothing now loses all of them, where it lost a share. A node that sends on the link follows a rule for its port too.
+The node still says `unknown`, because a firewall that changes a packet's mark or TOS has the kernel hash it afresh, and the node cannot see that.
 The test is `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it`.
 
 ## A whole secret in 28 bytes
 Two ways were weighed, and neither was built. The UDP length could carry eight more bits, but routers mangle the lengths that they quote, and a length picks the reply's branch.
 A probe could be matched by its checksum until the first wrong guess. A colluder would then forge one reply in 65,536, which is one a day at each router, and a fall counts at once.
+
+## State
+- The slew, a rule by port and the skew of a hash are fixed.
+- For a firewall's mark, no fix is possible through the kernel's routing. The firewall picks the uplink after the node's last act, and may do so at random. Only a packet socket gets past it, and that would overrule the operator's firewall and its address translation. tests/open_bugs/hosts/mark-picks-the-uplink.py shows it.
+- With rewritten IP ids, a quote of 28 bytes keeps only 16 secret bits of a probe that takes a copy's route. No safe way to match it is known, and none was built.

@@ -98,9 +98,7 @@ impl Chores {
 
     fn count_uplinks(&mut self) {
         let has_several = self.uplinks.as_mut().is_some_and(|it| it.has_several(self.venue.roster()));
-        let goes_by_port = self.uplinks.as_mut().is_some_and(|it| it.goes_by_port(self.venue.roster()));
-        let has_lost_a_race = self.shared.wire.handle_routes(goes_by_port);
-        self.shared.has_several_uplinks.store(has_several || has_lost_a_race, Ordering::Relaxed);
+        self.shared.has_several_uplinks.store(has_several, Ordering::Relaxed);
     }
 
     fn set_dead_hosts_aside(&self) {

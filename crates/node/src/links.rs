@@ -1,10 +1,10 @@
-//! Keeps the senders' quick ways onto the link in step with the kernel's routes.
+//! Keeps the senders' quick ways onto the link, and their uplinks, in step with the kernel's routes.
 
 use std::net::SocketAddrV4;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use evencast_sys::host::{NextHop, Routes, XdpSocket, clock};
+use evencast_sys::host::{Exit, Routes, XdpSocket, clock};
 use evencast_types::{Instant, Roster};
 
 use crate::sender::{LinkTable, Wire};
@@ -44,14 +44,14 @@ impl Links {
     }
 
     pub fn refresh(&mut self, roster: &Roster) {
-        let found =
-            self.routes.next_hops(*self.from.ip(), roster.members().map(|member| *member.address.ip()));
-        self.open_queues(&found);
-        let mut hops = vec![None; roster.id_limit()];
-        for (member, hop) in roster.members().zip(found) {
-            hops[member.id.index()] = hop.map(|hop| (member.address, hop));
+        let exits = self.routes.exits(self.from, roster.members().map(|member| member.address));
+        self.open_queues(&exits);
+        let (mut hops, mut steering) = (vec![None; roster.id_limit()], vec![None; roster.id_limit()]);
+        for (member, exit) in roster.members().zip(exits) {
+            hops[member.id.index()] = exit.hop.map(|hop| (member.address, hop));
+            steering[member.id.index()] = exit.steering.map(|uplink| (member.address, uplink));
         }
-        self.wire.links.store(Arc::new(LinkTable { from: Some(self.from), hops }));
+        self.wire.links.store(Arc::new(LinkTable { from: Some(self.from), hops, steering }));
         self.rest_until = clock::mono() + REST;
         if self.is_due() {
             self.retry_at = Instant::NEVER;
@@ -73,8 +73,8 @@ impl Links {
 
     /// Gives each thread a queue of the link that most peers are behind. A thread that gets none
     /// sends by its packet socket, so failing is no error.
-    fn open_queues(&self, hops: &[Option<NextHop>]) {
-        let mut links: Vec<_> = hops.iter().flatten().map(|hop| hop.link).collect();
+    fn open_queues(&self, exits: &[Exit]) {
+        let mut links: Vec<_> = exits.iter().filter_map(|it| it.hop).map(|hop| hop.link).collect();
         links.sort_unstable();
         let Some(&[link, ..]) = links.chunk_by(PartialEq::eq).max_by_key(|peers| peers.len()) else { return };
         for (queue, number) in self.wire.queues.iter().zip(0..) {

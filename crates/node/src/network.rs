@@ -22,7 +22,7 @@ pub struct Network {
     pub wire: Arc<Wire>,
     pub plan: Plan,
     pub probing: Probing,
-    /// Present if copies may go straight on the link.
+    /// Absent for want of netlink.
     pub links: Option<Links>,
     pub uplinks: Option<UplinkWatch>,
 }
@@ -42,36 +42,26 @@ impl Network {
         let mut probing = Probing::open(translation)?;
         let may_use_link =
             sender.path == SendPath::Auto && peers >= tuning::FEWEST_PEERS_ON_LINK && translation.is_none();
-        let routes = may_use_link.then(open_routes).flatten();
-        let plan = tuning::plan(sender, peers, routes.is_some());
+        let routes = open_routes();
+        let plan = tuning::plan(sender, peers, may_use_link && routes.is_some() && has_link_socket());
         let plan = parts.costs.map_or(plan, |costs| Plan { costs, learns: false, ..plan });
         let plan = Plan { spin: parts.spin.unwrap_or(plan.spin), ..plan };
         let queues =
             (0..if plan.on_link { plan.costs.threads } else { 0 }).map(|_| Queue::default()).collect();
 
         let socket = bind(address)?;
-        // Copies that go straight on the link are routed as probes are, with no regard to ports.
-        if !plan.on_link {
-            probing.follow_port(socket.local_address()?.port());
-        }
+        let port = socket.local_address()?.port();
+        probing.follow_port(port);
         let twins = (0..plan.costs.threads)
             .filter(|_| plan.costs.threads > 1)
             .map_while(|_| socket.sending_twin().ok())
             .collect();
         let source = *translation.map_or(public, |translation| translation.local).ip();
         let raw = Some((RawSocket::bind(source).context("cannot open a raw socket")?, source));
-        let uplinks =
-            UplinkWatch::open(SocketAddrV4::new(source, socket.local_address()?.port()), !plan.on_link);
-        let wire = Arc::new(Wire {
-            socket,
-            twins,
-            raw,
-            keeps_own_port: false.into(),
-            has_passed_a_port_over: false.into(),
-            links: Default::default(),
-            queues,
-        });
-        let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), public));
+        let from = SocketAddrV4::new(source, port);
+        let uplinks = UplinkWatch::open(from);
+        let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });
+        let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), from));
         Ok(Self { wire, plan, probing, links, uplinks })
     }
 }
@@ -110,10 +100,17 @@ fn find_translation(bound: SocketAddrV4, public: SocketAddrV4, roster: &Roster) 
 }
 
 fn open_routes() -> Option<Routes> {
+    Routes::open()
+        .inspect_err(|error| {
+            tracing::warn!("copies go by UDP, which is slower, for want of netlink: {error}")
+        })
+        .ok()
+}
+
+fn has_link_socket() -> bool {
     LinkSocket::open()
-        .and_then(|_| Routes::open())
         .inspect_err(|error| {
             tracing::warn!("copies go by UDP, which is slower, for want of a packet socket: {error}")
         })
-        .ok()
+        .is_ok()
 }

@@ -15,7 +15,7 @@ use crate::translation::{PROTOCOL, SOURCE, SOURCE_PORT, Translation, UDP};
 pub struct Probing {
     socket: ProbeSocket,
     translation: Option<Translation>,
-    /// The node's own port, if its copies leave by its UDP socket, and so are routed by their ports.
+    /// The node's own port, whose uplink every copy takes.
     by_ports: Option<(Routes, u16)>,
 }
 
@@ -58,7 +58,7 @@ impl Probing {
         self.translation.iter().for_each(|translation| translation.make_local(&mut probe.packet));
         let uplink = self.by_ports.as_ref().and_then(|(routes, port)| {
             let (from, to) = flow_of(&probe.packet, *port)?;
-            routes.uplink_by_ports(from, to)
+            routes.steering(from, to)
         });
         let sent = self.socket.send_by(uplink, &probe.packet);
         counters.probes_sent += u64::from(sent.is_ok());
@@ -67,8 +67,7 @@ impl Probing {
     }
 }
 
-/// The datagrams of the socket at `port` that a probe stands for. None if it is from another port: copies
-/// from there leave by a raw socket too. An echo has no ports, so its target is taken to have the same one.
+/// The datagrams of the socket at `port` that a probe stands for. An echo has no ports, so its target is taken to have the same one.
 fn flow_of(probe: &[u8], port: u16) -> Option<(SocketAddrV4, SocketAddrV4)> {
     let header = probe.first_chunk::<PACKET_HEADER_BYTES>()?;
     let end = |nth: usize| {
@@ -76,7 +75,7 @@ fn flow_of(probe: &[u8], port: u16) -> Option<(SocketAddrV4, SocketAddrV4)> {
         let written = u16::from_be_bytes(*header[SOURCE_PORT + 2 * nth..].first_chunk()?);
         Some(SocketAddrV4::new(address, if header[PROTOCOL] == UDP { written } else { port }))
     };
-    end(0).filter(|from| from.port() == port).zip(end(1))
+    Some((SocketAddrV4::new(*end(0)?.ip(), port), end(1)?))
 }
 
 impl AsFd for Probing {
@@ -99,34 +98,56 @@ pub(crate) mod tests {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    #[test]
-    fn a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port() {
-        if !evencast_netns::in_isolation() {
-            return;
-        }
+    /// This host is 192.0.2.9, and its default gateway is 192.0.2.1.
+    pub fn join_a_link() {
         ip("link add out type veth peer name far");
         ip("link set far up");
         ip("link set out up");
         ip("address add 192.0.2.9/24 dev out");
         ip("route add default via 192.0.2.1");
-        ip("rule add ipproto udp sport 7400 table 100");
-        let from = |port| SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 9), port);
-        let to = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 7), 7401);
+    }
+
+    /// The kernel makes an entry for a gateway within the call that first sends by it.
+    pub fn gateways_taken(send: impl FnOnce()) -> Vec<String> {
+        ip("neighbour flush dev out");
+        send();
+        ip("-4 neighbour show nud incomplete")
+            .lines()
+            .filter_map(|it| Some(it.split_once(' ')?.0.into()))
+            .collect()
+    }
+
+    const TO: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 7), 7401);
+
+    fn from(port: u16) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 9), port)
+    }
+
+    /// For a probe from the node's own port, an echo, and a race from another port.
+    fn gateways_of_probes() -> [Vec<String>; 3] {
         let mut probing = Probing::open(None).unwrap();
         probing.follow_port(7400);
+        let packets = [
+            udp_probe(from(7400), TO, 5, Tag(77)),
+            echo_probe(*from(0).ip(), *TO.ip(), 5, Tag(77)),
+            udp_probe(from(7409), TO, 5, Tag(77)),
+        ];
+        packets.map(|packet| {
+            let probe = Probe { packet, ..Probe::datagram(from(0), TO, &[]) };
+            gateways_taken(|| _ = probing.send(probe, &mut SocketCounters::default()))
+        })
+    }
 
-        for (packet, ruled, taken) in [
-            (udp_probe(from(7400), to, 5, Tag(77)), "192.0.2.2", "192.0.2.2"),
-            (echo_probe(*from(0).ip(), *to.ip(), 5, Tag(77)), "192.0.2.3", "192.0.2.3"),
-            (udp_probe(from(7409), to, 5, Tag(77)), "192.0.2.4", "192.0.2.1"),
-        ] {
+    #[test]
+    fn a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        join_a_link();
+        ip("rule add ipproto udp sport 7400 table 100");
+        for ruled in ["192.0.2.2", "192.0.2.3"] {
             ip(&format!("route replace default via {ruled} table 100"));
-            // The kernel makes an entry for a gateway within the call that first sends by it.
-            let is_used = || !ip(&format!("neighbour show to {taken} nud all")).is_empty();
-            assert!(!is_used());
-            let probe = Probe { packet, ..Probe::datagram(from(0), to, &[]) };
-            probing.send(probe, &mut SocketCounters::default());
-            assert!(is_used(), "the probe did not go by {taken}");
+            assert_eq!(gateways_of_probes(), [[ruled]; 3]);
         }
     }
 }

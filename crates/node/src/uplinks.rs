@@ -1,7 +1,7 @@
 //! Sees whether this host's packets to a member may leave by more than one uplink.
 //!
-//! A router is timed once for all the members behind it, and an echo has no ports. So such a host's probes need not go
-//! the way of its copies, and it cannot tell that it is fair.
+//! Probes and copies are steered to one of them, but a firewall that marks a packet has the kernel route it afresh. So such
+//! a host's probes need not go the way of its copies, and it cannot tell that it is fair.
 
 use std::net::SocketAddrV4;
 
@@ -15,20 +15,12 @@ const MEMBERS_PER_TURN: usize = 64;
 pub struct UplinkWatch {
     routes: Routes,
     from: SocketAddrV4,
-    several: Search,
-    /// None where copies go straight on the link, with no regard to ports.
-    by_port: Option<Search>,
-}
-
-/// Goes round the members, for one whose route is of some kind.
-#[derive(Default)]
-struct Search {
     /// A place among the roster's members.
     next: usize,
     found: Option<SocketAddrV4>,
 }
 
-impl Search {
+impl UplinkWatch {
     /// The one that was found, and some more.
     fn targets(&mut self, roster: &Roster) -> impl Iterator<Item = SocketAddrV4> {
         let addresses = || roster.members().map(|member| member.address);
@@ -37,36 +29,22 @@ impl Search {
         let first = std::mem::replace(&mut self.next, next);
         known.into_iter().chain(addresses().skip(first).take(MEMBERS_PER_TURN))
     }
-}
 
-impl UplinkWatch {
-    /// `from` is what the node's datagrams leave this host from. They are routed by their ports if `follows_port`.
-    pub fn open(from: SocketAddrV4, follows_port: bool) -> Option<Self> {
+    /// `from` is what the node's datagrams leave this host from.
+    pub fn open(from: SocketAddrV4) -> Option<Self> {
         let routes = Routes::open().inspect_err(|error| {
             tracing::warn!("cannot see this host's uplinks, for want of netlink: {error}")
         });
-        Some(Self {
-            routes: routes.ok()?,
-            from,
-            several: Search::default(),
-            by_port: follows_port.then(Search::default),
-        })
+        Some(Self { routes: routes.ok()?, from, next: 0, found: None })
     }
 
     /// Looks at some more members, and again at the one that was found to have several.
     pub fn has_several(&mut self, roster: &Roster) -> bool {
-        let found = self.routes.first_with_several_uplinks(self.from, self.several.targets(roster));
-        if std::mem::replace(&mut self.several.found, found).is_none() && found.is_some() {
+        let (from, targets) = (self.from, Vec::from_iter(self.targets(roster)));
+        let found = self.routes.first_with_several_uplinks(from, targets.into_iter());
+        if std::mem::replace(&mut self.found, found).is_none() && found.is_some() {
             tracing::warn!("{SEVERAL_UPLINKS}");
         }
-        found.is_some()
-    }
-
-    /// The same for a member to which the node's own port has another uplink than a copy from any other would take.
-    pub fn goes_by_port(&mut self, roster: &Roster) -> bool {
-        let Some(search) = &mut self.by_port else { return false };
-        let found = search.targets(roster).find(|&to| self.routes.uplink_by_ports(self.from, to).is_some());
-        search.found = found;
         found.is_some()
     }
 }
@@ -86,25 +64,7 @@ mod tests {
         let (keys, address) = (vec![PublicKey([1; 32])], "198.51.100.7:7400".parse().unwrap());
         let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
         let roster = Roster::new("test".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
-        (UplinkWatch::open("192.0.2.9:7400".parse().unwrap(), true).unwrap(), roster)
-    }
-
-    #[test]
-    fn a_rule_for_the_nodes_port_is_seen_while_other_ports_take_another_uplink() {
-        if !evencast_netns::in_isolation() {
-            return;
-        }
-        let (mut watch, roster) = on_a_link();
-        for (change, goes_by_port) in [
-            ("route add default via 192.0.2.1", false),
-            ("route add default via 192.0.2.1 table 100", false),
-            ("rule add ipproto udp sport 7400 table 100 priority 20", false),
-            ("route replace default via 192.0.2.2 table 100", true),
-            ("rule add from 192.0.2.9 table 100 priority 10", false),
-        ] {
-            ip(change);
-            assert_eq!(watch.goes_by_port(&roster), goes_by_port, "{change}");
-        }
+        (UplinkWatch::open("192.0.2.9:7400".parse().unwrap()).unwrap(), roster)
     }
 
     #[test]

@@ -30,15 +30,16 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
     let eth0 = inside.index_of("eth0").unwrap();
     let deadline = clock::mono() + Duration::from_secs(30);
 
-    let hops = routes.next_hops(*from.ip(), [*to.ip(), *from.ip()].into_iter());
+    let next_hop = |from, to| routes.exits(from, [to].into_iter())[0].hop;
+    let hops = [to, from].map(|target| next_hop(from, target));
     assert_eq!(hops, [Some(NextHop { link: eth0.0, own_mac: HOST_MAC, mac: GATEWAY_MAC }), None]);
-    assert_eq!(routes.next_hops(Ipv4Addr::new(203, 0, 113, 1), [*to.ip()].into_iter()), [None]);
+    assert_eq!(next_hop("203.0.113.1:7400".parse().unwrap(), to), None);
 
     let new_mac = [2, 0, 0, 0, 0, 9];
     hub.set_mac(hub_end, new_mac).unwrap();
     inside.add_neighbour(eth0, gateway, new_mac).unwrap();
     assert_eq!(wait_readable([routes.as_fd()], deadline).unwrap(), [true]);
-    let hop = routes.next_hops(*from.ip(), [*to.ip()].into_iter())[0].unwrap();
+    let hop = next_hop(from, to).unwrap();
     let packet = |number: u16| [&packet_header(from, to, 2)[..], &number.to_le_bytes()].concat();
     let mut inbox = Inbox::new(1, 64);
     let mut assert_receives = |number: u16| {

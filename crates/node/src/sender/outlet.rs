@@ -2,13 +2,12 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
 use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
 use evencast_sys::host::{
-    LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, XdpSocket, packet_header, queues,
+    LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, Uplink, XdpSocket, packet_header, queues,
 };
 
 use super::copies::{Copies, Datagram};
@@ -16,12 +15,14 @@ use super::copies::{Copies, Datagram};
 /// The most copies in one system call, and so the most that a stalled thread holds back.
 pub const GROUP: usize = 8;
 
-/// The peers whose copies can go straight on the link.
+/// The peers whose copies can go straight on the link, and those whose copies must be steered.
 #[derive(Default)]
 pub struct LinkTable {
     pub from: Option<SocketAddrV4>,
     /// By node id: the address that was looked up, and its next hop.
     pub hops: Vec<Option<(SocketAddrV4, NextHop)>>,
+    /// By node id: the address that was looked up, and the uplink that its probes are put on.
+    pub steering: Vec<Option<(SocketAddrV4, Uplink)>>,
 }
 
 /// What all sending threads share of the wire.
@@ -31,21 +32,9 @@ pub struct Wire {
     pub twins: Vec<UdpSocket>,
     /// For copies that leave from another port, and the address that they leave from.
     pub raw: Option<(RawSocket, Ipv4Addr)>,
-    /// The host picks its uplink by port, so a copy from another port would leave the way that was timed.
-    pub keeps_own_port: AtomicBool,
-    /// Since then, a copy has not left from the port that would have taken it by its quickest branch.
-    pub has_passed_a_port_over: AtomicBool,
     pub links: ArcSwap<LinkTable>,
     /// By rank.
     pub queues: Vec<Queue>,
-}
-
-impl Wire {
-    /// Whether the host now picks its uplink by port. True if that has kept a copy off its quickest branch.
-    pub fn handle_routes(&self, goes_by_port: bool) -> bool {
-        self.keeps_own_port.store(goes_by_port, Ordering::Relaxed);
-        self.has_passed_a_port_over.fetch_and(goes_by_port, Ordering::Relaxed) && goes_by_port
-    }
 }
 
 /// A transmit queue of the link that one thread has to itself, if the link has one to spare.
@@ -60,6 +49,8 @@ enum Way {
     Link(NextHop, SocketAddrV4),
     /// The same, from another source port, for the kernel to route.
     Raw(SocketAddrV4),
+    /// The same, from any port, for the kernel to put on this uplink.
+    Steered(Uplink, SocketAddrV4),
     /// The bytes are a datagram.
     Udp(SocketAddrV4),
 }
@@ -128,25 +119,22 @@ impl Outlet {
 
     pub fn seal(&mut self, copies: &impl Copies, departures: &[Departure]) {
         let links = self.wire.links.load();
-        let keeps_own_port = self.wire.keeps_own_port.load(Ordering::Relaxed);
         for departure in departures {
             let (to, length) = copies.seal(departure, &mut self.datagram);
             let datagram = &self.datagram[..length];
-            let mut port = copies.source_port(departure);
-            if port.take_if(|_| keeps_own_port).is_some() {
-                self.wire.has_passed_a_port_over.store(true, Ordering::Relaxed);
-            }
+            let (port, place) = (copies.source_port(departure), departure.peer.index());
+            let steering = links.steering.get(place).copied().flatten().filter(|it| it.0 == to);
             let other_source =
                 self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
-            match (links.from, links.hops.get(departure.peer.index()), other_source) {
-                (Some(from), Some(&Some((address, hop))), _) if address == to && self.link.is_some() => {
-                    let header = packet_header(other_source.unwrap_or(from), to, length);
-                    self.ready.push(Way::Link(hop, to), [&header, datagram]);
-                }
-                (.., Some(from)) => {
-                    self.ready.push(Way::Raw(to), [&packet_header(from, to, length), datagram])
-                }
-                _ => self.ready.push(Way::Udp(to), [&[], datagram]),
+            let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
+            let way = match (hop, steering) {
+                (Some((_, hop)), _) => Some(Way::Link(hop, to)),
+                (None, Some((_, uplink))) => Some(Way::Steered(uplink, to)),
+                (None, None) => other_source.map(|_| Way::Raw(to)),
+            };
+            match way.zip(other_source.or(links.from)) {
+                Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
+                None => self.ready.push(Way::Udp(to), [&[], datagram]),
             }
         }
     }
@@ -185,7 +173,7 @@ impl Outlet {
             *fate = match way {
                 Way::Link(hop, _) if queue.as_mut().is_some_and(|it| it.push(hop, packet)) => Fate::ByQueue,
                 Way::Link(..) if self.link.is_some() => Fate::ByLink,
-                Way::Raw(_) => Fate::ByRaw,
+                Way::Raw(_) | Way::Steered(..) => Fate::ByRaw,
                 _ => Fate::ByUdp,
             };
         }
@@ -205,21 +193,32 @@ impl Outlet {
         if let Some(link) = &self.link {
             let packets = copies(planned, &[Fate::ByLink]).filter_map(|(way, packet)| match way {
                 Way::Link(hop, _) => Some((hop, packet)),
-                Way::Raw(_) | Way::Udp(_) => None,
+                Way::Raw(_) | Way::Steered(..) | Way::Udp(_) => None,
             });
             link.send(packets, |nth| divert(&[Fate::ByLink], nth));
         }
         if let Some((raw, _)) = &self.wire.raw {
-            let packets = copies(planned, &[Fate::ByRaw]).filter_map(|(way, packet)| match way {
-                Way::Raw(to) => Some((to, packet)),
-                Way::Link(..) | Way::Udp(_) => None,
+            let routed = || {
+                self.ready.iter().enumerate().filter_map(|(at, (way, packet))| match way {
+                    Way::Raw(to) => Some((at, (to, packet))),
+                    Way::Link(..) | Way::Steered(..) | Way::Udp(_) => None,
+                })
+            };
+            raw.send(routed().map(|it| it.1), |nth| {
+                routed().nth(nth).into_iter().for_each(|it| fates[it.0] = Fate::Diverted)
             });
-            raw.send(packets, |nth| divert(&[Fate::ByRaw], nth));
+            for ((way, packet), fate) in self.ready.iter().zip(&mut fates) {
+                if let Way::Steered(uplink, _) = way
+                    && raw.send_by(uplink, packet).is_err()
+                {
+                    *fate = Fate::Diverted;
+                }
+            }
         }
         const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
         let (tried, socket) = (fates, self.udp());
         let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
-            Way::Link(_, to) | Way::Raw(to) => (to, &bytes[PACKET_HEADER_BYTES..]),
+            Way::Link(_, to) | Way::Raw(to) | Way::Steered(_, to) => (to, &bytes[PACKET_HEADER_BYTES..]),
             Way::Udp(to) => (to, bytes),
         });
         socket.send_noting(datagrams, |nth| {

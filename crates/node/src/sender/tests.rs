@@ -4,12 +4,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use evencast_proto::{BurstId, Departure, WireCosts};
-use evencast_sys::host::{NextHop, RawSocket, UdpSocket, XdpSocket, clock};
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_sys::host::{NextHop, RawSocket, Routes, UdpSocket, XdpSocket, clock};
+use evencast_types::{Instant, Member, NodeId, PublicKey, Roster, Rules, Sequence};
 
 use super::copies::{Copies, Datagram};
-use super::outlet::{GROUP, Outlet};
+use super::outlet::{Fate, GROUP, Outlet};
 use super::{LinkTable, Plan, Queue, Sender, Wire};
+use crate::links::Links;
+use crate::probing::tests::{gateways_taken, ip, join_a_link};
 
 const RACED_PORT: u16 = 61_000;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -72,8 +74,6 @@ impl Rig {
         let any_port = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
         let wire = Arc::new(Wire {
             raw: None,
-            keeps_own_port: false.into(),
-            has_passed_a_port_over: false.into(),
             socket: UdpSocket::bind(any_port).unwrap(),
             links: Default::default(),
             queues,
@@ -124,34 +124,70 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
+/// Sends one copy to each of `peers`, by the routes as they are now.
+fn send_raced(from: SocketAddrV4, peers: &[SocketAddrV4]) {
+    let wire = Arc::new(Wire {
+        raw: Some((RawSocket::bind(*from.ip()).unwrap(), *from.ip())),
+        socket: UdpSocket::bind(from).unwrap(),
+        links: Default::default(),
+        queues: Vec::new(),
+        twins: Vec::new(),
+    });
+    let member = |(&address, id): (_, u8)| {
+        let keys = vec![PublicKey([id; 32])];
+        Member { id: NodeId(id.into()), name: id.to_string(), keys, address, gateway: None }
+    };
+    let members = peers.iter().zip(0..).map(member).collect();
+    let roster = Roster::new("test".into(), [0; 32], Rules::default(), members, Vec::new()).unwrap();
+    Links::new(Routes::open().unwrap(), Arc::clone(&wire), from).refresh(&roster);
+    let mut outlet = Outlet::new(wire, 0, None);
+    for member in roster.members() {
+        let departures = vec![Departure { at: clock::mono(), peer: member.id, payload: 0, timed: true }];
+        let burst = Numbered { id: 0, to: member.address, departures, gate: Arc::default() };
+        outlet.seal(&burst, &burst.departures);
+        assert_eq!(outlet.flush().fates[0], Fate::ByRaw);
+    }
+}
+
 #[test]
-fn no_copy_leaves_from_a_raced_port_where_the_host_picks_its_uplink_by_port() {
+fn a_copy_leaves_from_its_raced_port() {
     if !evencast_netns::in_isolation() {
         return;
     }
-    crate::probing::tests::ip("link set lo up");
-    let home = Ipv4Addr::LOCALHOST;
-    let receiver = std::net::UdpSocket::bind((home, 7401)).unwrap();
+    ip("link set lo up");
+    let [from, to] = [7400, 7401].map(|port| SocketAddrV4::new(Ipv4Addr::LOCALHOST, port));
+    let receiver = std::net::UdpSocket::bind(to).unwrap();
     receiver.set_read_timeout(Some(PATIENCE)).unwrap();
-    for (keeps_own_port, port) in [(false, RACED_PORT), (true, 7400)] {
-        let wire = Wire {
-            raw: Some((RawSocket::bind(home).unwrap(), home)),
-            keeps_own_port: keeps_own_port.into(),
-            has_passed_a_port_over: false.into(),
-            socket: UdpSocket::bind(SocketAddrV4::new(home, 7400)).unwrap(),
-            links: Default::default(),
-            queues: Vec::new(),
-            twins: Vec::new(),
-        };
-        let departures = vec![Departure { at: clock::mono(), peer: NodeId(1), payload: 0, timed: true }];
-        let burst = Numbered { id: 0, to: SocketAddrV4::new(home, 7401), departures, gate: Arc::default() };
-        let wire = Arc::new(wire);
-        let mut outlet = Outlet::new(Arc::clone(&wire), 0, None);
-        outlet.seal(&burst, &burst.departures);
-        outlet.flush();
-        assert_eq!(receiver.recv_from(&mut [0; 24]).unwrap().1.port(), port);
-        assert_eq!(wire.handle_routes(true), keeps_own_port);
-        assert!(!wire.handle_routes(false) && !wire.handle_routes(true));
+    send_raced(from, &[to]);
+    assert_eq!(receiver.recv_from(&mut [0; 24]).unwrap().1.port(), RACED_PORT);
+}
+
+#[test]
+fn every_copy_takes_one_gateway_where_a_port_or_a_hash_picks_the_uplink() {
+    if !evencast_netns::in_isolation() {
+        return;
+    }
+    join_a_link();
+    std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", "0").unwrap();
+    let peers = Vec::from_iter((1..=24).map(|last| SocketAddrV4::new([198, 51, 100, last].into(), 7400)));
+    for (changes, taken) in [
+        ("rule add ipproto udp sport 7400 table 100", &["192.0.2.1"][..]),
+        ("route add default via 192.0.2.2 table 100", &["192.0.2.2"]),
+        (
+            "route flush table 100; route replace default nexthop via 192.0.2.3 nexthop via 192.0.2.4",
+            &["192.0.2.3"],
+        ),
+        (
+            "nexthop add id 5 via 192.0.2.5 dev out; nexthop add id 6 via 192.0.2.6 dev out; \
+             nexthop add id 9 group 5/6; route replace default nhid 9",
+            &["192.0.2.5"],
+        ),
+        // Only the second gateway has answered ARP, so none is asked for.
+        ("neighbour add 192.0.2.6 lladdr 2:0:0:0:0:6 dev out", &[]),
+    ] {
+        changes.split("; ").for_each(|change| _ = ip(change));
+        let send = || send_raced("192.0.2.9:7400".parse().unwrap(), &peers);
+        assert_eq!(gateways_taken(send), taken, "{changes}");
     }
 }
 
@@ -278,7 +314,7 @@ fn copies_that_a_dead_queue_or_link_refuses_go_by_udp() {
     let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, rig.receiver.local_addr().unwrap().port());
     for (id, link) in [(0, LINK), (1, LINK + 100)] {
         let hops = vec![Some((to, NextHop { link, own_mac: [2; 6], mac: [4; 6] })); 3];
-        rig.sender.wire.links.store(Arc::new(LinkTable { from: Some(to), hops }));
+        rig.sender.wire.links.store(Arc::new(LinkTable { from: Some(to), hops, steering: Vec::new() }));
         rig.send(id, [0; 3]);
         assert_eq!(rig.receive(3), [(id, 0), (id, 1), (id, 2)]);
         rig.sent.recv_timeout(PATIENCE).unwrap();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Spread;
 use super::shortfall::{Shortfall, is_too_wide};
 
-pub const SEVERAL_UPLINKS: &str = "a multipath route, a firewall's mark or a port picks this host's uplink, so its copies \
+pub const SEVERAL_UPLINKS: &str = "a multipath route or a firewall's mark picks this host's uplink, so its copies \
     may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
 
 /// What a node says of its own orders.

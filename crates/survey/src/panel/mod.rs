@@ -26,7 +26,7 @@ use tally::Tally;
 
 use crate::defence::Defences;
 use crate::finding::Finding;
-use crate::{Claim, Proof};
+use crate::Proof;
 
 pub(crate) enum Event {
     /// The member's finding has changed, or it has left or moved.

@@ -22,7 +22,7 @@ pub use link::{LinkSocket, PACKET_HEADER_BYTES, packet_header};
 pub use placement::{Partner, lower_priority};
 pub use probe::ProbeSocket;
 pub use raw::RawSocket;
-pub use routes::{NextHop, Routes, Uplink};
+pub use routes::{Exit, NextHop, Routes, Uplink};
 pub use siding::unresolved_neighbours;
 pub use signals::{Request, Signals};
 pub use udp::{SendReport, UdpSocket};

@@ -1,16 +1,15 @@
 //! The raw socket that sends probes and hears ICMP.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use evencast_types::Instant;
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::inbox::Inbox;
 use super::routes::Uplink;
-use super::{clock, option};
+use super::{clock, option, raw};
 
 /// `ICMP_FILTER` of `linux/icmp.h`: a mask of the ICMP types to drop.
 const ICMP_FILTER: i32 = 1;
@@ -58,20 +57,8 @@ impl ProbeSocket {
 
     /// As `send`, but by `uplink` if there is one.
     pub fn send_by(&mut self, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<Instant> {
-        let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk::<4>).copied();
-        let (from, to) = address(12).zip(address(16)).ok_or(io::ErrorKind::InvalidInput)?;
-        // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
-        let route = libc::in_pktinfo {
-            ipi_ifindex: uplink.map_or(0, |uplink| uplink.link as i32),
-            ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from) },
-            ipi_addr: libc::in_addr { s_addr: 0 },
-        };
-        // The address in the call only picks the next hop. The header keeps the target.
-        let to = uplink.and_then(|uplink| uplink.gateway).unwrap_or(to.into());
-        let (route, to) =
-            ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to, 0)));
         let called = clock::mono();
-        sendmsg(self.socket.as_raw_fd(), &[IoSlice::new(packet)], &route, MsgFlags::empty(), Some(&to))?;
+        raw::send_by(&self.socket, uplink, packet)?;
         Ok(self.take_departures().filter(|&left| left >= called).unwrap_or(called))
     }
 

@@ -1,13 +1,15 @@
 //! UDP datagrams from any source port, routed by the kernel.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::option;
 use super::option::WANTED_BUFFER_BYTES;
+use super::routes::Uplink;
 use super::udp::{SendReport, name_of, send_each_noting};
 
 /// It only sends, and never blocks. Opening one needs `CAP_NET_RAW`.
@@ -36,6 +38,27 @@ impl RawSocket {
             note_refused,
         )
     }
+
+    pub fn send_by(&self, uplink: Uplink, packet: &[u8]) -> io::Result<()> {
+        send_by(&self.0, Some(uplink), packet)
+    }
+}
+
+/// Sends a whole IPv4 packet by `uplink`, or with none by the route of its source and target.
+pub(super) fn send_by(socket: &Socket, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<()> {
+    let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk::<4>).copied();
+    let (from, to) = address(12).zip(address(16)).ok_or(io::ErrorKind::InvalidInput)?;
+    // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
+    let route = libc::in_pktinfo {
+        ipi_ifindex: uplink.map_or(0, |uplink| uplink.link as i32),
+        ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from) },
+        ipi_addr: libc::in_addr { s_addr: 0 },
+    };
+    // The address in the call only picks the next hop. The header keeps the target.
+    let to = uplink.and_then(|uplink| uplink.gateway).unwrap_or(to.into());
+    let (route, to) = ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to, 0)));
+    sendmsg(socket.as_raw_fd(), &[IoSlice::new(packet)], &route, MsgFlags::empty(), Some(&to))?;
+    Ok(())
 }
 
 impl AsFd for RawSocket {

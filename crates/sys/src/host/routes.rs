@@ -13,7 +13,10 @@ use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
 };
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteType};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
+    RouteNextHopFlags, RouteType,
+};
 use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use nix::sys::socket::{NetlinkAddr, bind};
@@ -27,6 +30,9 @@ const DUMP_BYTES: usize = 32 << 10;
 const RTM_GETNEXTHOP: u16 = 106;
 const NHA_ID: u16 = 1;
 const NHA_GROUP: u16 = 2;
+const NHA_OIF: u16 = 5;
+const NHA_GATEWAY: u16 = 6;
+const NHA_ENCAP_TYPE: u16 = 7;
 const NEXT_HOP_HEADER_BYTES: usize = 8;
 const GROUP_ENTRY_BYTES: usize = 8;
 const USABLE_NEIGHBOUR: NeighbourState = NeighbourState::Permanent
@@ -49,7 +55,40 @@ pub struct Uplink {
     pub(super) gateway: Option<Ipv4Addr>,
 }
 
-/// Readable when a route, rule, link or neighbour has changed since the last `next_hops`.
+/// How the copies for one target leave this host.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Exit {
+    /// `None` unless the route is plain unicast through a gateway on Ethernet whose address is known.
+    ///
+    /// Peers on the link itself get none: they are few, and only traffic through the kernel's own
+    /// stack keeps their neighbour entries true.
+    pub hop: Option<NextHop>,
+    /// The uplink that each packet must be put on, if the kernel would not pick the same one for all.
+    pub steering: Option<Uplink>,
+}
+
+fn udp_flow(from: SocketAddrV4, to: SocketAddrV4, mark: u32) -> [RouteAttribute; 4] {
+    [
+        RouteAttribute::IpProtocol(IpProtocol::Udp),
+        RouteAttribute::Sport(from.port()),
+        RouteAttribute::Dport(to.port()),
+        RouteAttribute::Mark(mark),
+    ]
+}
+
+fn uplink_of(hop: &RouteNextHop) -> Option<Uplink> {
+    let mut uplink = Uplink { link: hop.interface_index, gateway: None };
+    for attribute in &hop.attributes {
+        match attribute {
+            &RouteNextHopAttribute::Gateway(RouteAddress::Inet(address)) => uplink.gateway = Some(address),
+            RouteNextHopAttribute::Via(_) | RouteNextHopAttribute::EncapType(_) => return None,
+            _ => {}
+        }
+    }
+    (!hop.flags.intersects(RouteNextHopFlags::Dead | RouteNextHopFlags::LinkDown)).then_some(uplink)
+}
+
+/// Readable when a route, rule, link or neighbour has changed since the last `exits`.
 #[derive(Debug)]
 pub struct Routes {
     queries: Socket,
@@ -71,12 +110,8 @@ impl Routes {
         Ok(Self { queries: open()?, changes })
     }
 
-    /// The next hop from this host's own address `from` to each target. `None` unless the route is
-    /// plain unicast through a gateway on Ethernet whose address is known.
-    ///
-    /// Peers on the link itself get none: they are few, and only traffic through the kernel's own
-    /// stack keeps their neighbour entries true.
-    pub fn next_hops(&self, from: Ipv4Addr, targets: impl Iterator<Item = Ipv4Addr>) -> Vec<Option<NextHop>> {
+    /// How the copies from this host's own address `from` leave for each target.
+    pub fn exits(&self, from: SocketAddrV4, targets: impl Iterator<Item = SocketAddrV4>) -> Vec<Exit> {
         // An overrun of the notices is reported as one error, with more notices behind it.
         while !(&self.changes)
             .read(&mut [0; 64])
@@ -86,25 +121,32 @@ impl Routes {
         let hop = |link, gateway| {
             Some(NextHop { link, own_mac: self.own_mac(link)?, mac: self.neighbour(link, gateway)? })
         };
-        targets
-            .map(|target| {
-                let Uplink { link, gateway } = self.route(from, target, 0, [])?;
-                let gateway = gateway?;
-                *known.entry((link, gateway)).or_insert_with(|| hop(link, gateway))
-            })
-            .collect()
+        let mut exit = |target| {
+            let (uplink, must_steer) = self.uplink(from, target)?;
+            let (link, gateway) = (uplink.link, uplink.gateway);
+            let hop = gateway.and_then(|it| *known.entry((link, it)).or_insert_with(|| hop(link, it)));
+            Some(Exit { hop, steering: must_steer.then_some(uplink) })
+        };
+        targets.map(|target| exit(target).unwrap_or_default()).collect()
     }
 
-    /// The way of a UDP socket's datagrams, if a rule or a multipath hash makes it another than a
-    /// `ProbeSocket`'s. The kernel routes a raw packet with no regard to its protocol or ports.
-    pub fn uplink_by_ports(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<Uplink> {
-        let ports = [
-            RouteAttribute::IpProtocol(IpProtocol::Udp),
-            RouteAttribute::Sport(from.port()),
-            RouteAttribute::Dport(to.port()),
-        ];
+    /// As [`Exit::steering`], for one target.
+    pub fn steering(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<Uplink> {
+        self.uplink(from, to).and_then(|(uplink, must_steer)| must_steer.then_some(uplink))
+    }
+
+    /// The one uplink for all probes and copies to a target, and whether the kernel might send some by another.
+    /// It routes a raw packet with no regard to its protocol or ports, and hashes each flow over a route's next hops.
+    fn uplink(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<(Uplink, bool)> {
+        let hops = self.hops_of_multipath(from, to, (0, 0));
+        let is_mute =
+            |it: &Uplink| it.gateway.is_some_and(|gateway| self.neighbour(it.link, gateway).is_none());
+        if let Some(first) = hops.into_iter().flatten().min_by_key(is_mute) {
+            return Some((first, true));
+        }
+        let uplink = self.route(*from.ip(), *to.ip(), 0, udp_flow(from, to, 0))?;
         let raw = self.route(*from.ip(), *to.ip(), 0, [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
-        self.route(*from.ip(), *to.ip(), 0, ports).filter(|&uplink| Some(uplink) != raw)
+        Some((uplink, Some(uplink) != raw))
     }
 
     /// The first of `targets` whose packets may leave by one of several uplinks, as a multipath hash or a firewall's
@@ -115,36 +157,51 @@ impl Routes {
         mut targets: impl Iterator<Item = SocketAddrV4>,
     ) -> Option<SocketAddrV4> {
         let marks = self.marks();
-        targets.find(|to| {
-            let flow = |mark| {
-                let ports = [RouteAttribute::Sport(from.port()), RouteAttribute::Dport(to.port())];
-                ports
-                    .into_iter()
-                    .chain([RouteAttribute::IpProtocol(IpProtocol::Udp), RouteAttribute::Mark(mark)])
-            };
-            let is_split = |(mark, tos)| {
-                let entry = self.look_up(*from.ip(), *to.ip(), tos, flow(mark), RouteFlags::FibMatch);
-                let has_hops = |it: &RouteAttribute| match it {
-                    RouteAttribute::MultiPath(hops) => hops.len() > 1,
-                    // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
-                    &RouteAttribute::NhId(id) => self.is_group(id) == Some(true),
-                    _ => false,
-                };
-                entry.is_some_and(|entry| entry.attributes.iter().any(has_hops))
-            };
-            let uplink = |(mark, tos)| self.route(*from.ip(), *to.ip(), tos, flow(mark));
+        targets.find(|&to| {
+            let is_split = |mark| self.hops_of_multipath(from, to, mark).len() > 1;
+            let uplink = |(mark, tos)| self.route(*from.ip(), *to.ip(), tos, udp_flow(from, to, mark));
             let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink((0, 0)));
             is_split((0, 0)) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
         })
     }
 
-    /// Whether a next-hop object is a group of several.
-    fn is_group(&self, id: u32) -> Option<bool> {
+    /// Empty for a plain route. A next hop that is down, or that wraps its packets, is `None`.
+    fn hops_of_multipath(
+        &self,
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+        (mark, tos): (u32, u8),
+    ) -> Vec<Option<Uplink>> {
+        let entry = self.look_up(*from.ip(), *to.ip(), tos, udp_flow(from, to, mark), RouteFlags::FibMatch);
+        let hops = |attribute| match attribute {
+            RouteAttribute::MultiPath(hops) => Some(hops.iter().map(uplink_of).collect()),
+            // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
+            RouteAttribute::NhId(id) => self.hops_of_group(id),
+            _ => None,
+        };
+        entry.and_then(|it| it.attributes.into_iter().find_map(hops)).unwrap_or_default()
+    }
+
+    /// The kernel takes a next hop out of its groups when its link goes down.
+    fn hops_of_group(&self, id: u32) -> Option<Vec<Option<Uplink>>> {
+        let uplink = |entry: &[u8]| {
+            let object = self.next_hop_object(u32::from_ne_bytes(*entry.first_chunk()?))?;
+            let word = |kind| object.get(&kind)?.first_chunk::<4>().copied();
+            let gateway = object.get(&NHA_GATEWAY).map(|it| <[u8; 4]>::try_from(&it[..])).transpose().ok()?;
+            let uplink =
+                Uplink { link: u32::from_ne_bytes(word(NHA_OIF)?), gateway: gateway.map(Ipv4Addr::from) };
+            (!object.contains_key(&NHA_ENCAP_TYPE)).then_some(uplink)
+        };
+        Some(self.next_hop_object(id)?.get(&NHA_GROUP)?.chunks(GROUP_ENTRY_BYTES).map(uplink).collect())
+    }
+
+    /// Its attributes, by kind.
+    fn next_hop_object(&self, id: u32) -> Option<HashMap<u16, Vec<u8>>> {
         let mut request = vec![0; NEXT_HOP_HEADER_BYTES];
         DefaultNla::new(NHA_ID, id.to_ne_bytes().into()).emit(&mut request).ok()?;
         let reply = self.ask(DefaultMessage::new(RTM_GETNEXTHOP, request))?;
-        let mut attributes = NlasIterator::new(reply.payload().get(NEXT_HOP_HEADER_BYTES..)?).ok()?;
-        Some(attributes.any(|it| it.kind() == NHA_GROUP && it.value().len() > GROUP_ENTRY_BYTES))
+        let attributes = NlasIterator::new(reply.payload().get(NEXT_HOP_HEADER_BYTES..)?).ok()?;
+        Some(attributes.map(|it| (it.kind(), it.value().to_vec())).collect())
     }
 
     /// Each with a TOS.
