@@ -12,8 +12,6 @@ Every router answers. An unlisted member hangs on the router above the publisher
 That showed in 3 runs of 3 with a listed publisher, and in 3 of 3 in an open venue, with four members and with eight.
 With both sites listed the tenant was set back in 3 runs of 3. In one of those it still read 13 ms early 15 s after the queue began, under `degraded`, and was set back a few seconds later.
 
-tests/open_bugs/fairness_finds/border-tenant-is-not-found.py shows it.
-
 ## The cause
 
 For a listed sender, `as_border` in crates/survey/src/track/border.rs looks for no tenant at all, by design, and no document says so.
@@ -42,14 +40,22 @@ The last rule acts only once a route has grown, so it costs an honest venue noth
 
 The cost falls on a listed sender with an unlisted tenant above it. Its neighbours are late by the part of the way out that nothing vouches for, as an unlisted sender's are. While a queue stands, its listed credits also take in half of it, so its unlisted peers can be that much behind.
 
-## The tester's script still shows it
+## The tester's script still showed it
 
 On real routers the tenant still read 17 to 28 ms early, with the publisher listed and in an open venue. Among four members its panel proves no blind address, and the publisher times it at the publisher's own gateway. So no beacon lies past the link, and the last rule never acts.
-Trying every beacon of the finding, and not only the nearest, changed nothing in either venue, and was not kept. The next thing to try is to take the far end of the link from the sender's own routes to other members, with no help from the panel.
+Trying every beacon of the finding, and not only the nearest, changed nothing in either venue, and was not kept.
+
+## The sender's own way out
+
+The last rule of the table is now replaced by crates/survey/src/track/trunk.rs, which needs no panel. A sender that has a member within 1 ms, and cannot tell on which router that hangs, traces its own first nine hops every third sweep, and at most every 3 to 5 s.
+If two traces in a row show one hop and all after it 2 ms later than they have been, and the routes to other members pass that hop, the uplink's checks move there. Only the growth counts as a queue, so the margin goes when the queue does.
+
+In the tester's script the tenant read 19 to 21 ms early before, mostly under `fair`. Now it read from 0.1 ms early to 1.2 ms late with the publisher listed, and from 0.5 ms early to 5.4 ms late in an open venue, and the publisher did not say `fair`. That is one run of each, 15 s after the queue began, and the script is deleted.
+The same rule finds a listed tenant above an unlisted sender, so `nor_does_a_listed_one_on_an_unlisted_senders_orders` now passes.
+
+It costs such a sender seven probes for each trace. A link of its way out that truly grows passes for a queue, and sets the near members back until the sender restarts.
 
 ## State
 
-- An unlisted tenant with a blind address, or with a beacon past the link, is fixed in the network model, whether or not the sender is listed.
-- For one with neither, which is the tester's case, two attempts failed.
-- A listed tenant above an unlisted sender is open, and no fix was tried. The survey knows nothing of listed sites, and the listed estimator nothing of this sender's routers. `nor_does_a_listed_one_on_an_unlisted_senders_orders` is expected to fail.
-- A tenant with no blind address, whose queue has stood since the sender's start, draws the replies of a long link, as in [31.7](31.7-silent-check-lets-a-queue-pay.md#state).
+- A standing queue that begins after the sender's start is fixed, once two traces have met it. That takes seconds in a small venue, and by the code over ten minutes for a quiet publisher among 4,000. Rare pulses can escape the traces for long.
+- A queue that has stood since the start still gains half its depth, if the tenant is listed or has no blind address. It draws the replies of a long link, so no rule can be right for both, as in [31.7](31.7-silent-check-lets-a-queue-pay.md#state). `nor_does_it_by_a_queue_from_before_the_senders_start` is expected to fail.

@@ -211,6 +211,7 @@ impl Estimator for Distances {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.tell_both(|it| it.handle_timeout(now));
+        self.surveyed.iter_mut().for_each(|it| it.watch_trunk(now, |id| self.listed.one_way(id)));
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -24,9 +24,9 @@ use duty::Duties;
 use own_link::is_lone_guess;
 use tally::Tally;
 
+use crate::Proof;
 use crate::defence::Defences;
 use crate::finding::Finding;
-use crate::Proof;
 
 pub(crate) enum Event {
     /// The member's finding has changed, or it has left or moved.

@@ -131,6 +131,13 @@ impl Surveyed {
         self.tracker.uplink.has_border()
     }
 
+    /// `listed` gives the credit of a member with a listed site.
+    pub fn watch_trunk(&mut self, now: Instant, listed: impl Fn(NodeId) -> Option<Duration>) {
+        if self.tracker.watch_trunk(now, listed) {
+            self.settle(now);
+        }
+    }
+
     fn resize(&mut self) {
         self.budget.set_members(self.roster.ids().len(), self.roster.id_limit());
         self.alarms.set_id_limit(self.roster.id_limit());

@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 use rand::seq::IteratorRandom;
 
 use super::scouts::NEWS;
 use super::volley::Aim;
-use super::{Anchor, AnchorId, SubnetId, Tracker, Way};
+use super::{AnchorId, SubnetId, Tracker, Way};
+use crate::Proof;
 
 /// No site is taken to be more routers deep.
-const DEEPEST_BORDER: Ttl = Ttl(8);
+pub(super) const DEEPEST_BORDER: Ttl = Ttl(8);
 /// The ways that are tried at once. Linux makes six errors in a burst.
 const WAYS: usize = 5;
 /// The wait before a subnet is looked at again. It doubles each time, up to this many times.
@@ -28,10 +29,25 @@ pub(super) const IN_SITE: Micros = Micros(2000);
 /// A router on this node's way out, past its own, that has a member.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Border {
-    tenant: SubnetId,
+    pub grounds: Grounds,
     pub depth: Ttl,
     /// The far end of its uplink.
     pub parent: Ipv4Addr,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Grounds {
+    Tenant(SubnetId),
+    /// Its uplink has [grown](super::trunk). This much of the round trip to its parent is known to be no queue.
+    Growth {
+        calm: Micros,
+    },
+}
+
+impl Border {
+    fn tenant(self) -> Option<SubnetId> {
+        if let Grounds::Tenant(id) = self.grounds { Some(id) } else { None }
+    }
 }
 
 /// How often a subnet has been tried for a tenant, and when it may be again.
@@ -49,25 +65,24 @@ impl Tracker {
         match (subnet.finding.blind(), subnet.way) {
             (Some(_), Way::By(_, anchor)) if subnet.is_swallowed() => Some((anchor + 1, parent)),
             (Some(_), _) => Some((subnet.depth, parent)),
-            (None, _) => self.grown_beacon(tenant).map(|it| (it.depth - 1, Some(it.address))),
+            (None, _) => None,
         }
     }
 
     fn as_border(&self, tenant: SubnetId) -> Option<Border> {
         let (depth, Some(parent)) = self.seat_of(tenant).filter(|_| self.me.is_some())? else { return None };
-        let border = Border { tenant, depth, parent };
+        let border = Border { grounds: Grounds::Tenant(tenant), depth, parent };
         let is_farther = depth > self.uplink.exit_depth() && depth <= DEEPEST_BORDER && !parent.is_private();
         (is_farther || self.uplink.border == Some(border)).then_some(border)
     }
 
-    /// Nothing shows where a member with no blind address hangs below its beacon. If that was near, and the route to it has
-    /// grown while the member's has not, then the member lies before the link that has grown.
-    fn grown_beacon(&self, tenant: SubnetId) -> Option<&Anchor> {
-        let beacon = &self.anchors[&self.timed_at(tenant)?];
-        let (quickest, floor) = (beacon.quickest.filter(|&it| it <= IN_SITE)?, beacon.gauge?.floor);
-        let has_grown = floor > quickest + NEWS && self.is_credited_within(tenant, quickest + Micros::NOISE);
-        let is_known = self.uplink.border.is_some_and(|it| it.tenant == tenant);
-        ((has_grown || is_known) && beacon.depth > Ttl::FIRST).then_some(beacon)
+    /// The member is past this node's own router, and its panel cannot say on which other.
+    pub(super) fn may_hang_above(&self, id: NodeId) -> bool {
+        self.peers[id.index()].subnet.is_some_and(|it| {
+            let subnet = &self.subnets[&it];
+            let is_seated = matches!(self.seat_of(it), Some((_, Some(_))));
+            subnet.way != Way::Home && subnet.finding.proof != Proof::OnLink && !is_seated
+        })
     }
 
     fn is_credited_within(&self, tenant: SubnetId, most: Micros) -> bool {
@@ -77,10 +92,7 @@ impl Tracker {
 
     /// The anchor has answered, which is all that the members behind it with no gateway to ping ever show.
     pub(super) fn look_for_hidden_tenants(&mut self, now: Instant, id: AnchorId) {
-        let hidden = self.anchors[&id]
-            .subnets
-            .iter()
-            .filter(|it| self.subnets[it].finding.blind().is_none() || self.subnets[it].is_swallowed());
+        let hidden = self.anchors[&id].subnets.iter().filter(|it| self.subnets[it].is_swallowed());
         hidden.copied().collect::<Vec<_>>().into_iter().for_each(|it| self.look_for_border(now, it));
     }
 
@@ -94,11 +106,13 @@ impl Tracker {
             return;
         }
         self.subnet_mut(id).looks = Looks { count: REST.1.min(count + 1), next: now + REST.0 * (1 << count) };
-        let others = self
-            .roster
-            .ids()
-            .iter()
-            .filter(|&&it| self.me != Some(it) && self.peers[it.index()].subnet != Some(id));
+        self.try_ways_out(border);
+    }
+
+    pub(super) fn try_ways_out(&mut self, border @ Border { depth, parent, .. }: Border) {
+        let is_tenant =
+            |id: NodeId| self.peers[id.index()].subnet.map(Grounds::Tenant) == Some(border.grounds);
+        let others = self.roster.ids().iter().filter(|&&it| self.me != Some(it) && !is_tenant(it));
         let members = others.filter_map(|&it| self.roster.member(it)).choose_multiple(&mut self.rng, WAYS);
         let ways: Vec<_> = members.into_iter().map(|it| Query::udp(it.address).at(depth + 1)).collect();
         self.send_volley(Aim::Border(border), [Query::echo(parent)].into_iter().chain(ways));
@@ -111,7 +125,10 @@ impl Tracker {
         border: Border,
         replies: &[(Query, Option<Heard>)],
     ) {
-        let is_current = self.as_border(border.tenant) == Some(border);
+        let is_current = match border.grounds {
+            Grounds::Tenant(id) => self.as_border(id) == Some(border),
+            Grounds::Growth { .. } => border.depth > self.uplink.exit_depth(),
+        };
         let Some(parent) = replies[0].1.filter(|it| it.arrived() && is_current) else { return };
         let is_beside = |hop: &Heard| (hop.rtt - parent.rtt).abs() <= NEWS + self.census.widest(parent.rtt);
         let hops = || replies[1..].iter().filter_map(|it| it.1);
@@ -120,9 +137,7 @@ impl Tracker {
         let silent = replies.len() - 1 - hops().count();
         let is_past = parent.place() == border.depth + 1;
         // The tenant can flood that hop. Where its own router is near, no router in another city can have misled this node.
-        let is_passed = match self.subnets[&border.tenant].finding.blind().is_some()
-            && self.is_credited_within(border.tenant, IN_SITE)
-        {
+        let is_passed = match border.tenant().is_some_and(|it| self.is_credited_within(it, IN_SITE)) {
             true => passing + silent > 2 * elsewhere,
             false => passing > 2 * elsewhere + silent,
         };
@@ -136,7 +151,8 @@ impl Tracker {
 
     /// Goes back to this node's own uplink if the tenant has left or moved, and looks at the others again.
     pub(super) fn review_border(&mut self, now: Instant) {
-        let is_gone = |it: Border| self.seat_of(it.tenant).is_none_or(|seat| seat.0 != it.depth);
+        let is_gone =
+            |it: Border| it.tenant().is_some_and(|id| self.seat_of(id).is_none_or(|seat| seat.0 != it.depth));
         if self.uplink.border.is_some_and(is_gone) {
             self.subnets.values_mut().for_each(|subnet| subnet.looks = Looks::default());
             self.set_border(now, None);

@@ -17,6 +17,7 @@ mod steep;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod trunk;
 mod turns;
 mod uplink;
 mod volley;

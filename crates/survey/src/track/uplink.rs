@@ -13,10 +13,11 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
 use rand::Rng;
 
-use super::border::Border;
+use super::border::{Border, Grounds};
 use super::ebb::Ebb;
 use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
+use super::trunk::Trunk;
 use super::{AnchorId, Task, Tracker};
 use crate::credit::Link;
 
@@ -74,6 +75,7 @@ pub(crate) struct Uplink {
     /// The depth of the bursts that point outward.
     pub swing: Micros,
     pub(super) ebb: Ebb,
+    pub(super) trunk: Trunk,
     /// A queue stands, as when the link has grown, and with no neighbours there is no margin for it.
     pub delays_every_copy: bool,
     /// By how much it does, one way, even if that is too little to tell of.
@@ -131,6 +133,24 @@ impl Uplink {
     fn inside(&self) -> Micros {
         let link_end = self.border.and(self.hop).map(|it| it.least - Micros::NOISE);
         link_end.into_iter().fold(NEXT_DOOR, Micros::max)
+    }
+
+    /// The part of the round trip to the far end of the link that is known to be no queue, since the way has been that long.
+    fn calm(&self) -> Micros {
+        match self.border {
+            Some(Border { grounds: Grounds::Growth { calm }, .. }) => calm,
+            _ => Micros::ZERO,
+        }
+    }
+
+    /// The rest of that round trip.
+    pub(super) fn unproven_link(&self) -> Micros {
+        self.hop.map_or(Micros::ZERO, |it| it.least - self.calm())
+    }
+
+    pub(super) fn demand_check(&mut self) {
+        self.checks_owed = self.checks_owed.max(1);
+        self.checks.demand();
     }
 
     /// A probe that meets the router at this depth of the way out, and that no host sees. An echo costs it no error.
@@ -208,7 +228,7 @@ impl Tracker {
         let Some((me, hop)) = self.me.zip(self.uplink.hop.filter(|it| it.is_confirmed)) else { return };
         // A queue would delay whatever answers from behind that hop too, and its slowness does not.
         let behind = self.anchors_at(hop.address).filter_map(|id| self.anchors[&id].beyond);
-        let floor = behind.fold(hop.least, Micros::min);
+        let floor = behind.fold(hop.least, Micros::min) - self.uplink.calm();
         let unproven = match self.link(me) {
             // An anchor with no gateway may be anywhere near, so only changes in the uplink mean anything.
             _ if self.roster.site(me).is_some_and(|site| site.gateway.is_none()) => Micros::ZERO,
@@ -234,7 +254,10 @@ impl Tracker {
             Some(_) => id != me && self.roster.site(me).is_some(),
             None => id != me && self.standings.one_way(id) <= Some(self.uplink.inside().one_way()),
         };
-        self.uplink.has_listed_neighbours || self.roster.ids().iter().any(is_inside)
+        let listed = self.uplink.border.and(self.uplink.trunk.nearest_listed);
+        self.uplink.has_listed_neighbours
+            || listed.is_some_and(|it| it <= self.uplink.inside().one_way())
+            || self.roster.ids().iter().any(is_inside)
     }
 
     /// A busy sender that has neighbours checks without a reason, as often as its share of the orders allows.
@@ -273,8 +296,7 @@ impl Tracker {
         self.look_for_hidden_tenants(now, id);
         if has_moved && now >= self.uplink.rested_at {
             self.uplink.rested_at = now + REST.max(self.turns.period() / 12);
-            self.uplink.checks_owed = self.uplink.checks_owed.max(1);
-            self.uplink.checks.demand();
+            self.uplink.demand_check();
         }
     }
 

@@ -9,6 +9,7 @@ use super::{SubnetId, Task, Tracker};
 
 pub(super) enum Aim {
     Border(Border),
+    Trunk,
     Course(Comparison),
     Glance(SubnetId, NodeId),
 }
@@ -36,6 +37,7 @@ impl Tracker {
         match volley.aim {
             _ if volley.awaited > 0 => _ = self.volleys.insert(id, volley),
             Aim::Border(border) => self.handle_ways_out(now, border, &volley.replies),
+            Aim::Trunk => self.handle_trunk(now, &volley.replies),
             Aim::Course(comparison) => self.handle_round(now, comparison, &volley.replies),
             Aim::Glance(id, peer) => self.handle_glance(id, peer, [0, 1].map(|it| volley.replies[it].1)),
         }

@@ -79,8 +79,7 @@ fn nor_does_one_that_floods_the_router_past_the_link() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 31.9")]
 fn nor_does_a_listed_one_on_an_unlisted_senders_orders() {
     let gain_us = gain_us(Shape { lists_tenant: true, ..Shape::default() });
-    assert!(gain_us < 500, "open bug 31.9: {gain_us} us");
+    assert!(gain_us < 500, "{gain_us} us");
 }
