@@ -1,4 +1,4 @@
-# 5.4: the sender's own queueing skews arrivals (open, no test in CI)
+# 5.4: the sender's own queueing skews arrivals (open)
 
 **Found by** the fairness, stress, hosts and public-reports testers, all models, on real daemons at 44c44f3. The figures are from single runs of their scripts.
 0.3.0 had already mended the large batch that overbooked its link.
@@ -34,4 +34,6 @@ So the false `fair` is left where too few members have a clock with a bound, or 
 Timing a probe behind each burst would be a second estimator of the link, and [the first](../learning-the-link.md) failed twice.
 
 ## State
-The catch-up, the burst and the dead hosts are fixed. For the skew behind a slow link, two real attempts failed. A publisher now [counts bursts](../pulses.md) of over 5 ms in its uplink, its own among them, which may end the false `fair`. That was not run on this script.
+The catch-up, the burst and the dead hosts are fixed. For the skew behind a slow link, two real attempts failed. A publisher now [counts bursts](../pulses.md) of over 5 ms in its uplink, its own among them, which ends most of the false `fair`. With `PAST=1` and 20 orders of 4 KB a second, it said `degraded` from within the first hundred orders to the end of the fourth. Before, it said `fair` for all of the last two hundred. That is one run of each, and the peers read 6.4 ms apart in both.
+
+`peers_read_together_behind_a_link_that_is_slower_than_its_setting` in testbed/sim is expected to fail. Simulated, two peers read 3.8 ms apart, and 0.1 ms with the right setting.

@@ -15,6 +15,8 @@ pub struct Stall {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Costs {
     pub wire: WireCosts,
+    /// The true rate of the link, if it is less than `wire` tells the node.
+    pub shaper_mbit_s: Option<u32>,
     /// How many datagrams a sending thread has in hand when a stall catches it.
     pub in_hand: u32,
     /// A thread that has been idle sends late by this much on average: its timer, and its cold caches.
@@ -61,6 +63,7 @@ impl Costs {
             |every_us: u64, lasts_us: u64| Stall { every_ns: every_us * 1000, lasts_ns: lasts_us * 1000 };
         Self {
             wire: WireCosts { copy_ns, threads, link_mbit_s },
+            shaper_mbit_s: None,
             in_hand: 8,
             cold_ns,
             watch_ns: 120_000,

@@ -161,6 +161,10 @@ impl<S: Suite> Sender<S> {
 
     fn pass_link(&mut self, world: &World, now_ns: u64, handed_ns: u64, bytes: usize) -> Option<u64> {
         let link = if handed_ns <= now_ns + LINK_HORIZON_NS { &mut self.link } else { &mut Wire::default() };
-        link.pass(handed_ns, bytes + HEADER_BYTES, world.costs.wire.link_mbit_s)
+        link.pass(
+            handed_ns,
+            bytes + HEADER_BYTES,
+            world.costs.shaper_mbit_s.unwrap_or(world.costs.wire.link_mbit_s),
+        )
     }
 }

@@ -187,3 +187,41 @@ fn a_publisher_refuses_orders_just_while_a_queue_on_its_way_out_overflows() {
         assert!(matches!(taken, [100, 100, 0..=10, 100]), "{sender:?}: {taken:?}");
     }
 }
+
+/// How far apart two peers in the publisher's city read a large order, if its link carries 10 Mbit/s.
+fn spread_us_on_a_slow_link(is_told: bool) -> i64 {
+    let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, colluders: 0.0, ..RunOptions::default() };
+    let mut venue = Venue::build(&RunOptions { nodes: 3, ..listed }).unwrap();
+    let network = &mut venue.network;
+    for peer in [1, 2] {
+        let router = network.add_last_hop(network.city_of(PUBLISHER.into()), 300_000);
+        let subnet = network.add_subnet(router);
+        network.move_host(HostId(peer), subnet);
+    }
+    let mut config = Config { keeps_records: true, ..Config::new(&venue) };
+    config.costs.stalls.clear();
+    config.costs.shaper_mbit_s = Some(10);
+    if is_told {
+        config.costs.wire.link_mbit_s = 10;
+    }
+    let mut simulation = Simulation::<StandIn>::new(venue, None, config);
+    assert!(simulation.warm_up(300, |_, _| ()).all_fair_s.is_some());
+    simulation.submit(PUBLISHER, OrderId(1), &[0; 4000]).unwrap().unwrap();
+    simulation.run_until(simulation.now_ns() + 2000 * MS);
+    let [first_ns, second_ns] = [1, 2].map(NodeId).map(|node| {
+        let age_ns = |record: &Record| match record {
+            Record::Batch { arrived, .. } => Some(simulation.clocks(node).wall.nanos_after(*arrived)),
+            _ => None,
+        };
+        simulation.disk(node).records().iter().rev().find_map(age_ns).unwrap()
+    });
+    (first_ns - second_ns).abs() / 1000
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.4")]
+fn peers_read_together_behind_a_link_that_is_slower_than_its_setting() {
+    let [told_us, untold_us] = [true, false].map(spread_us_on_a_slow_link);
+    assert!(told_us < 1000, "{told_us} us");
+    assert!(untold_us < 1000, "open bug 5.4: {untold_us} us, against {told_us}");
+}

@@ -21,10 +21,12 @@ struct Shape {
     router: Behaviour,
     /// The router past the link has no errors to spare.
     is_flooded: bool,
+    /// The queue has stood since before the sender's start.
+    is_old: bool,
 }
 
-/// How much more than before the tenant reads ahead of a member in another city.
-fn gain_us(shape: Shape) -> i64 {
+/// How far the tenant reads ahead of a member in another city, at first and with the queue.
+fn leads_us(shape: Shape) -> [i64; 2] {
     let mut network = harness::network(Profile::CLEAN, MEMBERS - 2, 1);
     let (sender, [parent, border, _]) = add_site(&mut network, Duration::ZERO);
     let subnet = network.add_subnet(border);
@@ -32,21 +34,28 @@ fn gain_us(shape: Shape) -> i64 {
     network.apply(&Change::Behaviour { router: border, behaviour: shape.router });
     let behaviour = Behaviour { drained: shape.is_flooded, ..Behaviour::default() };
     network.apply(&Change::Behaviour { router: parent, behaviour });
+    let queue = |us: i64| Change::Queue { router: border, up_ns: us as u32 * 1000, down_ns: 0 };
+    let first_us = if shape.is_old { QUEUE_US } else { 0 };
+    network.apply(&queue(first_us));
     let mut venue = started(network, |network| {
         roster(network, |site, is_tenant| {
             let is_listed = if is_tenant { shape.lists_tenant } else { shape.lists_sender };
             Some(PrefixNote { gateway: site.gateway.filter(|_| is_listed), ..site })
         })
     });
-    let [before_us, after_us] = [0, QUEUE_US].map(|us| {
-        venue.network.apply(&Change::Queue { router: border, up_ns: us as u32 * 1000, down_ns: 0 });
+    [first_us, QUEUE_US].map(|us| {
+        venue.network.apply(&queue(us));
         venue.input(sender.index(), |node, now| node.handle_demand(now));
         venue.run(seconds(20));
         let node = venue.node(sender.index());
         let lead_us = |to| (node.one_way(to).unwrap_or_default() + node.margin(to)).as_micros() as i64;
         let [outsider, tenant] = [HostId(0), tenant].map(|it| lead_us(NodeId(it.0 as u16)));
         us + tenant - outsider
-    });
+    })
+}
+
+fn gain_us(shape: Shape) -> i64 {
+    let [before_us, after_us] = leads_us(shape);
     after_us - before_us
 }
 
@@ -82,4 +91,12 @@ fn nor_does_one_that_floods_the_router_past_the_link() {
 fn nor_does_a_listed_one_on_an_unlisted_senders_orders() {
     let gain_us = gain_us(Shape { lists_tenant: true, ..Shape::default() });
     assert!(gain_us < 500, "{gain_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 31.9")]
+fn nor_does_it_by_a_queue_from_before_the_senders_start() {
+    let shape = Shape { lists_tenant: true, ..Shape::default() };
+    let gain_us = leads_us(Shape { is_old: true, ..shape })[1] - leads_us(shape)[0];
+    assert!(gain_us < 500, "open bug 31.9: {gain_us} us");
 }
