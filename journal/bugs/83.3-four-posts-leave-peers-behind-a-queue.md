@@ -8,7 +8,7 @@ A model found it by [putting back](../restored-tests.md) a test that had been ea
 
 **What was tried.** A post was made to stand by for the owner's own peers, if it was within 15 ms or the depth of the queue. The most peers that any owner kept fell from 10 to 7, and the head start stayed at 10.2 ms at p99. In a like run before the change, 7 was the count of an owner whose uplink held no queue, so the test may ask too much there. What is left of the head start was not traced. The change was taken out, since an owner with no peers of its own would say `fair` over that.
 
-**The fix.** That attempt had been right, and the test had hidden it. The seven peers were those of an owner with no queue, and a p99 over three seconds measured only the hand-over. The search now tries every post that would be sooner than the owner with its queue. Both queued owners then keep no peer.
+**The second attempt.** Commit 8b030f99 has the search try every post that would be sooner than the owner with its queue. Both queued owners then keep no peer, and the seven that remain are those of an owner with no queue. What is left of the head start is the hand-over, which is all that a p99 over 4 s measures.
 
 | Head start, with lenders | p90 | p99 | p99.9 |
 |---|---|---|---|
@@ -17,12 +17,11 @@ A model found it by [putting back](../restored-tests.md) a test that had been ea
 | After, over 20 s | 0.43 ms | 0.49 ms | 10.1 ms |
 | After, over 200 s | 0.42 ms | 0.48 ms | 0.55 ms |
 
-The worst order of the longest run had 31 ms. Without lenders the p90 is as good, and the p99 stays at 10.1 ms. That is probably the publishers that have no posts, but it was not traced.
+The worst order of the longest run had 31 ms. Without lenders the p99 stayed at 10.1 ms, which was not traced. Having posts within 15 ms time the owner's peers before any queue left the p99 over 4 s at 10.3 ms.
 
-**What failed.** Posts within 15 ms were made to time the owner's peers before any queue, so that they would be ready. The p99 over 4 s was still 10.3 ms, so that was not kept.
-Handing every peer to any post, however far, did no better over 20 s. It would also let a neighbour push peers onto long and lopsided legs.
+That commit is reverted, because `a_sender_with_no_other_way_out_says_that_its_uplink_is_why_it_is_degraded` failed with it. That test expects an owner of two distant posts to blame its uplink. They may now rightly take all its peers, or it may say `fair` falsely. Measuring its head start would tell which.
 
-`an_owner_of_four_posts_leaves_every_peer_to_them_too` in `tests/attacks/way_out.rs` holds the fix. It no longer asks an owner with no queue to give its peers up.
+`an_owner_of_four_posts_does_so_too` in `tests/attacks/way_out.rs` is expected to fail.
 
 ## State
-The lasting skew is fixed. The hand-over can outlast the first second, and its few worst orders are farther apart than before. One attempt at that failed, and `four_posts_take_over_within_a_second` is expected to fail, with the old limit.
+It is open. The cause is traced. The second attempt ended the lasting skew, but made the hand-over worse and failed another test.

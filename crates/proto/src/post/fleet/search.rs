@@ -298,11 +298,9 @@ impl Search {
             unseen.map(|post| (self.guess_us(post, geometry, own_us, &bearings), post)).collect();
         // With nothing else to go by, as for a peer behind a queue, the post that it answers soonest tries first.
         let soonest_us = || self.sighting(*self.closest(posts).first()?).echo_us;
-        // A post that is farther than the owner is still the sooner, if the owner's copies wait in a queue.
-        let queued_us = own_us.map(|us| us.saturating_add(terms.own_queue_us));
         let [first_us, best_us] = [self.nearest.first(), self.nearest.last()].map(|post| {
             post.and_then(|&post| self.sighting(post).seeming_us(self.is_dense))
-                .or(queued_us)
+                .or(own_us)
                 .or_else(soonest_us)
                 .unwrap_or(0)
         });
