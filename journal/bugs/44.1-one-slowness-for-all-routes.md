@@ -18,3 +18,9 @@ Signed rosters have no field for that.
 
 Of six rehearsed venues that were late by a listed slowness, four had a flooded hop, whose branches the signers could not see. They now [ask through the flood](../scarce-errors.md), and three of those are fair.
 For the true ones, a sender could credit no less than the hop before the one that it times. That was not built, since `slow-anchor` has two slow routers in a row, and would win its whole lie.
+
+I then took no slowness off the timed router at all. Among 200 rehearsed venues of 8 (seeds 108061 to 108260), that mended four, and seed 22006 too.
+But in seed 108190 a liar gained 2.7 ms where a member had been 1.6 ms late, and seed 108118 had a newly late member. It was not kept.
+
+## State
+[No fix by probes is possible](#why-it-is-open), and the attempt paid a liar. A roster that names the slow router needs a new signed format, which has not been built.

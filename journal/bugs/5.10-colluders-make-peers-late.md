@@ -36,4 +36,25 @@ I did not run the start of 500 `routed` nodes under `rush-panel` again. The work
 ## A flooded last router in a flooded town
 Among 300 open nodes under `host-only:without=queue-at-sender`, with seed 11, three honest members were 63 to 92 ms late for a quarter of the senders, while all said `fair` (simulated).
 Most voters took their last routers for silent, and reported no gap, so they did not hunt for a blind address. Each sender must then show that its route follows the beacon's, and floods probably hid those hops.
-Testing a silent last router for a flood should mend it, at the price of more hunts. It was not tried.
+
+I then counted a silent last router as a gap wherever no blind address was proven, so that voters test it and hunt. Each cell is one simulated run, without and with that.
+
+| Venue | Head start at p99 | Most probes a second at a router | The warm-up ended after |
+|---|---|---|---|
+| Those 300 under attack | 9.8, 2.4 ms | 3,609, 3,895 | 253, 263 s |
+| 40 on `routed` with no attack, seed 1 | | 224, 1,029 | Its limit of 300 s in both |
+| The same, seed 2 | | 303, 379 | The same |
+| The same, seed 3 | | 271, 1,056 | The same |
+| 40 on `internet` with no attack | | 355, 1,619 | 202 s, its limit |
+
+It mended the attacked venue, but honest ones then stormed their routers. Most likely a last router that is only short of errors passes for a flooded one. It was not kept.
+`a_panel_hunts_for_the_blind_address_of_a_flooded_last_router` passed with it, and is expected to fail.
+
+## State
+| Harm | State |
+|---|---|
+| A standing queue | [No fix is possible](#why-a-standing-queue-cannot-be-mended) |
+| A hidden way out | [The attempt failed](5.7-other-lies.md#where-liars-gain-in-listed-venues) |
+| A flooded last router | [The attempt failed](#a-flooded-last-router-in-a-flooded-town) |
+| A slow start under floods | [Starting without hunts failed](5.12-probes-under-attack.md#what-was-tried) |
+| The first second of withholding | A relay that will withhold looks like any other until it does. Only giving up relays would avoid it |

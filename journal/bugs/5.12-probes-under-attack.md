@@ -48,3 +48,7 @@ They added about 10% to a node's probes, which is the limit of their test, becau
 `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
 
 A later check by every sender brought a storm of 3,121 a second back. [That is mended](../own-routes.md), though the aim of 350 is still missed.
+
+## State
+For open venues, [two attempts](#what-was-tried) failed: each still missed the limit, and left the victim late. For listed ones, [two rounds of bounds](../own-routes.md) cut the load but missed the aim.
+Sharing one budget among all the lots whose sites have moved behind a flooded router, before any leak names that router, has not been tried.

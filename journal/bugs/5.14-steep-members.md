@@ -24,3 +24,6 @@ I credited every rise, which puts these members on time. `slow-anchor` with a li
 and from a third on the rule is lifted. With other dice it passed for 6 of 48, and after the mends of the survey for 13 of 48, of which its own dice were not one.
 
 That test now runs with the rule taken away, as it was when it was written and in 0.2.0, and over eight dice where it had one. `an_unlisted_member_just_behind_a_long_link_is_on_time` keeps the rule, and is expected to fail.
+
+## State
+No fix is possible, by [the proof](#the-proof), and [the attempt](#the-attempt) paid a liar.

@@ -28,3 +28,6 @@ But a routed block that poses as a far town gained 15.6 ms with a lie of 30 ms, 
 
 ## Tests
 In the rehearsal's `one_lan`, `a_venue_of_over_32_credits_the_shared_routers_where_links_are_as_wide_as_lans` fails without the fix, and `wide_links_cost_a_member_no_credit` is expected to fail.
+
+## State
+No fix is possible for what is left, by [the proof](#the-proof), and [the attempt](#the-attempt) paid a liar.

@@ -1,4 +1,4 @@
-# 5.3: an outage or a silent router leaves a peer late for good (open, no test in CI)
+# 5.3: an outage or a silent router leaves a peer late for good (open)
 
 **Found by** the fairness tester, a model, on real daemons and Linux routers at 44c44f3. The study of the flaky tests met the same cause.
 
@@ -19,3 +19,18 @@ A router's errors are still counted by address, so a sender can starve a router 
 ## Tests
 `a_credit_comes_back_after_an_outage`, `a_mute_router_where_the_trace_starts_costs_nothing`, `routers_that_run_out_of_errors_take_no_credit_away` and `a_traced_anchor_that_runs_out_of_errors_is_pinged`, in `track::tests::silence`.
 With `DICE=2000`, the rehearsal of seed 5 had 10 retreats in 2,500 throws before, and has none in 2,000.
+
+## Attempts on what is left
+`a_router_with_several_addresses_that_ignores_ping_is_not_starved` puts six subnets behind one such router, 60 ms away, and is expected to fail. It passes if the router answers ping.
+No reply says that two addresses are one router's, so each attempt guessed that from equal depth and distance. Each row is 16 simulated runs. The last column is from a route that then shortens by 55 ms behind a queue.
+
+| Rule | Runs in which a credit fell | Longest early read |
+|---|---|---|
+| As it is | 16 | 1.0 s |
+| A miss costs the twins that still answer their next turn, even an urgent one | 13 | Not measured |
+| An answer costs its address one turn for each twin | 13 | Not measured |
+| Each of n twins is asked once in n + 1 s | 7 | 5.3 s |
+| The last two together, with urgent turns too | 16 | 41 s |
+
+## State
+Four attempts failed. The best only halves the harm, and lets a shorter route pay five times as long. It would slow separate routers in one town just as much.

@@ -1,4 +1,4 @@
-# 59.1: In an open venue, a flood sometimes leaves an honest member late for minutes (open, no test in CI)
+# 59.1: In an open venue, a flood sometimes leaves an honest member late for minutes (open)
 
 A model found it, when two tests of attacks failed after [the switch to the tape](../one-answer.md). Two causes are fixed, and one is open. Figures are simulated.
 
@@ -14,4 +14,14 @@ We had guessed that the switch caused it, and then that measuring began too earl
 | `flood-victims-echoes` | 2 | 0 |
 | `nothing-before` | 2 | 1 |
 
-On seed 8 a member is still 3.2 ms late, because its last router was not proven. That was not traced. It is part of the harm that floods do in [open venues](5.10-colluders-make-peers-late.md).
+On seed 8 a member was still 3.2 ms late. On later code that seed is clean, and of seeds 1 to 27 only 18 shows harm, of 5.8 ms. It is part of the harm that floods do in [open venues](5.10-colluders-make-peers-late.md).
+
+## The cause of what is left
+A log of the tally showed it. When the panel's time ran out, six honest voters had ended their hunts and found no rise, which was short of a quorum. Three colluders had found 29 ms, through their own queues, and completed it.
+That finding counted as whole, so its tally was dropped. By reading, the honest votes that came later then had to add up from nothing.
+
+`a_flood_of_every_router_before_a_colluders_own_makes_nobody_late` is expected to fail.
+
+## State
+Two fixes were built, and neither is proven yet. Keeping a flooded block's tally cut the harm on seed 18 to 10 us. Keeping a finding open until a whole quorum has found its rise cut it to 14 us.
+Each was run on that seed alone, where any change can move the dice. Both keep old votes, which could outvote a router that turns slow later, so they need the whole suite of attacks and a test of that.

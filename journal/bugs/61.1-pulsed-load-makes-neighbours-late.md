@@ -1,4 +1,4 @@
-# 61.1: A gateway that is loaded in pulses makes its honest members late (open, no test in CI)
+# 61.1: A gateway that is loaded in pulses makes its honest members late (open)
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs only the colluder's own host.
 
@@ -35,5 +35,21 @@ One sample is now enough only for a node that is starting.
 
 A colluder that also floods the anchor stops that probe. The sender now [traces back to the first hop that answers](../own-routes.md), and the site keeps that much. The same test with a flooded anchor passes.
 
-Two cases are left, by reading, and neither has a test. The neighbours lose whatever distance the flood hides. And they lose the whole delay until the trace is made, at a node of a large venue that is starting, or if several sites need a trace in one sweep.
+Two cases are left. The neighbours lose whatever distance the flood hides. And, by reading, they lose the whole delay until the trace is made, at a node of a large venue that is starting, or if several sites need a trace in one sweep.
 Excusing a site whose gateway the sender has once seen late was not built. A liar could deepen its queue for a moment, and would then gain for good.
+
+## Attempts on what is left
+`a_pulsed_load_costs_a_neighbour_none_of_the_distance_that_a_flood_hides` is expected to fail. Its twin is a liar whose route has shortened from 60 ms to 5 for one sender, behind a queue and the same flood.
+That is `a_route_that_has_shortened_for_this_sender_alone_keeps_only_what_a_flood_lets_it_show`. Figures are simulated.
+
+| Rule | The neighbour loses | The liar is credited |
+|---|---|---|
+| As it is | 4.2 ms | At most 5 ms |
+| The gateway is not believed before a trace has ended | 4.2 ms | Not run |
+| A gateway that seems nearer than the last hop shown is ignored | Under 0.25 ms | 60 ms, if watchers have met a deeper queue |
+| A delay lowers no credit | Under 0.25 ms | 60 ms |
+
+I nearly kept the third, since `shorter-for-a-few` gained nothing by it among 40 or 80 members. But it gained nothing by the fourth either, so that attack does not hold this rule. The liar's test now does.
+
+## State
+Three attempts failed. One mended nothing, and two let a liar read 55 ms early for good.

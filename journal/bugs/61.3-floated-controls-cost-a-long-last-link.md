@@ -1,4 +1,4 @@
-# 61.3: Controls that float away make an honest member milliseconds late (open, no test in CI)
+# 61.3: Controls that float away make an honest member milliseconds late (open)
 
 A second reader, a model, found it in the simulator. Its grade is Wrong. It needs addresses of the victim's subnet to be routed to a colluder.
 
@@ -22,4 +22,9 @@ Controls that miss the listed last router could be left out of that audit.
 
 The listed last router was no use, since it is seldom the address that errors come from. Controls now convict at the last router only if one answers within 1 ms of the gateway's round trip, with or without its queue.
 
-By reading, a colluder that is as far from most watchers as its victim is can still do this. That has no test.
+A colluder that is as far from most watchers as its victim is can still do this. In `controls_that_float_to_a_router_just_as_far_cost_a_member_no_last_link`, which is expected to fail, the victim loses its whole link of 4.0 ms.
+
+## State
+One attempt failed. Where the controls answered and the member's own flow was silent, watchers pressed on with that flow for 330 tries, so that a leak from its known router would acquit it.
+The victim still lost 4.0 ms, and `floats-next-door` gained the same as before. I did not trace why it failed.
+Silence cannot simply acquit, since a member that has moved next door and floods its new router draws that too.

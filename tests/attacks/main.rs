@@ -8,6 +8,7 @@ mod defences;
 mod duel;
 mod each_form;
 mod holes;
+mod lateness;
 mod listed;
 mod noisy;
 mod open_bugs;

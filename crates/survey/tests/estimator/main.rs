@@ -2,6 +2,7 @@
 
 mod borders;
 mod changes;
+mod floods;
 mod harness;
 mod liars;
 mod mixed;

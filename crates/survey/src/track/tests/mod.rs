@@ -1,5 +1,6 @@
 //! One sender's tracker on ways that are written out by hand, in virtual time.
 
+mod aliases;
 mod border;
 mod forgery;
 mod growth;
@@ -51,6 +52,8 @@ struct Bench {
     mute: Vec<u8>,
     /// Routers that ignore ping.
     deaf: Vec<u8>,
+    /// Addresses that share Linux's limit of six errors and then one a second, and when all six are back.
+    one_router: (Vec<u8>, Instant),
     /// Nothing passes this router, which says so if `refuses`.
     cut_after: Option<u8>,
     refuses: bool,
@@ -112,6 +115,7 @@ impl Bench {
             way: TRANSIT.into(),
             mute: Vec::new(),
             deaf: Vec::new(),
+            one_router: (Vec::new(), now),
             cut_after: None,
             refuses: false,
             member_hops: None,
@@ -127,10 +131,15 @@ impl Bench {
         }
     }
 
-    fn tracker(roster: &Arc<Roster>, finding: &Finding, seed: u64, now: Instant) -> Tracker {
+    fn idle_tracker(roster: &Arc<Roster>, seed: u64, now: Instant) -> Tracker {
         let mut tracker = Tracker::new(Some(NodeId(0)), roster.clone(), ChaCha8Rng::seed_from_u64(seed), now);
         tracker.turns.set_gap(now, Duration::from_secs(1), Duration::ZERO);
         tracker.turns.urgency = Duration::from_millis(700);
+        tracker
+    }
+
+    fn tracker(roster: &Arc<Roster>, finding: &Finding, seed: u64, now: Instant) -> Tracker {
+        let mut tracker = Self::idle_tracker(roster, seed, now);
         tracker.set_finding(now, PEER, Some(finding.clone()), true);
         tracker
     }
@@ -200,13 +209,23 @@ impl Bench {
         })
     }
 
+    fn passes_limit(&mut self, reply: &Heard) -> bool {
+        let (aliases, rested_at) = &mut self.one_router;
+        if reply.kind == ReplyKind::Echo || !aliases.iter().any(|&it| address(it) == reply.from) {
+            return true;
+        }
+        let has_one = *rested_at <= self.now + Duration::from_secs(5);
+        *rested_at = self.now.max(*rested_at) + Duration::from_secs(has_one.into());
+        has_one
+    }
+
     /// Looks at the tracker after every step.
     fn watch(&mut self, seconds: u64, mut look: impl FnMut(&Self)) {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end {
             while self.tracker.take_turn(self.now) {}
             while let Some((query, errand)) = self.tracker.probes.pop_front() {
-                let heard = self.answer(query);
+                let heard = self.answer(query).filter(|it| self.passes_limit(it));
                 let wait = heard.map_or(Duration::from_secs(1), |it| it.rtt.whole());
                 self.sent += 1;
                 self.answers.insert((self.now + wait, self.sent), (errand, query, heard));
