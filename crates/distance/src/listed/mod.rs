@@ -293,8 +293,8 @@ impl Listed {
     }
 
     fn follow_own_site(&mut self) {
-        let sites = self.roster.ids().iter().filter_map(|&id| self.roster.site(id));
-        self.last_routers = sites.filter_map(|site| site.last_router).collect();
+        // A listed subnet has hosts even if none is a member, and no signer has reviewed its router as an anchor.
+        self.last_routers = self.roster.prefixes().iter().filter_map(|note| note.last_router).collect();
         let address = *self.source.ip();
         let holding = self.roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
         let site = holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.is_site());
