@@ -46,7 +46,33 @@ This is the run of 1,500 again, simulated on seed 5201, before the fix below. It
 
 Sending each share at once would have spared most of the 24.5 ms, since the hold leaves about 20 ms unused. But one firm may host the posts of most lenders in a city, and could then read 190 ms early where it now reads 10. So it was not built.
 
-**The run of 4,000 has not been repeated.** One on seed 9501 got about one core of a busy machine, and was stopped in its warm-up. The 31 to 55 ms among 1,000 nodes are [honest peers behind inward queues](signed-legs.md#where-it-stands), which no sender can shorten.
+A run of 4,000 on seed 9501 got about one core of a busy machine, and was stopped in its warm-up. The 31 to 55 ms among 1,000 nodes are [honest peers behind inward queues](signed-legs.md#where-it-stands), which no sender can shorten.
+
+## A second seed
+These are simulated, from one run each of seed 10301 at 20,000 orders a second. The first is of 311b138f, and the others are of ba3b3aeb with a trace. The small ones warmed up for 70 s at most. None refused an order.
+
+| Nodes | Posts that send to a peer | Without the peers behind a queue, at p50 | p90 | p99 | Early side at p99 |
+|---|---|---|---|---|---|
+| 4,000 | One | 3.6 ms | 8.8 ms | **23.4 ms** | 0.9 ms |
+| 1,200 | One | 2.1 ms | 2.5 ms | **22.0 ms** | 0.7 ms |
+| 1,200 | The nearest two | 1.7 ms | 1.7 ms | **22.2 ms** | 0.7 ms |
+
+I first suspected relays that withhold. The cause is [a new queue at a post's own site](bugs/109.1-a-new-queue-at-a-posts-site.md). The attack starts its queues just as the one measured second begins.
+
+| What showed | Cause |
+|---|---|
+| 23 ms for the first 0.35 s, among 4,000 | The busiest owner's post in New York served 136 peers from a site that got an inward queue of 30 ms. This is inferred from the report and the map |
+| 7.7 ms throughout, among 4,000 | Two owners' posts in Frankfurt served about 540 peers each from a site that got an outward queue of 6.4 ms. In one order, the 79 honest peers inside were on time and 400 outside were late |
+| 20 ms for the first 0.26 s, among 1,200 | One owner's post in Dallas got the same inward queue. Its other post there had an outward one of 30 ms |
+
+| Option | Verdict |
+|---|---|
+| Hear of the queue sooner | Reasoned. The busiest owner sends 1% of the run's orders in 35 ms, and word from New York takes longer |
+| Feed every post 30 ms sooner | [Measured before](posts-under-attack.md#what-a-queue-at-the-publisher-must-cost). Every host then reads every order that much earlier, and an outward queue stays |
+| **Have the two nearest posts both send** | Built, for signed legs of up to 5 ms in a dense fleet. It failed, since the colluders held queues at both posts in Dallas. It also doubles most peers' copies, so it was taken out |
+| Rent each post outside every member's site | Not tried. It changes the plan, and the simulated world |
+
+Among 4,000, one router got 2,119 probes a second, which was not traced. Only five nodes counted as ready after 125 s. Each fleet had 75 to 165 peers beyond its cap, and the owners called every lender `late`, so I infer that no borrower could say `fair`. Among 1,200, all were ready by 52 s.
 
 ## Cases on real routers that fail on a busy machine
 The case of routers that hold one reply in five was run three times at a load of over 100, and failed each time. So did its control, with 36 orders of 480 over 2 ms apart, beside 49 with the trigger. In the run that recorded them, all twelve credits stayed within 0.4 ms of the truth. So the held replies did not spread the copies, and stalls of the rig did. With the trigger, though, publishers said `fair` for at most 211 orders, against 386 in the control. The commonest reason was a queue in the uplink, which the stalls may explain. That wants a run on a quiet machine.

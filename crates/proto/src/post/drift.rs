@@ -12,8 +12,9 @@
 use std::time::Duration;
 
 use evencast_types::Instant;
+use serde::{Deserialize, Serialize};
 
-use super::clock::span_of;
+use super::clock::{micros, span_of};
 
 /// The quickest delays of a second vary by no more than this.
 const NOISE_NS: i64 = 100_000;
@@ -66,6 +67,17 @@ impl Steady {
     }
 }
 
+/// What outlasts a restart. An owner stores it, so its fields are a file's format.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedDrift {
+    there_ns: i64,
+    back_ns: i64,
+    bounds_us: u32,
+    moved_ns: i64,
+    lasting_ns: i64,
+    jumped_ns: i64,
+}
+
 #[derive(Default)]
 pub(crate) struct Drift {
     /// What the delays would be if no clock had moved.
@@ -82,6 +94,27 @@ pub(crate) struct Drift {
 }
 
 impl Drift {
+    pub fn save(&self) -> Option<SavedDrift> {
+        let Crossing { there_ns, back_ns, bounds, .. } = self.base?;
+        let Self { moved_ns, lasting_ns, jumped: (jumped_ns, _), .. } = *self;
+        Some(SavedDrift { there_ns, back_ns, bounds_us: micros(bounds), moved_ns, lasting_ns, jumped_ns })
+    }
+
+    /// Every wait begins again, and so does the count of the sources' checks.
+    pub fn recall(now: Instant, saved: SavedDrift) -> Self {
+        let SavedDrift { there_ns, back_ns, bounds_us, moved_ns, lasting_ns, jumped_ns } = saved;
+        let (bounds, checks) = (Duration::from_micros(bounds_us.into()), [u32::MAX; 2]);
+        Self {
+            base: Some(Crossing { there_ns, back_ns, bounds, checks }),
+            moved_ns,
+            lasting_ns,
+            strayed_at: now,
+            rest: Steady(moved_ns, now),
+            jumped: (jumped_ns, checks),
+            ..Self::default()
+        }
+    }
+
     /// The near clock has been seen to step back by this much. Returns whether that is a move.
     pub fn handle_step(&mut self, now: Instant, ns: i64) -> bool {
         let is_move = self.base.is_some() && ns.unsigned_abs() > LEAST_NS;

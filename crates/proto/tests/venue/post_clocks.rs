@@ -108,6 +108,28 @@ fn an_owners_step_back_makes_its_posts_wait_from_the_first_batch_on() {
 }
 
 #[test]
+fn an_owner_that_restarts_knows_whether_its_clock_has_stepped_back() {
+    for (is_back_when_saved, is_back_at_the_start) in [(true, true), (false, true), (true, false)] {
+        let mut line = fleet_that_can_step_back();
+        line.clock_steps.insert(OWNER, ms(if is_back_when_saved { 0 } else { 30 }));
+        line.run(ms(3000));
+        let saved = line.nodes[OWNER].save_fleet().unwrap();
+        restart_with_clock(&mut line, OWNER, if is_back_at_the_start { 0 } else { 30 }, Duration::ZERO);
+        line.set_fleet(OWNER, plan(&BOTH));
+        line.nodes[OWNER].recall_fleet(&saved);
+        let deadline = line.now + ms(8000);
+        while line.nodes[OWNER].health().refusal.is_some() && line.now < deadline {
+            line.run(ms(10));
+        }
+        let orders = line.trade(OWNER, ms(2000));
+        let (early_us, _) = line.spread_us(OWNER, &orders);
+        assert!(early_us <= FAIR_US, "{early_us} us early: {is_back_when_saved} {is_back_at_the_start}");
+        assert_fair(line.try_out(OWNER));
+        assert_eq!(is_fair(&line), !is_back_at_the_start);
+    }
+}
+
+#[test]
 fn a_step_back_of_a_whole_fleet_is_forgotten_within_seconds() {
     let mut line = fleet_that_can_step_back();
     line.clock_steps.clear();

@@ -89,6 +89,45 @@ fn a_quiet_owner_is_degraded_between_the_batches_that_its_post_sends_late() {
     }
 }
 
+/// The way to the only post takes 40 ms longer for `full_ms` after each of `calms_ms`. Returns the orders of that time.
+fn trade_through_pulses(line: &mut Line, full_ms: u64, calms_ms: &[u64]) -> Vec<u128> {
+    let spans = calms_ms.iter().flat_map(|&calm_ms| [(0, calm_ms), (40, full_ms)]);
+    let trade = |(queue_ms, span_ms)| {
+        line.slow_haul = ms(queue_ms);
+        line.trade(OWNER, ms(span_ms))
+    };
+    let orders = spans.flat_map(trade).collect();
+    line.slow_haul = Duration::ZERO;
+    orders
+}
+
+#[test]
+fn a_queue_that_comes_and_goes_on_the_way_to_one_post_makes_its_peers_late_only_once() {
+    let mut line = fleet(&[FAR_POST]);
+    trade_through_pulses(&mut line, 300, &[700]);
+    line.run(ms(200));
+    let orders = trade_through_pulses(&mut line, 300, &[700, 600, 1000, 700, 800, 600, 1100, 700]);
+    line.run(ms(500));
+    let late = orders.iter().filter(|&&order| line.lag(order, FAR_PEERS[0]) > ms(1)).count();
+    assert_eq!((late, line.nodes[OWNER].fleet().late_for_a_slow_post), (0, 0), "of {}", orders.len());
+
+    // With one post, the peers in the middle are early in any case. The pulses add no reason to that.
+    let mut calm = fleet(&[FAR_POST]);
+    calm.trade(OWNER, line.now - calm.now - ms(500));
+    calm.run(ms(500));
+    assert!(line.nodes[OWNER].reasons().eq(calm.nodes[OWNER].reasons()));
+}
+
+#[test]
+#[should_panic(expected = "open bug 109.1")]
+fn a_new_queue_on_the_way_to_a_post_makes_nobody_late_while_another_post_is_as_near() {
+    let mut line = fleet(&[NEAR_POST, MIDDLE_POST, FAR_POST, SPARE_POST]);
+    assert_fair(line.try_out(OWNER));
+    line.slow_haul = ms(30);
+    let (_, late_us) = line.try_out(OWNER);
+    assert!(late_us <= 5000, "open bug 109.1: {late_us} us late");
+}
+
 /// It must have the batch in order to send it. docs/posts.md tells owners to choose their hosts for that.
 #[test]
 #[should_panic(expected = "open bug 5.11")]

@@ -511,6 +511,11 @@ impl Line {
         pairs.map(|pair| self.reads[&pair] - self.submitted[&pair.0]).min().unwrap()
     }
 
+    /// How long after the peer beside the owner `peer` read the owner's `order`.
+    pub fn lag(&self, order: u128, peer: usize) -> Duration {
+        self.reads[&(order, peer)] - self.reads[&(order, 1)]
+    }
+
     pub fn try_out(&mut self, publisher: usize) -> (i64, i64) {
         let orders = self.trade(publisher, ms(200));
         self.spread_us(publisher, &orders)
