@@ -54,6 +54,7 @@ These are simulated, from one run each of seed 10301 at 20,000 orders a second. 
 | Nodes | Posts that send to a peer | Without the peers behind a queue, at p50 | p90 | p99 | Early side at p99 |
 |---|---|---|---|---|---|
 | 4,000 | One | 3.6 ms | 8.8 ms | **23.4 ms** | 0.9 ms |
+| 4,000 | The nearest two | 1.9 ms | 3.7 ms | **6.3 ms** | 0.9 ms |
 | 1,200 | One | 2.1 ms | 2.5 ms | **22.0 ms** | 0.7 ms |
 | 1,200 | The nearest two | 1.7 ms | 1.7 ms | **22.2 ms** | 0.7 ms |
 
@@ -69,10 +70,12 @@ I first suspected relays that withhold. The cause is [a new queue at a post's ow
 |---|---|
 | Hear of the queue sooner | Reasoned. The busiest owner sends 1% of the run's orders in 35 ms, and word from New York takes longer |
 | Feed every post 30 ms sooner | [Measured before](posts-under-attack.md#what-a-queue-at-the-publisher-must-cost). Every host then reads every order that much earlier, and an outward queue stays |
-| **Have the two nearest posts both send** | Built, for signed legs of up to 5 ms in a dense fleet. It failed, since the colluders held queues at both posts in Dallas. It also doubles most peers' copies, so it was taken out |
+| **Have the two nearest posts both send** | Built, for signed legs of up to 5 ms in a dense fleet. It missed the limit of 5 ms at both sizes, and is not in the product. Among 1,200, the colluders held queues at both posts in Dallas |
 | Rent each post outside every member's site | Not tried. It changes the plan, and the simulated world |
 
-Among 4,000, one router got 2,119 probes a second, which was not traced. Only five nodes counted as ready after 125 s. Each fleet had 75 to 165 peers beyond its cap, and the owners called every lender `late`, so I infer that no borrower could say `fair`. Among 1,200, all were ready by 52 s.
+**Two posts are still the best lead.** Among 4,000 they removed both causes. Nearly all the orders that stayed over 5 ms were those of a few borrowers, whose own uplinks I suspect. An ordinary node's load rose from 0.25 to 0.28 cores, it sent twice the datagrams, and repair at p99.9 rose from 0.7 to 1.4 s. The change is small: `Fleet::tell` also gives a `Serve` to the second of `Ward::ready`, with the lesser of its signed leg and the placing's credit. That trial did not feed a post that is nobody's first.
+
+Among 4,000, one router got about 2,100 probes a second in both runs, which was not traced. Only five nodes counted as ready after 125 s. Each fleet had 75 to 165 peers beyond its cap, and the owners called every lender `late`, so I infer that no borrower could say `fair`. Among 1,200, all were ready by 52 s.
 
 ## Cases on real routers that fail on a busy machine
 The case of routers that hold one reply in five was run three times at a load of over 100, and failed each time. So did its control, with 36 orders of 480 over 2 ms apart, beside 49 with the trigger. In the run that recorded them, all twelve credits stayed within 0.4 ms of the truth. So the held replies did not spread the copies, and stalls of the rig did. With the trigger, though, publishers said `fair` for at most 211 orders, against 386 in the control. The commonest reason was a queue in the uplink, which the stalls may explain. That wants a run on a quiet machine.

@@ -6,7 +6,7 @@
 
 **Cause.** A post stands inside one site, and serves the other sites of its city too. A member of that site can fill the site's link. An inward queue of 30 ms makes each batch reach the post 23 ms too late, until the owner has heard of it. An outward queue delays every copy that leaves the site, and a dense fleet may not credit it. By the code, inward pulses that meet under two of the ten beats in a second are never allowed for.
 
-**Attempt.** The two nearest posts both sent to each peer. [Posts under load](../posts-under-load.md#a-second-seed) has the figures, and the other options.
+**Attempt.** The two nearest posts both sent to each peer. That gave 6.3 ms among 4,000, and left the 22 ms among 1,200 as it was. [Posts under load](../posts-under-load.md#a-second-seed) has the figures, and the other options.
 
 **Test.** `a_new_queue_on_the_way_to_a_post_makes_nobody_late_while_another_post_is_as_near` in crates/proto/tests/venue/post_links.rs is expected to fail.
 
