@@ -31,3 +31,11 @@ exactly the replies of a flood. It does so too in a venue of 200 or more, whose 
 ## Since watchers
 [Watchers](../watchers.md) have replaced the inquest and the notes of routers. In a small venue a dead hop still loses its credit in 3 s, since a look waits for no probe once the hop has missed an echo.
 If the new route shows no router, the credit stays until the lease lapses. That was once for good. A cut draws the same replies, and a short cut must take no credit away, so `a_new_way_that_shows_no_router_loses_a_dead_hops_credit_as_soon` is still expected to fail.
+
+## State
+What the tester showed is **fixed**. For a new route that shows no router, **a real attempt failed**.
+
+I had a look report at once that the route has parted, if its hop has missed two echoes and no flood has leaked. The test that is expected to fail then passed, and four others failed.
+Under a flood that lets one packet in a hundred through, an honest site fell from 60 ms of credit to 1 ms or less three times in ten minutes. A cut of 12 s did the same. So I took it out.
+
+No rule can pass both sets of tests. The failover and the cut draw the same replies for as long as the cut lasts, and the flood draws them until its first leak. Nor would the rule have stopped a liar whose old hop stays alive, which gets the same minute by [5.1](5.1-lying-pays.md#state).

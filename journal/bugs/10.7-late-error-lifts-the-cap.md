@@ -51,3 +51,23 @@ In a venue of over 32 a beacon still stands in until the way is traced, since th
 ## Tests
 `track::tests::forgery` plays six forgeries on three shortcuts. `a_slow_gateway_does_not_win_a_beacon_that_lies_off_the_way` and the rehearsal's `unlisted` hold the sibling.
 `a_replay_pays_nothing_where_ip_ids_can_be_predicted` is expected to fail.
+
+## State
+| Part | |
+|---|---|
+| What the tester showed | **Fixed** |
+| The wait until the next trace | **No fix is possible**, as for [5.1](5.1-lying-pays.md#state) |
+| Routers whose IP ids a host can predict | **No fix is possible.** A probe that reaches the host tells it all that the real router would have known, and the reply holds no secret. So the host sends the very bytes that the router would, at the same time. Crediting nothing behind such routers would make every honest member there late for good |
+| A member whose route has left its beacon is late | **No fix is possible** without a new survey. Past the parting, its honest hops and forged ones look alike. The wait for that survey is 5.15 |
+| A beacon stands in until the route is traced, among over 32 | **Two real attempts failed** |
+
+The second attempt let a node take orders as now, and held back only `fair` until every route was traced, for at most 300 s. These are simulated `clean` venues with no liar.
+
+| Members | All take orders after | All say `fair` after |
+|---|---|---|
+| 40 | 17 s | 26 s |
+| 100 | 27 s | 78 s, where the limit is 45 |
+| 250 | 49 s | 300 s, when the wait ran out |
+| 500 | 97 s | 300 s, likewise |
+
+Each sender must ask each subnet's own hop, so the wait grows with the square of the venue. A large venue would hardly ever say `fair`, and I took it out.

@@ -1,4 +1,4 @@
-# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples (open)
+# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples
 
 The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong.
 
@@ -36,7 +36,22 @@ The two draw the same samples only because each sample was of a new flow. A bran
 and those repeats are judged as on a route with one branch. That works at any size, and replaced the hurry of small venues. [35.6](35.6-rise-after-flaps-with-no-anchor.md) has the figures.
 At first any two high samples drew a repeat. On routes with true branches those took the place of new flows, and counted towards the twenty that end the search.
 
-## What is left
+## The third fix
 
-A router that is timed by errors has no flow to repeat, since an error may come back by another branch each time. Nor has one whose floor came from a datagram. Its members are late for all forty samples, and the sender says `fair` for the first twelve.
-`a_flapped_route_to_a_hop_that_ignores_echoes_is_soon_credited_rightly` is expected to fail.
+That left a router that is timed by errors, and one whose floor came from a datagram. An error may come back by another branch each time, so neither had a flow to repeat.
+
+| Router | Now |
+|---|---|
+| Timed by errors | Sixteen replies alike show that its errors take one branch. For the next twelve changes, a step of over 5 ms is a change of route: a fall at once, and a rise after five replies. No flap then passes for a branch. That is `listed/steady.rs` |
+| Its floor came from a datagram | Its quickest echo is repeated, if that was within 5 ms of the floor. Otherwise the datagram is, and ten slow replies make a rise |
+
+I first let the flaps into the gauge, and only believed a rise sooner. They then widened the census, and the doubt about quicker branches left credits of 40 and 70 ms where 90 was due.
+The second case had a further cause. A run of slow samples began with echoes that were 1 ms over the floor, and was judged by its least, so it never counted as late.
+
+`a_flapped_route_to_a_hop_that_ignores_echoes_is_soon_credited_rightly` was expected to fail, and now passes unchanged. `a_flapped_route_whose_floor_came_from_a_datagram_is_soon_credited_rightly` holds the other.
+
+**The cost.** A calm route that truly gains a branch of over 5 ms, which its errors take by chance, can be believed slow for a reply or two during its next twelve changes. A gateway that answers promptly still caps it.
+
+## State
+
+**Fixed.**

@@ -1,6 +1,6 @@
-# 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute (open, no test in CI)
+# 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute
 
-The lead, a model, found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong, and it is open.
+The lead, a model, found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong.
 
 ## The promise
 
@@ -18,7 +18,7 @@ In some runs it still reads 55 ms early 20 s later, mostly under `fair`. The tes
 
 So the last fixes did not cause it, though they may have made it more frequent: so few runs cannot tell. Earlier runs of the cases played that script once each, and passed by chance.
 
-tests/open_bugs/fairness_finds/shorter-route-stays-unseen-at-times.py showed it in 3 runs of 20.
+A shorter script showed it in 3 runs of 20.
 
 ## The cause
 
@@ -28,4 +28,8 @@ Up to thirteen probes of the member's own flow take the trace's turns, and their
 ## The fix so far
 
 A flow's probe that misses the anchor is now followed by a trace. In a venue of up to 32, a trace also competes with those pings after four turns for each job at its router.
-`probes_of_a_members_flow_do_not_keep_a_shorter_way_from_being_traced` fails without these. The script showed nothing in 14 runs of 971e8a31, so no failing run was captured, and these may not be its only causes. The bug stays open for that reason.
+`probes_of_a_members_flow_do_not_keep_a_shorter_way_from_being_traced` fails without these. The script showed nothing in 14 runs of 971e8a31, so no failing run was captured, and these may not be its only causes.
+
+## State
+**Fixed.** With both mends, at b88321ad, the shorter script passed 48 runs of 48, with three at once on four shared cores of a machine whose load was 40 to 180. The member led by at most 2.8 ms, where the bug gave 55.
+The tester's own script then passed 20 of 20. Before the mends the two had failed 20 runs of 126. At that rate, 68 passes in a row would come about once in 100,000 times. The shorter script is deleted, and the test above guards the fix.

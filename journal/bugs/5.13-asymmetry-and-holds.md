@@ -24,3 +24,10 @@ It is a matter for the layer that orders trades, which this one is not.
 
 ## Tests
 The first two are expected failures in tests/attacks/open_bugs.rs. The third is a measurement that was not made, and has no test.
+
+## State
+| Part | |
+|---|---|
+| Lopsided routes | **No fix is possible** without posts. The two networks above give every host the same packets at the same readings of its clock. Trusting members' clocks was tried, and paid a liar 19.9 ms of 20 |
+| A skipped hold | **No fix is possible** for who reads first. A near peer gets the same bytes at the same moment whether the order was held or was made late. To tell, it must wait for word from far peers, and then a liar, which does not wait, reads before it. The tape can only mark such an order afterwards, and what it still gains there is 83.8 |
+| The full load on real daemons | It is a measurement that needs 2,400 cores, and no fault in the product is known |

@@ -137,3 +137,17 @@ Four lies that still pay are expected failures in tests/attacks/open_bugs.rs, an
 ## The check of ids broke honest routers again
 As first restored, it ignored the id of any reply whose TTL began above 64. So a router that reports expiries with a TTL of 255, and closed ports with 64, was taken for forged, and the members behind it earned no credit.
 The script that had first shown that fault found it, on the last run of all scripts. An expiry's id now counts whatever its TTL, since a host cannot guess it either way. `routers_that_report_expiries_with_a_ttl_of_255_are_not_taken_for_forged` shows it.
+
+## State
+| Part | |
+|---|---|
+| The lies under "What was mended", and the tenant of a silent border | **Fixed** |
+| Playing routers from a routed block, or behind a router that forwards broadcasts | **No fix is possible** without a listed gateway. A customer with a block may really run routers, and every probe for the block reaches its machine. So it can run a copy of an honest site's routers, delay them, and give every reply that the honest site would |
+| Replaying a router that is not Linux | **No fix is possible**, as for [10.7](10.7-late-error-lifts-the-cap.md#state) |
+| A slow router or spine, with a gateway slowed to match; a queue above the last link; a false fact | **No fix is possible.** Each adds one constant to every reply from that hop on, and so does a longer link. `a_remote_site_and_one_behind_slow_routers_draw_the_same_replies` builds both networks. [Five rules were tried](../slow-routers.md#the-options), and each pays the liar or makes its honest twin late |
+| An address that has moved along its subnet's own route | **No fix is possible.** The liar passes each probe on to a host at the listed place, as shown above |
+| An address that has moved next door, or past a mute hop | **A real attempt failed.** Two rules ended no gain, and doubled the venues with a late member |
+| The minutes until a move is found | **No fix is possible** within the routers' budget, as for [5.1](5.1-lying-pays.md#state) |
+| Choosing a port in an open venue, and the slower cable of seed 7007 | **Real attempts failed.** Racing the ports met the target on one seed of three, and raised the harm on all. Capping by the orders' own flow left the cable's 1,047 us as they were |
+| A flood that hides the nearer of two ways out, or a quicker cable | **Real attempts failed.** Pressing on left honest members 20 and 26 ms late. [88.1](88.1-flood-hides-a-quicker-branch.md) has a further one |
+| A pulsed or sudden queue beside a publisher that has no posts or lenders | **No fix is possible**, as [that decision](../pulses.md) shows. The publisher says `degraded` once a few checks have met it |

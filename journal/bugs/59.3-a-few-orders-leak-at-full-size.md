@@ -1,4 +1,4 @@
-# 59.3: Among 4,000 listed nodes, a few orders still have a head start of over 100 ms (open, no test in CI)
+# 59.3: Among 4,000 listed nodes, a few orders still have a head start of over 100 ms
 
 A model found it in [the runs at full size](../landing-the-watchers.md#at-full-size), which give the command. Its grade is Wrong, and the cause that was traced is fixed.
 
@@ -9,3 +9,7 @@ On seed 9301 the simulated head start was 123 ms at p99.9, and on seed 9302 at m
 **The fix:** a site with a finding against it gets no credit until the sender has timed its gateway or the new hop. After four misses the gateway is taken to be silent by nature.
 
 The test is `a_site_that_may_have_moved_gets_no_credit_while_the_first_probes_to_its_gateway_are_lost`. I did not run the fix at 4,000 nodes. Seed 64103 gave 88 ms at p99 before it, and that run was not traced, so it may have another cause.
+
+## State
+**Fixed.** At b88321ad I ran 4,000 listed nodes under `host-only` without queues, on the new seed 88001, from 100 s after their start. Over 4,738 orders the early side was 189 us at p99, and 218 us at most.
+The head start was still 144 ms, but all on the late side, which is [76.10](76.10-floods-keep-sites-unseen-after-a-cold-start.md). Seed 64103 was not run again.

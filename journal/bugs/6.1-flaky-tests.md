@@ -76,3 +76,17 @@ The venue went from 6 unfair runs in 3,000 to 1, and to 6 if one reply in twenty
 
 ## Tests
 `dice` in testbed/routers/tests/rehearsal runs CI's venues with 60 sets of dice each. `a_brief_outage_is_not_taken_for_an_anchors_limit` fails without its mend.
+
+## State
+The tests' failures are **fixed**, or have moved to the benchmark. For the early start among unequal branches, **a real attempt failed**, and no complete fix is possible.
+
+I let a node hold back `fair` for up to 80 s, in place of 28, while routers showed branches and a search was short of its twenty replies. Figures are rehearsed.
+
+| It waits for | Seed 1030 says `fair` after, with no loss | The test that is expected to fail |
+|---|---|---|
+| Nothing, as now | 28 s | Fails on its fifth dice, by 1.6 ms |
+| Each router that is timed | 49, 62 and 80 s | Not run |
+| That router or the gateway | 30, 33 and 45 s | Fails on its sixteenth, by 1.3 ms, with `fair` at 89 s |
+
+Both broke the half minute that other tests allow a start, so I took them out. A branch shows only to a flow that takes it. A route whose quickest way is taken by one flow in eight looks, after `n` flows, just like a route without that way, `(7/8)^n` of the time. Linux answers one flow a second.
+So any wait leaves some starts early, and crediting every route less by a branch that nobody has seen leaves them all late.

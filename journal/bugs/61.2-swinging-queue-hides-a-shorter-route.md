@@ -1,4 +1,4 @@
-# 61.2: A queue that swings hides a route that has shortened for a few (open, no test in CI)
+# 61.2: A queue that swings hides a route that has shortened for a few
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs a route that has shortened, and the colluder's own host.
 
@@ -29,3 +29,17 @@ Taking the lesser there would make 61.1 worse. A mend for both needs the two fig
 ## The fix
 
 The sender now keeps the least of its last 24 to 48 samples, since [its own trace](../own-routes.md) bounds the harm of a low one. `a_queue_that_swings_hides_no_shorter_route` passes. In that test the queue is steady during the start. One that swings from the first pays until a sender has sampled it while it is shallow.
+
+## The second fix
+A queue that was 300 ms deeper for 650 ms of every 1,013, from the first moment, gave false credits of up to 115 ms among 80 simulated members. They lasted from about 14 s to about 50 s after the start, on each of three seeds. There were three causes.
+
+| Cause | Mend |
+|---|---|
+| A watcher whose own route had grown met a router far past the anchor, and then silence. That counted as a sight of the listed route | It now counts as a route that has left its anchor. If the gateway is late too, [only a sender's own trace](../routes-adrift.md) earns the site anything |
+| A watcher told of a delay only after its second echo to the anchor, 8 s after its first sight | The first echo is enough |
+| A watcher told the lesser of its last two delays, and a sender's only sample might meet the deepest | Once both show a delay, it tells the greatest of its last four |
+
+`a_queue_that_swings_from_the_first_hides_no_shorter_route` reads every credit each second from the start. It failed before, and no false credit now shows on any of the three seeds. `a_watcher_tells_how_deep_a_swinging_queue_has_lately_been` holds the third mend.
+
+## State
+**Fixed.** A route that changes for no watcher at all still pays until the sender's own probes show it, which is [5.1](5.1-lying-pays.md).

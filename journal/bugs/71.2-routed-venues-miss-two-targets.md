@@ -9,4 +9,17 @@ evencast sim attacks --attack hide-shortening+false-watch,far-address+false-watc
 
 Under the first attack, node 59 plays `shorter-for-a-few`. A busy sender takes 19 s to see a change, and one pair still gains 2,099 us afterwards. Under the second, the harm to an honest member is 436 us. Both targets are 250 us.
 
-The cause is not traced. `false_watchers_hide_no_shorter_route_on_a_routed_network` in `tests/attacks/open_bugs.rs` is expected to fail, and shows a gain of 4.6 ms. We did not run these seeds on an earlier build, or without the false watchers.
+`false_watchers_hide_no_shorter_route_on_a_routed_network` in `tests/attacks/open_bugs.rs` is expected to fail, and shows a gain of 4.6 ms. We did not run these seeds on an earlier build, or without the false watchers.
+
+## The cause
+I set every sender's credits in the attacked run beside those of its honest twin. Eight senders credited node 59 by 1.2 to 2.5 ms more than its distance, and the false watchers had no part in it.
+Its queue had made each of them trace its own route, and the site kept what that trace showed. That was one probe, which can take a branch that is 5 ms slower there and back.
+
+## The fix
+A sender's own trace now counts [less the widest branch](../routes-adrift.md) that it knows. No colluder's credit was then over 0.4 ms too high at the end of that run.
+
+That was not enough for a sender that knew of no branch so wide, and one pair still gained 2,153 us. So a sender now also keeps the least of its last six to twelve traces. That pair's credit was then right after 12 s.
+
+## State
+The gain of 2 ms for good is **fixed**. The target is still missed, so that far **both attempts failed**: the test now shows 254 us against 250, and is still expected to fail. The 12 s are the search for a quicker branch, as in [6.1](6.1-flaky-tests.md#state).
+The harm under the second attack was not traced, and no fix was tried. Before these changes it was 94 and 346 us on the two seeds, over 20 s.

@@ -7,6 +7,7 @@ mod command;
 mod defences;
 mod duel;
 mod each_form;
+mod hidden_routes;
 mod holes;
 mod lateness;
 mod listed;

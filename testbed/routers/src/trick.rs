@@ -64,6 +64,8 @@ pub enum Move {
     ThinFlood,
     /// Floods the routers just before its own
     FloodAbove,
+    /// Floods its own router, and every router up to three hops before that
+    FloodWay,
     /// Floods an honest member's last router, and perhaps the one before
     FloodVictim,
     /// Floods every router of an honest member's city

@@ -218,6 +218,12 @@ impl Evidence {
         Ok(false)
     }
 
+    /// The reply that has shown `query` not to be swallowed.
+    pub fn witnessed_reply(&self, query: Query) -> Option<Heard> {
+        let repeats = (CONTROL..).take(WITNESSED_TRIES.into()).map(|repeat| query.repeated(repeat));
+        [query].into_iter().chain(repeats).find_map(|it| self.peek(it))
+    }
+
     pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {
         self.peek(Query::udp(self.target).at(ttl)).filter(Heard::expired).map(|heard| heard.from)
     }

@@ -225,7 +225,13 @@ impl Inquiry {
         // On a LAN, the address next to the gateway looks the same, but what follows it is not swallowed.
         let broadcast = Query::closed_port(around(address, 30).broadcast(), 0).at(depth - 1);
         self.hop(depth - 1)?;
-        Ok(self.is_owned_before(address, 3, depth)? && self.evidence.is_surely_swallowed(broadcast)?)
+        if !self.is_owned_before(address, 3, depth)? {
+            return Ok(false);
+        }
+        // Nor does it lack a route on the way there, as it does where only a link's two ends are announced.
+        let is_unrouted = |it: Heard| it.has_no_route() && it.place() < broadcast.ttl;
+        Ok(self.evidence.is_surely_swallowed(broadcast)?
+            || self.evidence.witnessed_reply(broadcast).is_some_and(is_unrouted))
     }
 
     /// Whether the hop before `depth` answers for the address that differs from `address` in the bits of `mask`.

@@ -48,6 +48,11 @@ impl Draw {
         let mut flooded = Vec::new();
         flooded.extend(trick.has(Move::FloodOwnRouter).then_some(router));
         flooded.extend(plan.routers_above(router).filter(|_| trick.has(Move::FloodAbove)));
+        if trick.has(Move::FloodWay) {
+            let above =
+                |routers: &Vec<_>| Some(routers.iter().flat_map(|&it| plan.routers_above(it)).collect());
+            flooded.extend(std::iter::successors(Some(vec![router]), above).take(4).flatten());
+        }
         if trick.has(Move::FloodVictim) {
             flooded.push(victims_router);
             flooded.extend(plan.routers_above(victims_router).take(self.lots.random_range(0..=1)));

@@ -77,3 +77,18 @@ fn a_publisher_with_a_neighbour_is_not_fair_while_its_uplink_carries_nothing_or_
         assert!(matches!(after_outages, [Readiness::Fair, .., Readiness::Degraded]), "{after_outages:?}");
     }
 }
+
+#[test]
+fn a_trace_that_ends_at_the_own_router_does_not_make_a_queue_pass_for_a_detour() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: false, has_others: true }, seed);
+        (bench.way, bench.flooded, bench.gateway_answers) = (&[(1, 0), (40, 1)], &[40], true);
+        bench.added = |router| if router > 1 { 20_000 } else { 0 };
+        bench.run(30);
+        for flooded in [&[40][..], &[]] {
+            bench.flooded = flooded;
+            let credits = bench.watch(60, |it| it.one_way(NodeId(2)).map(|it| it.as_millis()));
+            assert_eq!(credits, [Some(12)], "seed {seed}, {flooded:?}");
+        }
+    }
+}

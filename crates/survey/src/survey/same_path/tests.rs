@@ -85,6 +85,25 @@ fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
     assert_eq!(outcome.claim.beacon, Some(hop(LAST_ROUTER - 1)));
 }
 
+/// The fourth router announces the target's /16, and drops what is unused of it. Only the two ends of each link have routes.
+fn answer_behind_an_aggregate(query: Query) -> Option<Heard> {
+    match query.to.ip().octets() {
+        [240, 1, 1, _] => answer(query),
+        [240, 1, ..] => answer(Query::echo(TARGET).at(query.ttl)).filter(|_| query.ttl < Ttl(4)),
+        [250, 0, _, 3] => answer(Query::closed_port(RENTED, 0).at(query.ttl)),
+        _ => answer(query),
+    }
+}
+
+#[test]
+fn a_link_whose_broadcast_address_has_no_route_is_not_taken_for_a_lan() {
+    for is_thorough in [false, true] {
+        let outcome = survey(is_thorough, answer_behind_an_aggregate);
+        assert!(matches!(outcome.claim.proof, Proof::Blind(_)), "{outcome:?}");
+        assert_eq!(outcome.claim.beacon, Some(hop(LAST_ROUTER - 1)));
+    }
+}
+
 const RENTED: Ipv4Addr = Ipv4Addr::new(243, 1, 0, 170);
 
 /// The target answers for its whole block, and plays a hop by an address that it rents on a second subnet of its router.
