@@ -20,8 +20,6 @@ pub(crate) const NAMED_AFTER: Duration = Duration::from_millis(2);
 pub(crate) const EMBARGO: Duration = DIGEST_EVERY.saturating_add(Duration::from_micros(500));
 /// By then a timed copy has come, however lopsided its path.
 const LONGEST_EMBARGO: Duration = Duration::from_millis(60);
-/// The instant is on the publisher's clock, which may be wrong.
-const LONGEST_WAIT_FOR_INSTANT: Duration = Duration::from_millis(50);
 /// Catching up takes room for many thousands of batches, which is given back down to this.
 const USUAL_ROOM: usize = 256;
 
@@ -48,8 +46,9 @@ pub(crate) struct Embargo {
 }
 
 impl Embargo {
-    pub fn add(&mut self, arrived: Now, header: &Header) {
-        let at = arrived.mono + (header.instant - arrived.wall).min(LONGEST_WAIT_FOR_INSTANT) + NAMED_AFTER;
+    /// The instant is on the publisher's clock, which may be wrong. No false credit brings a copy over `max_delay` early.
+    pub fn add(&mut self, arrived: Now, header: &Header, max_delay: Duration) {
+        let at = arrived.mono + (header.instant - arrived.wall).min(max_delay) + NAMED_AFTER;
         let (publisher, after, end) = (header.publisher, header.previous.end, header.end());
         self.unnamed.push(Reverse(Naming { at, publisher, after, end }));
     }

@@ -129,7 +129,7 @@ impl<L: Store> Streams<L> {
         }
         self.extend_tail(publisher, checked.place());
         self.rewound_from.remove(&publisher);
-        self.embargo.add(now, &header);
+        self.embargo.add(now, &header, context.roster.rules().max_delay);
         self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }

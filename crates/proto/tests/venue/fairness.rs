@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use evencast_distance::FixedDelays;
 use evencast_proto::batch::Receipt;
 use evencast_proto::wire::{Datagram, Fetch, Frame, Lane};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy, WireCosts};
@@ -195,6 +196,18 @@ fn only_the_proof_of_a_loss_gets_a_batch_sooner_than_waiting_for_a_digest() {
         assert!(pried + TIGHT > patient, "{pried:?}, and {patient:?} by waiting");
     }
     assert!(lag_while_prying(showing) < ms(1));
+}
+
+#[test]
+fn a_peer_that_reads_far_too_early_passes_nothing_on_before_the_instant() {
+    let mut net = Net::new(4, 10);
+    net.places_us = vec![0, 0, 0, 150_000];
+    net.estimator = Box::new(|_| Box::new(FixedDelays::ByPeer([0, 150, 0, 150].map(ms).into())));
+    let mut net = net.started();
+    net.publish(0, 1, 100, ms(1000));
+    let [early, beside, far] = [1, 2, 3].map(|node| net.lags(node)[0]);
+    assert!(far > early + ms(140), "{far:?}");
+    assert!(beside + TIGHT > far, "{beside:?} against {far:?}");
 }
 
 #[test]
