@@ -23,7 +23,7 @@ So a hop that answers later than its gateway shows nothing, and behind a silent 
 | Each subnet is a place of its own | Not built. The model has 1,800 subnets behind 1,000 routers, so memory, probes and the wait for a first sight would all grow by 80% |
 | The same, only where there is no anchor | Built, and taken out. Under floods, 9 of 24 rehearsed venues were fair where 16 had been, and honest members were up to 87 ms late |
 | Each subnet is audited against the first | **Kept where there is no anchor.** With an anchor it would cost a subnet its whole credit for coming through another provider |
-| **Watchers look at the gateways in turn** | **Kept.** It sends no more probes than before |
+| **Watchers look at the gateways in turn** | **Kept.** It sends the anchor no more probes than before |
 | The same, and a first sight needs every gateway | **Kept where there is no flood.** Under floods a rehearsed venue said `fair` after 32 to 44 s on eight dice of eight, where the limit is 30 |
 
 One wrong turn cost most of the time. A place whose anchor has fallen silent is traced to its first gateway, and the look at a second gateway dropped those replies as stale. Such a place now has one look.
@@ -42,6 +42,7 @@ These are listed venues under `host-only:without=queue-at-sender`, at p99. The l
 | 1,000, 88005 | 180 s or later. All were ready by 150 s | 141 us | 255 us |
 | 4,000, 88001 | 100 s | 189 us | 144 ms, before any node says `fair` |
 
-In each run some single estimate was 48 to 120 ms too high, though no order was read over 218 us early. I did not trace that. A settled run of 4,000 was stopped for want of CPU.
+In each run some single estimate was 48 to 120 ms too high, though no order was read over 218 us early. A settled run of 4,000 was stopped for want of CPU.
+To find such an estimate, I read every honest sender's credit of every colluder among 300, on seed 10301, in each of the first 90 s. Only one colluder's was ever over 300 us too high, by up to 116 ms. It played `victims-address`, so that credit is for the victim's address, which is where its copies go.
 
 On real routers, 13 of 16 listed venues of 8 were fair, on seeds 88101 to 88116 with `--busy`. No liar gained over 59 us, and no honest member was over 46 us early. In the other three a member was 8 to 110 ms late, and in two of those the rig had fallen behind.

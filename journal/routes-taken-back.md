@@ -1,8 +1,18 @@
-# The changes to how routes are credited were taken back
+# The changes to how routes are credited were taken back, and came back
 
-Commits c7d7007e and 53d4cd37 held fixes and traces for 31.4, 37.1, 61.2, 68.4, 71.2, 76.9 and 83.22, and arguments for several more. They were joined after only 14 tests of attacks had run. The whole set then had four failures, and in one a site was credited 73 ms too much after a start. 0fc1319b reverts them, with their journal files.
+Commits c7d7007e and 53d4cd37 held fixes and traces for 31.4, 37.1, 61.2, 68.4, 71.2, 76.9 and 83.22, and arguments for several more. They were joined after only 14 tests of attacks had run. The whole set then had four failures, and 0fc1319b reverted them.
 
-With each part switched off in turn, the fix of 83.22 failed three of those tests, for a reason that is not known. The fourth, `mute_routers_do_not_pay`, showed 251 us against 250, and passed once two mends of 61.2 were off too. The rest can come back once it has passed every test of attacks.
+With each part switched off in turn, the fix of 83.22 was blamed for three, and two mends of 61.2 for the fourth. That method misled. Any change in the probes throws a run's dice afresh, so a part can tip a test and not be the cause. With the same commits restored on their own, two tests failed, and they were not the two that had been named.
+So I traced each failure by setting every sender's credit beside the true route, from moment to moment. All the parts are now back, and no test was changed. Figures are simulated.
+
+| Test | What it showed | Cause |
+|---|---|---|
+| `no_route_that_is_hidden_from_the_start_is_credited_by_a_node_that_takes_orders` | A lead of 73 ms, which was read as a false credit | No credit was too high. The test compares each second with the last, and in the last a credit was **too low**. [83.22](bugs/83.22-second-subnet-moves-unseen.md#a-fault-in-the-first-fix) has the mend |
+| `no_queue_at_a_sender_hides_among_late_replies` | Harm of 0.4 to 0.8 ms, and once that was mended a gain of 2.2 ms | [103.2](bugs/103.2-held-reply-passes-for-a-far-hop.md), and then [103.1](bugs/103.1-own-router-passes-for-a-detour.md) |
+| `every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports` | A gain of 1,059 us | [103.3](bugs/103.3-early-reader-passes-a-batch-on.md) |
+| `mute_routers_do_not_pay` | 251 us against 250 | It did not fail again, and nothing was mended. Under `nothing-before` most senders credit the victims' site about 380 us too little, which gave a harm of 241 and 247 us in two runs. So another throw can tip this test again |
+
+The earlier run's other two failures were not recorded by name, so I cannot say that they were these.
 
 ## The uplink's changes too
 

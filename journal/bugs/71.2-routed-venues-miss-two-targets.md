@@ -22,4 +22,8 @@ That was not enough for a sender that knew of no branch so wide, and one pair st
 
 ## State
 The gain of 2 ms for good is **fixed**. The target is still missed, so that far **both attempts failed**: the test now shows 254 us against 250, and is still expected to fail. The 12 s are the search for a quicker branch, as in [6.1](6.1-flaky-tests.md#state).
-The harm under the second attack was not traced, and no fix was tried. Before these changes it was 94 and 346 us on the two seeds, over 20 s.
+
+With the mends of 83.22 and 103.2 the test shows 845 us. That pair's colluder is never early. In the honest twin its credit falls by 5 ms for 2 s, which the measure counts as a gain in the other run. I did not trace that fall.
+Node 59 still keeps 2.3 ms on one sender, for 18 s of the 20.
+
+The harm under the second attack no longer shows. After 200 s of warm-up it was 99 and 28 us on the two seeds, over 20 s. It had been 94 and 346 us, and I did not find which change ended it.

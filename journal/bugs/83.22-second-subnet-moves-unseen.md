@@ -10,5 +10,11 @@ A model that read [an earlier account](../../crates/distance/WATCHERS.md) found 
 
 **Tests.** `a_second_subnet_of_one_router_cannot_move_behind_a_queue` in tests/attacks plays that venue. A unit test of the same name, and `a_second_subnet_with_no_anchor_must_share_the_route_to_the_first`, hold each half.
 
+## A fault in the first fix
+Among 200 simulated members, 16 senders credited one site only its last link for a second in every twenty, where up to 130 ms were due.
+Senders time only a router's first gateway, but a watcher told the delay of whichever had its turn. By reading, each turn of a prompt one then ended the finding of a delay, and with it went each sender's own trace.
+A watcher now tells only the first gateway's delay, and goes on asking that one while another has the turn. That costs the gateway one more probe from each watcher every 5 s. The same venue then showed no such fall.
+`a_watcher_tells_the_delay_of_the_timed_gateway_whichever_has_its_turn` fails without it.
+
 ## State
 **Fixed.** Like any other move, it pays until the look that finds it ([5.1](5.1-lying-pays.md)). Behind a flood, or with no anchor, that also holds for a move from before the start.
