@@ -21,6 +21,9 @@ In a venue of under 40, a site whose flooded anchor and gateway answer no datagr
 
 A first form did so for any site that answered few datagrams. Routers that were only short of errors then made members 1 to 4.7 ms late, in four of the rehearsal's tests.
 
-## State
-**Fixed** at a site with an anchor, for branches that are no wider than the sender has seen. At a site with none, **a real attempt failed**. The first form covered those, made an honest member behind a flood 3 ms late, and left the liar of seed 8820 its 2.5 ms.
+## What that attempt gave
+It ended the bug at a site with an anchor, for branches that are no wider than the sender has seen. At a site with none, **a real attempt failed**. The first form covered those, made an honest member behind a flood 3 ms late, and left the liar of seed 8820 its 2.5 ms.
 Nothing can show a branch that no probe comes back from. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.
+
+## State
+**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.

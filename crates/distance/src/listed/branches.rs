@@ -249,21 +249,6 @@ impl Listed {
         self.pace.is_tiny() && self.stations.values().any(|station| station.flows.deviant >= 2)
     }
 
-    /// What a quicker branch to the place may save, where floods keep datagrams from showing its branches.
-    pub(super) fn unsounded_width(&self, place: &Place) -> Micros {
-        let is_mute =
-            |it: &&Station| it.flows.are_unanswered() && place.flows.are_unanswered() && place.by_echo;
-        let is_flooded =
-            || self.peers[place.members[0].index()].place.is_some_and(|key| self.is_flooded(key));
-        let station = place
-            .station
-            .filter(|_| self.pace.is_tiny() && place.anchor().is_some() && is_flooded())
-            .map(|it| &self.stations[&it]);
-        let Some(floor) = station.filter(is_mute).and_then(Station::floor) else { return Micros::ZERO };
-        let widths = self.stations.values().map(|it| it.flows.width());
-        widths.filter(|&it| it * 5 <= floor).max().unwrap_or_default()
-    }
-
     /// Some way has shown branches, and the quickest may not have been found on all.
     pub(super) fn seeks_branches(&self) -> bool {
         if !self.pace.is_tiny() {

@@ -19,7 +19,6 @@ mod queue;
 mod rivals;
 mod scouts;
 mod standing;
-mod steady;
 mod table;
 #[cfg(test)]
 mod tests;

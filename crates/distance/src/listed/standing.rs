@@ -297,7 +297,6 @@ impl Listed {
             && !place.finding.has_faults()
             && !place.finding.is_pending()
             && evidence.is_some_and(is_gross);
-        let credit = |evidence| (credit(evidence) - self.unsounded_width(place)).max(Micros::ZERO);
         let contradiction =
             evidence.filter(|_| is_contradicted).and_then(|it| Some((it.cap?, it.router + it.length)));
         // A finding explains the difference by the route, which may change back.
@@ -519,7 +518,7 @@ impl Listed {
     /// How much a quicker ECMP branch that has not been met may have taken from the place's credit.
     pub(super) fn doubt(&self, place: &Place) -> Micros {
         let gauge = place.station.and_then(|station| self.stations[&station].gauge);
-        gauge.map_or(Micros::ZERO, |gauge| gauge.doubt(&self.census)) + self.unsounded_width(place)
+        gauge.map_or(Micros::ZERO, |gauge| gauge.doubt(&self.census))
     }
 
     fn cause(&self, place: &Place) -> Option<Cause> {

@@ -83,11 +83,6 @@ fn gain_by_flooding_us(seed: u64) -> i64 {
 }
 
 #[test]
-fn a_flood_hides_no_quicker_branch_than_a_sender_has_seen_elsewhere() {
-    assert!(gain_by_flooding_us(8813) < MARGIN_US);
-}
-
-#[test]
 #[should_panic(expected = "open bug 88.1")]
 fn a_flood_hides_no_quicker_branch_at_all() {
     let gain_us = gain_by_flooding_us(8820);
