@@ -1,4 +1,4 @@
-# 100.1: A link that loses datagrams turns a replay into a gap (open, no test in CI)
+# 100.1: A link that loses datagrams turns a replay into a gap
 
 A tester, a model, found it by reading the backfill's code.
 
@@ -20,14 +20,25 @@ One node of four publishes 8 MB in groups of 30 orders of 4,000 bytes, and keeps
 
 The node went on confirming orders. On similar links, a node that was catching up got every order, and so did one that mended damage which three peers could give back.
 
-`tests/open_bugs/core_finds/lossy-link-turns-a-replay-into-a-gap.py` shows it.
-
 ## The cause
 
 This comes from reading crates/proto/src/repair/backfill.rs. `is_hopeless` gives a subscriber's hole up after 3 s in which no whole batch came, even if a peer has just said that it holds the range and has sent most pieces of the next batch.
 
 A large batch has dozens of pieces. A fetch that completes none is followed by a rest of 500 ms, and the pieces live for only 2 s, so few tries add up. The fetch also always has `gap_us: 0`, so a shallow queue drops the same end of the batch each time. A catch-up spaces its answers in that case.
 
+## The fix
+
+- A peer whose pieces come is asked again at once, for up to 2 s before the others have their turns.
+- A backfill spaces its answers by the same code as a catch-up.
+- Once a peer has seemed to hold the range, and until it denies that, the wait is 15 s from the last whole batch. Otherwise it is still 3 s, and the rounds come more often.
+- Pieces are kept for 10 s.
+
+I thought that the first three would be enough. With distant peers and a quarter of the datagrams lost, twenty large batches still took over 80 simulated seconds, and one seed of three ended in a gap. Too few tries fitted into the 2 s for which pieces were kept.
+
+**Cost.** A false member that claims a range, and gives none of it, now holds up a replay for 15 s and not 3. The pieces of a batch that never completes take memory for five times as long, within the same bound.
+
+**Test.** `a_lossy_link_turns_no_replay_into_a_gap` in `crates/proto/tests/venue/gaps.rs`.
+
 ## State
 
-It is not fixed.
+It is fixed. A peer that gets no batch across in 15 s counts as out of reach.

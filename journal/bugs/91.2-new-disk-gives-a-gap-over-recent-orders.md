@@ -8,10 +8,16 @@ The developer of the clients' fixes, a model, met it once in [seven records of c
 
 **Cause.** The order after the gap was the first record in node 1's log, and was followed by other members' orders that were up to 180 s older. So the log had retired its first segments, though its files were not kept to prove that. The fix of [80.8](80.8-catch-up-fills-a-small-disk.md) let a fetched segment go once most of it was old, and a catch-up fetches all chains side by side.
 
-**Fix.** All of a segment must now be old, while the disk has room.
+**The first fix** kept such a segment until all of it was old, but only while the log took under a quarter of its room. A tighter disk still dropped young orders.
 
-**Test.** `young_orders_stay_among_old_ones_on_a_disk_that_has_room` in `crates/store/src/tests/history.rs` failed without the fix.
+**Fix.** On any disk, the chains that have young batches in the segment are first copied to the log's end. The segment goes once those copies are synced. If they are over half of it, it stays until they are old.
+
+**What failed.** To retire the segment before its copies were synced lost some of them at a stop. To wait for one sync after another freed only half of the test's log in 60 s, so one round now copies from all the segments that must go.
+
+**Cost.** A disk that is already full takes no copy, so it can refuse orders for up to 90 s after a catch-up.
+
+**Test.** `young_orders_stay_while_the_old_ones_around_them_go` in `crates/store/src/tests/history.rs`.
 
 ## State
 
-It is fixed. A log that takes over a quarter of its room still goes by most of a segment, since it would otherwise fill its disk. A subscriber that resumes there gets those orders from peers.
+It is fixed.

@@ -38,3 +38,8 @@ Four series missed the limit for trading, seven times in all. Five series were t
 - A node that has leapt lists blocks as missing that are only past every peer's retention.
 - By reading, an archive gets no answer from a source that awaits its block, as in 93.3.
 - TLS, tokens, false members and upgrades were not tried.
+
+## What became of the leads
+
+- The silent source is [105.1](105.1-archive-waits-for-each-silent-source.md).
+- A node that has leapt rightly lists those blocks. It lacks them and still asks for them, and its readers are told `too_old` there.

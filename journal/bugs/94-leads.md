@@ -41,3 +41,4 @@ None of these has a script.
 - A node that lacks its tape's roster, or whose copy of the tape is held up, now says so and does not blame the clerks. `a_node_that_hangs_or_lacks_the_tapes_roster_does_not_blame_the_clerks` in `crates/node` shows it.
 - `listen = []` stays valid. It says what it does, and a node that is only a clerk needs no clients.
 - A node still runs a roster that it cannot save, and raises `roster_alarm`. Otherwise a full disk would keep a revoked key valid there. The roster is never lost, since `submit` has synced it to a venue file.
+- The clerk that cannot open its file is [105.2](105.2-failed-clerk-is-healthy.md).

@@ -39,3 +39,7 @@ These come from reading, and none was run.
 - Each tape on a shared disk claims half of the free room, and no longer gives any back.
 
 The lead about the clerks in office is [107.4](107.4-former-clerk-vouches-after-a-restore.md). The joiner's stall did not show again when two joiners of each release started while a clerk was down, in one run on a tape that had not wrapped.
+
+## What became of the leads
+
+- The reader that was told `too_old` after a pause is [105.3](105.3-reader-from-now-after-a-pause.md).

@@ -12,6 +12,10 @@ A tester, a model, found this on real daemons, while it tested [the mirror](../m
 The mirror's author had thought of this case, and had wrongly assumed that no node goes back. The file `ages` now says whether the process that wrote it kept the mirror. Release 0.4.0 writes zeros there, and a start then waits and refuses as it did before the mirror.
 `a_mirror_is_not_trusted_once_a_release_that_keeps_none_has_run` in `crates/store/src/tests/mirror.rs` failed without that.
 
+That left a run of 0.4.0 that crashed before it first saved `ages`, after 2 s. It seemed to leave no sign outside the unreadable segment. But that release deletes `ages` at its start, if the file's last sample lies past the log's end. So the mark is now such a sample, and a mirror with no `ages` is not trusted. The same test now plays that start.
+
+**Cost.** After a return to 0.4.0, every record counts as new for 90 s. A node that has lost `ages`, and cannot read a segment either, refuses to start.
+
 ## State
 
-It is fixed once 0.4.0 has saved `ages`, which it does after 2 s and when it stops. A run of that release that crashes sooner, or whose `ages` is lost, leaves no sign outside the unreadable segment.
+It is fixed.

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 
 use serde_json::json;
 
@@ -139,6 +139,18 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
     assert!(venue.fails(read).contains("cannot read block"));
     wait_until(|| venue.run(read).status.success());
     assert_eq!(venue.blocks("away", orders), blocks);
+}
+
+/// 105.1. To wait for each of these in turn would take longer than the test does.
+#[test]
+fn an_archive_waits_for_no_silent_source_while_another_has_blocks() {
+    let mut venue = Venue::started(&["a"]);
+    let names = Vec::from_iter((0..100).map(|it| format!("s{it}")));
+    let _silent =
+        Vec::from_iter(names.iter().map(|it| UnixListener::bind(venue.path(format!("{it}.sock"))).unwrap()));
+    venue.start_archive("kept", &Vec::from_iter(names.iter().map(String::as_str).chain(["a"])));
+    venue.publish("a", "first");
+    venue.wait_for_tape(&["kept", "a"], &["first"]);
 }
 
 #[test]

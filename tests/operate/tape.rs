@@ -233,3 +233,15 @@ fn the_signers_begin_the_tape_of_a_venue_whose_founders_have_all_left() {
     venue.publish("lon", "first");
     venue.wait_for_tape(names, &["first"]);
 }
+
+/// 105.2.
+#[test]
+fn a_clerk_that_cannot_open_its_file_says_that_its_disk_fails() {
+    let mut venue = Venue::started(&["solo"]);
+    venue.stop("solo", "TERM");
+    venue.shell("mv solo/clerk clerk && touch solo/clerk");
+    venue.start("solo");
+    wait_until(|| venue.status("solo")["health"]["disk_ok"] == false);
+    venue.shell("rm solo/clerk && mv -T clerk solo/clerk");
+    venue.wait_until_healthy("solo");
+}

@@ -92,6 +92,16 @@ def test_a_reader_from_now_is_given_no_old_block_by_a_node_that_has_just_started
         assert hear(socket, "block")["number"] > 4
 
 
+def test_nor_by_one_that_has_just_been_paused(venue: Venue) -> None:
+    with stream(venue, 3) as socket, Tape(venue.unix(0)) as tape:
+        venue.processes[3].send_signal(signal.SIGSTOP)
+        until_ns = time.time_ns() + 3 * 10**9
+        missed = next(it for it in tape if isinstance(it, Block) and it.end_ns > until_ns)
+        socket.send(json.dumps({"type": "tape"}))
+        venue.processes[3].send_signal(signal.SIGCONT)
+        assert hear(socket, "block")["number"] > missed.number
+
+
 def test_no_columns_are_over_the_limit_of_a_stock_websocket_client() -> None:
     venue = Venue(1)
     # An auction puts many orders in one block.

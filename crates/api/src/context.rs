@@ -39,6 +39,8 @@ pub struct Context {
     pub may_lack_rosters: bool,
     /// Since the node started. Until then, neither its newest roster nor the end of its tape need be the venue's.
     pub has_caught_up: bool,
+    /// When this process last went on after a pause.
+    pub woke_at: Option<Instant>,
     pub writer_facts: Arc<WriterFacts>,
     pub final_ends: Arc<FinalEnds>,
     pub encoded: Arc<Encoded>,
@@ -63,7 +65,17 @@ pub struct Context {
     pub scratch: Box<[u8]>,
 }
 
+/// How long after a pause the tape is given to catch up. It may have stopped.
+const WAKING_TIME: Duration = Duration::from_secs(5);
+
 impl Context {
+    /// Whether a reader can take the end of the tape for the present.
+    pub fn has_the_present(&self) -> bool {
+        let awake_for = self.woke_at.map(|it| self.now - it).filter(|&it| it < WAKING_TIME);
+        self.has_caught_up
+            && awake_for.is_none_or(|it| self.tape.lag(evencast_sys::host::clock::mono()) <= it)
+    }
+
     /// The node's firm, by its newest roster.
     pub fn firm(&self) -> NodeId {
         let roster = self.roster.load();

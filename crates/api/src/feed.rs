@@ -49,7 +49,10 @@ impl Feed {
     }
 
     /// A record that was appended while the subscriber was there.
-    pub fn step(&mut self, record: &Record, emit: impl FnMut(Event)) {
+    pub fn step(&mut self, record: &Record, mut emit: impl FnMut(Event)) {
+        if let Some((publisher, end)) = record.closes() {
+            self.skip(publisher, end.0, &mut emit);
+        }
         self.read(record, None, emit);
     }
 
@@ -102,11 +105,14 @@ impl Feed {
         jump_over: impl FnOnce(NodeId, Sequence) -> Option<Jump>,
         emit: impl FnMut(Event),
     ) {
-        if let Record::Batch { batch, .. } = record
-            && let Header { publisher, previous, .. } = *batch.header()
+        let follows = match record {
+            Record::Batch { batch, .. } => Some((batch.header().publisher, batch.header().previous.end)),
+            _ => record.closes(),
+        };
+        if let Some((publisher, end)) = follows
             && let next = Sequence(self.position(publisher))
-            && next < previous.end
-            && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= previous.end)
+            && next < end
+            && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= end)
         {
             self.next.insert(publisher, jump.from.0);
             self.abandon(publisher, jump.from.0, next.0, emit);

@@ -30,6 +30,7 @@ use crate::steps::Steps;
 pub const TICK: Duration = Duration::from_millis(500);
 /// A turn begins no more TLS handshakes once they have taken this long, so strangers cannot hold up those who are in.
 const HANDSHAKE_TIME: Duration = Duration::from_micros(250);
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 /// Keys are never used again, so that a late answer cannot reach another client.
@@ -86,6 +87,7 @@ impl Server {
             log,
             is_archive,
             has_caught_up: is_archive,
+            woke_at: None,
             tape: settings.tape.reader,
             rosters_file: settings.tape.rosters_file,
             venue_clock: Arc::clone(&settings.tape.clock),
@@ -178,6 +180,9 @@ impl Server {
         context.clocks = (context.venue_clock)();
         if context.steps.has_gone_back(context.now, context.clocks.wall, Instant::now()) {
             self.connections.values().for_each(|connection| lock(connection).handle_step_back(context));
+        }
+        if context.now >= self.next_tick + LEAST_PAUSE {
+            context.woke_at = Some(context.now);
         }
         let is_tick = context.now >= self.next_tick;
         if is_tick {

@@ -261,6 +261,13 @@ impl Subscription {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }
         }
+        // No later batch shows a gap at the end of a closed chain.
+        if is_replay && self.tail.is_caught_up() {
+            for record in self.log.closings() {
+                self.feed.check_gap(&record, |id, next| self.log.jump_over(id, next), |it| emit(wire, it));
+                self.feed.step(&record, |event| emit(wire, event));
+            }
+        }
         tally.orders_handed_over.add(orders + shared_orders);
         self.tell_finality(replayed, wire);
         if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {

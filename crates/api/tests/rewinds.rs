@@ -125,3 +125,13 @@ fn a_subscriber_goes_back_as_far_as_the_tape_has_taken_the_chain_in_steps() {
     }
     assert_eq!((abandoned, feed.position(NodeId(1))), (vec![12..13, 11..12], 11));
 }
+
+/// 100.2.
+#[test]
+fn a_chain_that_closes_beyond_a_subscriber_ends_in_a_gap() {
+    let (publisher, to) = (NodeId(1), batch(Place::default(), 19).receipt().place());
+    let refused = Refused { after: to.end, first: to.end, end: Sequence::MAX };
+    let (mut feed, mut events) = (Feed::new([(publisher, 12)].into()), Vec::new());
+    (0..2).for_each(|_| feed.step(&Record::Rewind { publisher, to, refused }, |event| events.push(event)));
+    assert_eq!(events, [Event::Gap { publisher, from: 12, to: 20 }]);
+}

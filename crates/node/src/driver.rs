@@ -321,7 +321,11 @@ impl Driver {
 
     /// Adds what the core cannot see, and tells traders and the log if that is news.
     fn tell_health(&mut self, of_core: Health) -> Health {
-        let health = Health { caught_up: of_core.caught_up && !self.overload.reads_late, ..of_core };
+        let health = Health {
+            caught_up: of_core.caught_up && !self.overload.reads_late,
+            disk_ok: of_core.disk_ok && !self.pieces.tape.disk_fails(),
+            ..of_core
+        };
         let before = self.health.replace(health);
         if before == Some(health) {
             return health;

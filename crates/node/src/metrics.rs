@@ -35,7 +35,7 @@ pub fn render(status: &Status) -> String {
         ("roster_agreed", "0 while a third of its peers hold another roster", health.roster_agreed),
         ("cut_off", "1 while the node cannot reach enough of the venue", health.cut_off),
         ("confirming", "1 while the tape moves, and keeps up with its orders", health.confirming),
-        ("disk_ok", "1 while the log takes records", health.disk_ok),
+        ("disk_ok", "1 while the disk serves the log, the tape and the clerk", health.disk_ok),
         (
             "served_late",
             "1 if peers say that they cannot prove its distance",

@@ -91,6 +91,12 @@ impl Record {
         }
     }
 
+    /// The chain that this record closes for good, and its end.
+    pub fn closes(&self) -> Option<(NodeId, Sequence)> {
+        let &Self::Rewind { publisher, to, refused } = self else { return None };
+        (refused.end == Sequence::MAX).then_some((publisher, to.end))
+    }
+
     /// How the batch came, if this record hands over the one of `publisher` with this end.
     pub fn arrival_of(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
         let Self::Batch { batch, arrival, .. } = self else { return None };

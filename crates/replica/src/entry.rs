@@ -6,6 +6,7 @@
 //! there only to lead to the certificate. Readers can use it, but it moves no ledger.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::batch::Batch;
@@ -13,6 +14,10 @@ use evencast_proto::{Final, Suite};
 use evencast_tape::{Block, Brief, Certified, Ledger, Placed, decode, encode};
 use evencast_types::{NodeId, Roster, Sequence};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+/// How soon the next entry is due, after one with orders and after one without. An idle tape makes fewer blocks.
+pub(crate) const BUSY_PATIENCE: Duration = Duration::from_millis(200);
+pub(crate) const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -50,6 +55,10 @@ impl Entry {
         let places = certified.blocks.iter().flat_map(|block| &block.entries);
         let batches = places.map(|place| by_hash.remove(&place.hash)).collect::<Option<_>>()?;
         Some(Self { certified, batches })
+    }
+
+    pub fn next_due_within(&self) -> Duration {
+        if self.batches.is_empty() { IDLE_PATIENCE } else { BUSY_PATIENCE }
     }
 
     pub fn is_cut_short(&self) -> bool {

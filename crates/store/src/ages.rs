@@ -14,6 +14,9 @@ use crate::log::Patience;
 const SAMPLES: u32 = 160;
 /// It is the same whatever the file holds, so that it can be written again on a full disk.
 const FILE_BYTES: usize = 4096;
+/// The position of a last, false sample, which says that the mirror is kept. A release that keeps none finds it to be past
+/// the log's end, and so deletes this file before it writes any record.
+const MIRRORED: u64 = u64::MAX;
 
 /// The records before `position` were on disk, and `age` old, at `taken`.
 #[derive(Clone)]
@@ -83,8 +86,8 @@ impl Ages {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
         }
-        out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>() - 1, 0);
-        out.put_u8(progress.is_mirrored.into());
+        out.put_u64_le(if progress.is_mirrored { MIRRORED } else { 0 });
+        out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>(), 0);
         out.put_u64_le(progress.own_from);
         out.put_u32_le(salt.checksum(0, &out));
         out
@@ -92,13 +95,14 @@ impl Ages {
 
     pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
         let (mut bytes, own_from) = salt.checked(bytes)?.split_last_chunk()?;
-        let (own_from, is_mirrored) = (u64::from_le_bytes(*own_from), bytes.last() == Some(&1));
-        let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
-        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from, is_mirrored };
+        let (confirmed, start) = (Sequence(bytes.try_get_u64_le().ok()?), bytes.try_get_u64_le().ok()?);
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })
         };
-        Some((Self { samples: std::iter::from_fn(sample).collect(), ..Self::new(patience) }, progress))
+        let mut samples: VecDeque<_> = std::iter::from_fn(sample).collect();
+        let is_mirrored = samples.pop_back_if(|last| last.position == MIRRORED).is_some();
+        let progress = Progress { confirmed, start, own_from: u64::from_le_bytes(*own_from), is_mirrored };
+        Some((Self { samples, ..Self::new(patience) }, progress))
     }
 }

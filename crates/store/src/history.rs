@@ -3,8 +3,9 @@
 //! A node that catches up fetches all chains side by side, so what follows a batch in its log may be older than it. Only
 //! a timed copy, or a later batch of the same chain, is known to be younger. That rests on no clock and on no peer's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
@@ -71,12 +72,12 @@ impl Tally {
 }
 
 /// What may keep a segment that this disk has had for less than the least age.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Youth {
     /// Most of it was at least so old when it was fetched, by its publishers' clocks. No more than [`ID_MEMORY`] counts.
     came_at: Duration,
-    /// The same for all of it.
-    all_came_at: Duration,
+    /// The same for all that it has of each chain.
+    chains_came_at: BTreeMap<NodeId, Duration>,
     /// The end of the node's own batches in it.
     own_end: Sequence,
 }
@@ -84,13 +85,13 @@ struct Youth {
 impl Youth {
     fn of(segment: &Segment, span: Range<u64>, me: NodeId) -> Self {
         let (mut fetched, mut own_end) = (Vec::new(), Sequence::ZERO);
-        let mut all_came_at = ID_MEMORY;
+        let mut chains_came_at = BTreeMap::new();
         for entry in entries(segment, span.clone()) {
             let Record::Batch { ref batch, arrived, arrival } = entry.record else { continue };
             let is_fetched = matches!(arrival, Arrival::Repaired | Arrival::Replayed);
             let age =
                 if is_fetched { (arrived - batch.header().instant).min(ID_MEMORY) } else { Duration::ZERO };
-            all_came_at = all_came_at.min(age);
+            chains_came_at.entry(entry.publisher()).and_modify(|it| *it = age.min(*it)).or_insert(age);
             // A subscriber reads what was fetched for it only once all of that has come.
             fetched.extend((!entry.is_mend).then(|| (age, entry.frame_bytes() as u64)));
             if entry.publisher() == me {
@@ -103,7 +104,7 @@ impl Youth {
             old_bytes += bytes;
             2 * old_bytes > span.end - span.start
         });
-        Self { came_at: median.map_or(Duration::ZERO, |(age, _)| age), all_came_at, own_end }
+        Self { came_at: median.map_or(Duration::ZERO, |(age, _)| age), chains_came_at, own_end }
     }
 }
 
@@ -121,16 +122,14 @@ pub struct Limits {
     pub least_age: Duration,
     /// How long even those stay, so that subscribers can read them.
     pub least_stay: Duration,
-    /// Otherwise a few young orders do not keep a segment of old ones.
-    pub is_roomy: bool,
 }
 
 #[derive(Default)]
 pub struct History {
     /// By the start and the end of each closed segment.
     tallies: BTreeMap<(u64, u64), Tally>,
-    /// The start of the segment whose young batches were last copied, and where the copies end.
-    carried: Option<(u64, u64)>,
+    /// By the start of each segment whose young batches have been copied, where the copies end.
+    carried: BTreeMap<u64, u64>,
     /// The start of the last young segment that was read.
     judged: Option<(u64, Youth)>,
 }
@@ -147,38 +146,69 @@ impl History {
         if !unknown.is_empty() {
             drop(directory.write_history(&self.encode(directory.salt)));
         }
+        self.carried.retain(|&start, _| start >= segments[0].start);
+        let mut uncopied = None;
+        let passed = self.pass(shared, &closed, limits, until, &mut uncopied);
+        uncopied.unwrap_or(passed)
+    }
+
+    /// Returns the start of the first segment that must stay. `uncopied` is the first whose copies are not on disk yet.
+    fn pass(
+        &mut self,
+        shared: &Shared,
+        closed: &[(&Segment, (u64, u64))],
+        limits: &Limits,
+        until: u64,
+        uncopied: &mut Option<u64>,
+    ) -> u64 {
         let me = shared.state.lock().index.own.me;
         for &(segment, (start, end)) in closed.iter().take_while(|(segment, _)| segment.start < until) {
-            let (mut young, is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
-            // A retry is known by the node's own orders, so only its peers may say that those are old, and no clock.
-            let mut needed = None;
+            let (mut young, mut is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
+            let mut needed = BTreeSet::new();
             if start >= limits.young {
-                let Some(own) = self.tallies.get(&(start, end)).map(|it| it.shares.get(&me).copied()) else {
+                let Some(shares) = self.tallies.get(&(start, end)).map(|it| it.shares.clone()) else {
                     return start;
                 };
-                let Youth { came_at, all_came_at, own_end } = self.youth_of(segment, start..end, me);
-                let came_at = if limits.is_roomy { came_at.min(all_came_at) } else { came_at };
-                let owed = limits.least_age.mul_f64((ID_MEMORY - came_at).div_duration_f64(ID_MEMORY));
-                let owed = owed.max(limits.least_stay);
-                if !owed.is_zero() && limits.ages.older_than(Instant::now(), owed) < end {
+                let Youth { came_at, chains_came_at, own_end } = self.youth_of(segment, start..end, me);
+                let is_young = |came_at: Duration| {
+                    let owed = limits.least_age.mul_f64((ID_MEMORY - came_at).div_duration_f64(ID_MEMORY));
+                    let owed = owed.max(limits.least_stay);
+                    !owed.is_zero() && limits.ages.older_than(Instant::now(), owed) < end
+                };
+                if is_young(came_at) {
                     return start;
                 }
-                young.retain(|it| it.1 != me);
-                young.extend(own.map(|it| (it.bytes.into(), me)));
-                needed = (own_end > shared.state.lock().aged_at_peers).then_some(me);
+                needed.extend(chains_came_at.into_iter().filter(|it| is_young(it.1)).map(|it| it.0));
+                // Their copies must reach the disk first. A full one waits until they are old.
+                is_forced &= needed.is_empty();
+                young.retain(|_| needed.is_empty());
+                // A retry is known by the node's own orders, so only its peers may say that those are old, and no clock.
+                needed.extend((own_end > shared.state.lock().aged_at_peers).then_some(me));
+                let is_kept = |id: &NodeId| *id == me || needed.contains(id);
+                young.retain(|it| !is_kept(&it.1));
+                young.extend(
+                    shares.into_iter().filter(|it| is_kept(&it.0)).map(|(id, it)| (it.bytes.into(), id)),
+                );
             }
             if young.is_empty() {
                 continue;
             }
-            match self.carried.filter(|&(from, _)| from == start) {
-                Some((_, copies_end)) if is_forced || copies_end <= shared.state.lock().durable_end => {}
+            match self.carried.get(&start) {
+                Some(&copies_end) if is_forced || copies_end <= shared.state.lock().durable_end => {}
                 Some(_) => return start,
                 None => {
-                    self.carried = carry(shared, start..end, young, is_forced, needed).map(|it| (start, it));
-                    match is_forced {
+                    let copies_end = carry(shared, start..end, young, is_forced, &needed);
+                    self.carried.extend(copies_end.map(|it| (start, it)));
+                    match (is_forced, copies_end) {
                         // A full disk takes no copy until this segment has gone.
-                        true if self.carried.is_some() => return end.min(until),
-                        true if needed.is_none() => {}
+                        (true, Some(_)) => return end.min(until),
+                        (true, None) if needed.is_empty() => {}
+                        // A log at its limit cannot wait for one sync after another.
+                        (false, Some(_))
+                            if start < limits.forced && shared.has_room.load(Ordering::Relaxed) =>
+                        {
+                            _ = uncopied.get_or_insert(start)
+                        }
                         _ => return start,
                     }
                 }
@@ -189,7 +219,7 @@ impl History {
 
     fn youth_of(&mut self, segment: &Segment, span: Range<u64>, me: NodeId) -> Youth {
         self.judged.take_if(|(start, _)| *start != span.start);
-        self.judged.get_or_insert_with(|| (span.start, Youth::of(segment, span, me))).1
+        self.judged.get_or_insert_with(|| (span.start, Youth::of(segment, span, me))).1.clone()
     }
 
     /// The chains whose batches in `segment` have too little after them that is known to be younger, each with their size.
@@ -237,20 +267,24 @@ impl History {
 }
 
 /// Copies the `young` chains' batches in `segment` to the log's end, and says where the copies end. None if they are too
-/// many or cannot be read. If the segment must go anyway, it saves the smallest chains.
+/// many or cannot be read. If the segment must go anyway, it saves the `needed` chains, and then the smallest.
 fn carry(
     shared: &Shared,
     segment: Range<u64>,
     mut young: Vec<(u64, NodeId)>,
     is_forced: bool,
-    needed: Option<NodeId>,
+    needed: &BTreeSet<NodeId>,
 ) -> Option<u64> {
     let most_bytes = ((segment.end - segment.start) / CARRIED_PARTS).min(MOST_CARRIED_BYTES);
-    young.sort_unstable_by_key(|&it| (Some(it.1) != needed, it));
+    let needed_bytes: u64 = young.iter().filter(|it| needed.contains(&it.1)).map(|it| it.0).sum();
+    if 2 * needed_bytes > segment.end - segment.start {
+        return None;
+    }
+    young.sort_unstable_by_key(|&it| (!needed.contains(&it.1), it));
     let (count, mut total_bytes) = (young.len(), 0);
     young.retain(|(bytes, _)| {
         total_bytes += bytes;
-        total_bytes <= most_bytes
+        total_bytes <= most_bytes.max(needed_bytes)
     });
     if young.is_empty() || young.len() < count && !is_forced {
         return None;
@@ -258,7 +292,7 @@ fn carry(
     let (read_at, mut entries) = (shared.state.lock().end, Vec::new());
     for (_, publisher) in young {
         if gather(shared, publisher, &segment, &mut entries).is_err()
-            && (!is_forced || Some(publisher) == needed)
+            && (!is_forced || needed.contains(&publisher))
         {
             return None;
         }

@@ -106,6 +106,12 @@ impl Reader {
         (refused != Refused::default()).then(|| (refused, chain.standing_end()))
     }
 
+    /// The records that [close](Record::closes) chains, even if they are past retention.
+    pub fn closings(&self) -> Vec<Record> {
+        let rewinds = &self.shared.state.lock().index.rewinds;
+        rewinds.values().map(|it| &it.record).filter(|it| it.closes().is_some()).cloned().collect()
+    }
+
     /// For each chain, the numbers of the batches that damage or a gap has taken. It reads nothing.
     pub fn lacking(&self) -> BTreeMap<NodeId, Vec<Range<Sequence>>> {
         let (state, mut lacking) = (self.shared.state.lock(), BTreeMap::<_, Vec<_>>::new());

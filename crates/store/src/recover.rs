@@ -105,7 +105,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     let mut ages = ages.unwrap_or(Ages::new(patience));
     let Progress { confirmed, own_from, .. } = progress.clone().unwrap_or_default();
     let mirrored = Mirrored::read(&directory.mirror_path(), directory.salt);
-    let is_current = progress.as_ref().is_none_or(|it| it.is_mirrored);
+    let is_current = progress.as_ref().is_some_and(|it| it.is_mirrored);
     let sole_from = if mirrored.is_whole && is_current { u64::MAX } else { own_from };
     let mut segments = directory.segments()?;
     let first_start = segments.first().map_or(0, |first| first.start);

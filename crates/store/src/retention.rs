@@ -164,7 +164,7 @@ impl Retention {
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
         let before = std::mem::replace(&mut self.progress, progress(&state));
-        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start);
+        let has_moved = self.progress != Progress { own_from: self.progress.own_from, ..before };
         self.saved.1 |= had_young && !least.is_zero() || has_moved;
         let own = &mut state.index.own;
         if own.last_lingering() != self.lingering.0 {
@@ -205,7 +205,6 @@ impl Retention {
             slack_bytes: self.segment_bytes,
             ages: self.ages.clone(),
             least_age: self.patience.least_age,
-            is_roomy,
             least_stay: if is_roomy { self.patience.least_stay } else { Duration::ZERO },
         };
         let keep_from =

@@ -304,7 +304,10 @@ impl Disk {
     fn rewind(&mut self, publisher: NodeId, to: Place) -> Undo {
         let (tip, start) = (self.tip(publisher), self.start(publisher));
         self.tips.resize(self.tips.len().max(publisher.index() + 1), None);
-        self.tips[publisher.index()] = self.desk.archive.shelves().find(&to.hash);
+        // A chain can close beyond a gap.
+        if to.end <= self.end(publisher) {
+            self.tips[publisher.index()] = self.desk.archive.shelves().find(&to.hash);
+        }
         self.starts.entry(publisher).and_modify(|start| *start = to.end.min(*start));
         self.damage.forget_after(publisher, to.end - 1);
         let mut own = None;

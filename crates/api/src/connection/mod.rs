@@ -250,7 +250,7 @@ impl Connection {
     }
 
     fn is_tape_due(&self, context: &Context) -> bool {
-        let must_wait = |it: &Reading| it.seeks_the_present() && !context.has_caught_up;
+        let must_wait = |it: &Reading| it.seeks_the_present() && !context.has_the_present();
         self.is_streaming()
             && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
             && self.tape.as_ref().is_some_and(|it| it.can_be_fed() && !must_wait(it))

@@ -1,7 +1,8 @@
-//! Fills the vault from one source at a time: new blocks as they come, and meanwhile those that are missing.
+//! Fills the vault with new blocks as they come, and meanwhile with those that are missing.
+//!
+//! It follows one source while that is prompt. Once a block is overdue it asks them all, and stays with the first to give it.
 
-use std::cell::RefCell;
-use std::convert::Infallible;
+use std::cell::{Cell, RefCell};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
 use evencast_types::Instant;
+use futures_util::future::{join_all, select_all};
 use tokio::sync::Notify;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{sleep, timeout};
@@ -54,6 +56,7 @@ pub struct Follower {
     /// The sources are about to retire the blocks that it has leapt over.
     has_leapt: Notify,
     clock: Arc<VenueClock>,
+    overdue_at: Cell<Instant>,
     progress: Arc<ArcSwap<Progress>>,
     wake_readers: Box<dyn Fn() + Send>,
 }
@@ -73,6 +76,7 @@ impl Follower {
             vault: vault.into(),
             has_leapt: Notify::new(),
             clock,
+            overdue_at: Cell::default(),
             progress,
             wake_readers,
         };
@@ -89,19 +93,11 @@ impl Follower {
         loop {
             let is_adrift = self.vault.borrow().reader().lag(clock::mono()) > ADRIFT_AFTER;
             if looked_at.is_none_or(|it| is_adrift && clock::mono() > it + ADRIFT_AFTER) {
-                self.take_bearings().await;
+                join_all(self.config.sources.iter().map(|it| self.take_bearings(it))).await;
                 looked_at = Some(clock::mono());
             }
-            let (wanted, mut failures) = (self.next(), Vec::new());
-            for source in &self.config.sources {
-                let Err(error) = self.follow(source).await;
-                if self.progress.load().source.is_some() {
-                    tracing::warn!("no longer following {}: {error:#}", source.api);
-                    self.report(|progress| progress.source = None);
-                }
-                failures.push((source, error));
-            }
-            if self.next() == wanted && !self.leap(&failures).await {
+            let (failures, wanted) = (self.follow_all().await, self.next());
+            if !self.leap(&failures).await {
                 let causes = failures.iter().map(|(source, error)| format!("from {}: {error:#}", source.api));
                 let trouble = causes.collect::<Vec<_>>().join("; ");
                 if self.progress.load().trouble.as_ref() != Some(&trouble) {
@@ -113,8 +109,41 @@ impl Follower {
         }
     }
 
-    async fn follow(&self, source: &SourceConfig) -> anyhow::Result<Infallible> {
-        let mut download = self.download(source, Wanted::Entries { from: self.next() }).await?;
+    /// Returns once every source has failed to give the next block.
+    async fn follow_all(&self) -> Vec<(&SourceConfig, anyhow::Error)> {
+        let sources = &self.config.sources;
+        let failures = &RefCell::new(Vec::from_iter(sources.iter().map(|_| None)));
+        let stand_by = |(at, source): (usize, _)| async move {
+            loop {
+                while clock::mono() < self.overdue_at.get() {
+                    sleep(RETRY_AFTER.min(self.overdue_at.get() - clock::mono())).await;
+                }
+                let outcome = self.follow(source).await;
+                failures.borrow_mut()[at] = outcome.err().map(|error| {
+                    self.note_failure(source, &error);
+                    (self.next(), (source, error))
+                });
+                if failures.borrow().iter().all(|it| it.as_ref().is_some_and(|it| it.0 == self.next())) {
+                    return;
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        select_all(sources.iter().enumerate().map(|it| Box::pin(stand_by(it)))).await;
+        failures.take().into_iter().flatten().map(|it| it.1).collect()
+    }
+
+    fn note_failure(&self, source: &SourceConfig, error: &anyhow::Error) {
+        if self.progress.load().source.as_ref() == Some(&source.api) {
+            tracing::warn!("no longer following {}: {error:#}", source.api);
+            self.report(|progress| progress.source = None);
+        }
+    }
+
+    /// Returns without an error once another source has been quicker.
+    async fn follow(&self, source: &SourceConfig) -> anyhow::Result<()> {
+        let mut wanted = self.next();
+        let mut download = self.download(source, Wanted::Entries { from: wanted }).await?;
         let mut ask_at = clock::mono();
         loop {
             let entry = download.entry().await?;
@@ -125,6 +154,11 @@ impl Follower {
                 let _ = self.fetch_rosters(source).await;
                 ask_at = clock::mono() + ASK_FOR_ROSTERS_EVERY;
             }
+            if entry.numbers().end <= self.next() {
+                ensure!(wanted < self.next(), "it sent old blocks");
+                return Ok(());
+            }
+            let patience = entry.next_due_within();
             let appended = self.vault.borrow_mut().append(entry, &self.venue.borrow().roster);
             self.note_write(matches!(appended, Err(VaultError::Disk(_))));
             if let Err(error) = appended {
@@ -136,6 +170,8 @@ impl Follower {
                 tracing::info!("following {} at block {}", source.api, self.next() - 1);
             }
             download.venue_time.inspect(|&it| self.clock.follow(it));
+            wanted = self.next();
+            self.overdue_at.set(clock::mono() + patience);
             self.announce_growth(Some(source));
             yield_now().await;
         }
@@ -165,19 +201,15 @@ impl Follower {
 
     /// Clerks who have handed over can sign any blocks. So it goes on from a later committee's checkpoint if any source has
     /// one, and proves the blocks before that by their hashes.
-    async fn take_bearings(&self) {
-        for source in &self.config.sources {
-            let (_, committee) =
-                (self.fetch_rosters(source).await, self.vault.borrow().ledger().tip().term().1);
-            let is_replaced =
-                self.venue.borrow().roster.committees().last().is_some_and(|it| it.from > committee);
-            if is_replaced && let Some(later) = self.fetch_checkpoint(source, committee + 1).await {
-                if let Err(error) = self.vault.borrow_mut().leap_and_await(later, &self.venue.borrow().roster)
-                {
-                    tracing::error!("{error}");
-                }
-                self.has_leapt.notify_one();
+    async fn take_bearings(&self, source: &SourceConfig) {
+        let (_, committee) = (self.fetch_rosters(source).await, self.vault.borrow().ledger().tip().term().1);
+        let is_replaced =
+            self.venue.borrow().roster.committees().last().is_some_and(|it| it.from > committee);
+        if is_replaced && let Some(later) = self.fetch_checkpoint(source, committee + 1).await {
+            if let Err(error) = self.vault.borrow_mut().leap_and_await(later, &self.venue.borrow().roster) {
+                tracing::error!("{error}");
             }
+            self.has_leapt.notify_one();
         }
     }
 

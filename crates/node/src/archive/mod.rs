@@ -164,7 +164,7 @@ impl Archive {
             first: blocks.start,
             next: blocks.end,
             missing: self.tape.missing(),
-            disk_fails: fails_writes || fails_syncs || hangs,
+            disk_fails: fails_writes || fails_syncs || self.tape.fails_reads() || hangs,
             oldest_ns: self.horizon.oldest(now).tape_ns,
             lag_ms: lag.as_millis() as u64,
             source,

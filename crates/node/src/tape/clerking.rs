@@ -84,6 +84,14 @@ impl Clerking {
             .is_some_and(|it| it.is_voting() && it.live >= it.quorum)
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+            || self
+                .office
+                .as_ref()
+                .is_some_and(|it| matches!(it.clerk.status().standing, Standing::Failed(_)))
+    }
+
     pub fn awaits_signers(&self) -> bool {
         self.office.as_ref().is_some_and(|it| {
             matches!(it.clerk.status().standing, Standing::AwaitingSigners | Standing::AwaitingHolders(_))

@@ -416,6 +416,7 @@ impl Keeper {
         self.desk.status.store(Arc::new(TapeStatus {
             made_at: Some(now),
             stopped_because: trouble.or(lack),
+            disk_fails: self.setup.reader.fails_reads() || self.clerking.has_failed(),
             next: self.replica.ledger().blocks(),
             hash: hex::encode(self.replica.ledger().tip().hash),
             needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,

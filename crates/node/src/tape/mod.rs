@@ -265,6 +265,10 @@ impl Tape {
         !waiting.is_empty()
     }
 
+    pub fn disk_fails(&self) -> bool {
+        self.desk.status.load().disk_fails
+    }
+
     pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
         let Self { bytes_received, bytes_sent, .. } = *self;
         TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.completed(

@@ -27,6 +27,9 @@ pub struct TapeStatus {
     pub ahead_ms: u64,
     /// Present while the tape does not grow.
     pub stopped_because: Option<String>,
+    /// The tape's disk reads nothing, or the clerk has failed. The node's health shows it.
+    #[serde(skip)]
+    pub disk_fails: bool,
     /// How many clerks are in office, and how many of them a block needs.
     pub clerks: usize,
     pub quorum: usize,

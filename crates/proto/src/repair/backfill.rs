@@ -3,7 +3,7 @@
 //!
 //! A round asks some peers at once whether they hold any of the range, and then fetches from those that may, in turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Sequence};
@@ -12,6 +12,7 @@ use crate::ID_MEMORY;
 use crate::admission::pace::Pace;
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
+use crate::repair::spacing::{MOST_TORN_ROUNDS, Spacing};
 use crate::store::{Hole, Store};
 use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place, Receipt};
@@ -30,6 +31,10 @@ const REST: Duration = Duration::from_millis(500);
 const SPREAD_TIME: Duration = Duration::from_secs(5);
 /// How long silent peers are waited for, where the log has no reason to think that they hold the range.
 const BRIEF_WAIT: Duration = Duration::from_secs(3);
+/// The same for a peer that has seemed to hold it. Datagrams get lost, but any member can seem so and give nothing.
+const HOLDERS_WAIT: Duration = Duration::from_secs(15);
+/// A peer whose pieces come is asked again for this long after its last whole batch. Then the others have their turns.
+const TURN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct Filling {
@@ -38,6 +43,11 @@ struct Filling {
     progress_at: Instant,
     due: Instant,
     window_bytes: u32,
+    spacing: Spacing,
+    /// The peer that is being fetched from, and when it was first asked.
+    turn: Option<(NodeId, Instant)>,
+    /// Those that have seemed to hold some of it, and have not denied that since.
+    likely: BTreeSet<NodeId>,
     fetch: Option<UnderWay>,
     round: Round,
 }
@@ -47,6 +57,7 @@ struct UnderWay {
     /// The latest batch in the hole that it has given.
     offer: Option<Receipt>,
     has_helped: bool,
+    has_pieces: bool,
     /// What it has given before its turn, by end. One datagram that is overtaken must not waste the rest of a fetch.
     early: BTreeMap<Sequence, Batch>,
     early_bytes: usize,
@@ -83,6 +94,14 @@ impl Backfill {
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.holes.get(&publisher).and_then(|it| it.fetch.as_ref()).is_some_and(|it| it.peer == from)
+    }
+
+    pub fn handle_piece(&mut self, now: Instant, publisher: NodeId, from: NodeId) {
+        let Some(filling) = self.holes.get_mut(&publisher) else { return };
+        if let Some(fetch) = filling.fetch.as_mut().filter(|it| it.peer == from) {
+            fetch.has_pieces = true;
+            filling.due = filling.due.max(filling.turn_ends().min(now) + ANSWER_TIME);
+        }
     }
 
     /// True if `batch` was the next that the log needs.
@@ -126,6 +145,7 @@ impl Backfill {
         if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
             round.holders.splice(..0, (!is_trimmed).then_some(from));
             round.empty.extend(is_trimmed.then_some(from));
+            filling.likely.retain(|&peer| peer != from || !is_trimmed);
             round.trimmed += usize::from(is_trimmed);
         } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
             // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
@@ -136,7 +156,7 @@ impl Backfill {
                 round.trimmed += usize::from(is_trimmed);
                 round.behind += usize::from(!is_trimmed && (offer.is_some() || fetched.head < last.end));
             }
-            filling.end_fetch(fetch.has_helped && fetch.early.is_empty());
+            filling.end_fetch(now, true);
         } else {
             return;
         }
@@ -162,7 +182,7 @@ impl Backfill {
             self.holes.insert(hole.publisher, same.unwrap_or_else(|| Filling::new(now, hole)));
         }
         for filling in self.holes.values_mut().filter(|filling| filling.due <= now) {
-            filling.end_fetch(false);
+            filling.end_fetch(now, false);
             filling.round.polled.clear();
         }
         let mut fetches = self.holes.values().filter(|it| it.fetch.is_some()).count();
@@ -179,7 +199,8 @@ impl Backfill {
                 let rest = filling.proven_offer::<S, L>(context, streams);
                 streams.store.give_up(filling.hole, rest);
             } else if filling.round.size > 0 {
-                (filling.round, filling.due) = (Round::default(), now + REST);
+                let rest = if filling.hole.is_damage { REST } else { LOOK_EVERY };
+                (filling.round, filling.due) = (Round::default(), now + rest);
             } else if self.polls.allows(now, LOOK_EVERY) {
                 filling.poll(now, context);
                 self.polls.charge(now, POLL_EVERY);
@@ -195,18 +216,40 @@ impl Filling {
             progress_at: now,
             due: now,
             window_bytes: WINDOW_BYTES[0],
+            spacing: Spacing::default(),
+            turn: None,
+            likely: BTreeSet::new(),
             fetch: None,
             round: Round::default(),
         }
     }
 
+    fn turn_ends(&self) -> Instant {
+        self.turn.map_or(Instant::ZERO, |(_, began)| began.max(self.progress_at) + TURN)
+    }
+
     /// A peer that has helped is asked again, and what others said of later batches no longer counts.
-    fn end_fetch(&mut self, has_all_come: bool) {
-        let Some(UnderWay { peer, has_helped, .. }) = self.fetch.take() else { return };
-        let [least, most] = WINDOW_BYTES;
+    fn end_fetch(&mut self, now: Instant, has_ended: bool) {
+        let Some(UnderWay { peer, has_helped, has_pieces, early, .. }) = self.fetch.take() else { return };
+        let ([least, most], has_all_come) = (WINDOW_BYTES, has_ended && has_helped && early.is_empty());
         self.window_bytes = if has_all_come { (2 * self.window_bytes).min(most) } else { least };
+        if has_pieces && has_ended {
+            self.spacing.speed_up();
+            self.spacing.torn = 0;
+        } else if has_pieces && self.spacing.torn < MOST_TORN_ROUNDS {
+            self.spacing.slow_down();
+        } else if has_pieces {
+            // No gap has helped, so the loss is random, and only quick tries add up.
+            self.spacing = Spacing::default();
+        }
+        if self.round.empty.contains(&peer) {
+            self.likely.remove(&peer);
+        } else {
+            self.likely.insert(peer);
+            self.round.holders.extend((has_pieces && now < self.turn_ends()).then_some(peer));
+        }
         if has_helped {
-            self.round = Round { holders: vec![peer], ..Round::default() };
+            (self.round, self.spacing.torn) = (Round { holders: vec![peer], ..Round::default() }, 0);
         }
     }
 
@@ -224,7 +267,7 @@ impl Filling {
         let is_given_up = match is_damage {
             true if do_all_lack && !is_undecided => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
             true => waited >= ID_MEMORY && (empty.len() >= quorum(*size) || do_most_clerks_lack()),
-            false => do_all_lack || waited >= BRIEF_WAIT,
+            false => do_all_lack || waited >= if self.likely.is_empty() { BRIEF_WAIT } else { HOLDERS_WAIT },
         };
         (*size > 0 || context.peer_count() == 0) && is_given_up
     }
@@ -252,18 +295,26 @@ impl Filling {
         }
         self.due = polled.iter().map(|&peer| self.ask(now, context, peer, 0)).fold(now, Instant::max);
         self.round = Round { size: polled.len(), polled, ..Round::default() };
+        self.turn = None;
     }
 
     fn fetch_from(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
-        self.due = self.ask(now, context, peer, self.window_bytes);
-        self.fetch =
-            Some(UnderWay { peer, offer: None, has_helped: false, early: BTreeMap::new(), early_bytes: 0 });
+        self.due = self.ask(now, context, peer, self.spacing.round_bytes(self.window_bytes));
+        self.turn = self.turn.filter(|it| it.0 == peer).or(Some((peer, now)));
+        self.fetch = Some(UnderWay {
+            peer,
+            offer: None,
+            has_helped: false,
+            has_pieces: false,
+            early: BTreeMap::new(),
+            early_bytes: 0,
+        });
     }
 
     /// Returns when the answer is overdue.
     fn ask(&self, now: Instant, context: &mut Context, peer: NodeId, limit_bytes: u32) -> Instant {
         let Hole { publisher, after, last, .. } = self.hole;
-        let fetch = Fetch { publisher, after, until: last.end, limit_bytes, gap_us: 0 };
+        let fetch = Fetch { publisher, after, until: last.end, limit_bytes, gap_us: self.spacing.gap_us };
         context.send(peer, &Frame::FetchBack { fetch });
         context.counters.fetches_sent += 1;
         if context.is_up(peer) { now + context.answer_time(peer) * 2 + ANSWER_TIME } else { now }

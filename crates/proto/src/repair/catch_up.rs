@@ -7,8 +7,9 @@ use evencast_types::{Instant, NodeId, Sequence};
 use smallvec::SmallVec;
 
 use crate::repair::claims::Claims;
+use crate::repair::spacing::{MOST_TORN_ROUNDS, Spacing};
 use crate::wire::batch::Batch;
-use crate::wire::{Fetch, Fetched, PIECE_BYTES};
+use crate::wire::{Fetch, Fetched};
 
 /// The widest window for a near source.
 pub(super) const NEAR_WINDOW_BYTES: u32 = 4 << 20;
@@ -16,14 +17,6 @@ pub(super) const NEAR_WINDOW_BYTES: u32 = 4 << 20;
 const WINDOW_BYTES_PER_MS: u32 = 96 << 10;
 /// A third of what can wait behind a lost batch.
 pub(super) const MAX_WINDOW_BYTES: u32 = 24 << 20;
-/// The gap between an answer's datagrams goes from about 75 Mbit/s down to where the largest batch takes a second.
-const GAPS_US: [u16; 2] = [100, 25_600];
-/// Once, a piece may simply have been lost. So it takes this many torn rounds to ask for a gap.
-const TORN_ROUNDS: u32 = 3;
-/// So many reach the longest gap. Until then the chain is not stuck for them.
-const MOST_TORN_ROUNDS: u32 = TORN_ROUNDS + (GAPS_US[1] / GAPS_US[0]).ilog2();
-/// The most that a round with a gap asks for takes this long to send.
-const SPACED_ROUND_US: u32 = 500_000;
 /// The most that a source sends at once.
 pub(super) const SLICE_BYTES: u32 = 64 << 10;
 const FIRST_WINDOW_BYTES: u32 = 8 << 10;
@@ -53,10 +46,7 @@ pub(super) struct CatchUp {
     stalled_at: Instant,
     /// Whether any of them was told that the hole is past retention.
     has_met_retention: bool,
-    /// Those of them in which pieces came, but not the answer's end.
-    torn: u32,
-    /// How far apart sources are asked to send their datagrams.
-    pub gap_us: u16,
+    pub spacing: Spacing,
     /// The last round's fetch and its answer, if that filled a wide window and all of it came.
     filled: Option<(Fetch, Fetched)>,
     /// How many helpers the last round had, and how many this node's link is not known to be too slow for.
@@ -74,8 +64,7 @@ impl Default for CatchUp {
             stalls: 0,
             stalled_at: Instant::default(),
             has_met_retention: false,
-            torn: 0,
-            gap_us: 0,
+            spacing: Spacing::default(),
             filled: None,
             helpers: 0,
             most_helpers: MOST_HELPERS,
@@ -94,7 +83,7 @@ impl CatchUp {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.stalls >= STUCK_AFTER_STALLS + self.torn.min(MOST_TORN_ROUNDS)
+        self.stalls >= STUCK_AFTER_STALLS + self.spacing.torn.min(MOST_TORN_ROUNDS)
     }
 
     /// Whether the next rounds may well bring what these did not.
@@ -108,7 +97,7 @@ impl CatchUp {
     }
 
     pub fn resume(&mut self) {
-        (self.stalls, self.torn, self.has_met_retention) = (0, 0, false);
+        (self.stalls, self.spacing.torn, self.has_met_retention) = (0, 0, false);
     }
 
     /// Rounds that failed while this node was out of touch say nothing of the chain.
@@ -127,8 +116,7 @@ impl CatchUp {
 
     /// What the next round may ask for.
     pub fn round_bytes(&self) -> u32 {
-        let pieces = SPACED_ROUND_US.checked_div(self.gap_us.into());
-        pieces.map_or(self.window_bytes, |pieces| self.window_bytes.min(pieces * PIECE_BYTES as u32))
+        self.spacing.round_bytes(self.window_bytes)
     }
 
     /// A round has ended with `fetch`. There is an `answer` if all that it sent has come.
@@ -152,7 +140,7 @@ impl CatchUp {
     /// What each helper should bring while the source answers `fetch`. It is less, so that it has come by the round's end.
     pub fn helpers_fetches(&mut self, fetch: Fetch) -> Vec<Fetch> {
         let mut fetches = Vec::new();
-        if let (Some((before, answer)), 0) = (self.filled.take(), self.gap_us) {
+        if let (Some((before, answer)), 0) = (self.filled.take(), self.spacing.gap_us) {
             let orders = answer.sent.since(answer.after).saturating_mul(fetch.limit_bytes.into())
                 / u64::from(before.limit_bytes);
             // They overlap a little, since a hole between two would cost a round.
@@ -166,20 +154,6 @@ impl CatchUp {
         }
         self.helpers = fetches.len();
         fetches
-    }
-
-    /// The start of an answer came, and not its end. A port that drops bursts would tear the same batch for ever.
-    pub fn slow_down(&mut self) {
-        let [least, most] = GAPS_US;
-        self.torn += 1;
-        if self.gap_us > 0 || self.torn >= TORN_ROUNDS {
-            self.gap_us = self.gap_us.saturating_mul(2).clamp(least, most);
-        }
-    }
-
-    /// A round helped, and was not torn.
-    pub fn speed_up(&mut self) {
-        self.gap_us = Some(self.gap_us - self.gap_us / 4).filter(|&gap| gap >= GAPS_US[0]).unwrap_or(0);
     }
 
     pub fn stall(&mut self, now: Instant, was_answered: bool, met_retention: bool) {
@@ -204,7 +178,7 @@ pub(super) fn plan_fetches(
     holes: impl Iterator<Item = Range<Sequence>>,
     claims: &Claims,
     mut window_bytes: u32,
-    &CatchUp { gap_us, order_bytes, .. }: &CatchUp,
+    &CatchUp { spacing: Spacing { gap_us, .. }, order_bytes, .. }: &CatchUp,
     is_first_only: bool,
 ) -> (SmallVec<[Fetch; 1]>, bool) {
     let mut fetches = SmallVec::new();

@@ -20,6 +20,7 @@ mod roster_check;
 mod search;
 mod serve;
 mod spacer;
+mod spacing;
 mod want;
 
 use std::cmp::Reverse;
@@ -141,6 +142,7 @@ impl Repair {
     /// `from` has sent a piece of one of `publisher`'s batches.
     pub fn handle_piece(&mut self, now: Instant, publisher: NodeId, from: NodeId) {
         self.wants.get_mut(&publisher).into_iter().for_each(|want| want.handle_piece(now, from));
+        self.backfill.handle_piece(now, publisher, from);
     }
 
     pub fn is_claimed_by(&self, publisher: NodeId, peer: NodeId) -> bool {

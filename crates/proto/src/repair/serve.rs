@@ -339,6 +339,12 @@ impl Server {
         if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
             fetched.floor = oldest.previous.end.max(after);
         }
+        // Only a closed chain can be retired whole, since the one batch that its log keeps may have been withdrawn.
+        let has_none =
+            !has_begun && read == Ok(Reach::All) && oldest.or(first).is_none_or(|it| it.end() <= after);
+        if has_none && streams.has_ended(publisher) {
+            fetched.floor = head.max(after);
+        }
         if read == Ok(Reach::MoreSoon) && bytes < left_bytes {
             (has_more, work) = (true, work.max(DISK_POLL));
         }

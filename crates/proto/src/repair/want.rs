@@ -205,7 +205,8 @@ impl Want {
     /// What the chain lacks first, or what its walk still lacks. It may have no end.
     fn first_hole<L: Store>(&self, streams: &Streams<L>, publisher: NodeId) -> Range<Sequence> {
         let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
-        let end = streams.frontier(publisher).or(waiting_after).unwrap_or(Sequence::MAX);
+        let closed_at = streams.closure(publisher).map(|_| streams.final_head(publisher).end);
+        let end = streams.frontier(publisher).or(waiting_after).or(closed_at).unwrap_or(Sequence::MAX);
         streams.head(publisher).end.max(self.given_up)..end
     }
 
@@ -247,6 +248,9 @@ impl Want {
             }
             streams.skip_hole::<S>(now, context, publisher);
         }
+        if self.given_up >= last && !streams.has_waiting(publisher) {
+            streams.skip_closed_end(context, publisher);
+        }
         self.start_afresh();
     }
 
@@ -287,12 +291,12 @@ impl Want {
         self.catch_up.judge_helpers(last, answer.filter(|it| it.sent <= head));
         self.search.record(peer, has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
-        let is_spaced = self.catch_up.gap_us > 0;
+        let is_spaced = self.catch_up.spacing.gap_us > 0;
         let has_ended = |at: Instant| if is_spaced { at + LONGEST_LULL <= now } else { !has_helped };
         if answer.is_none() && last_piece_at.is_some_and(has_ended) {
-            self.catch_up.slow_down();
+            self.catch_up.spacing.slow_down();
         } else if has_helped {
-            self.catch_up.speed_up();
+            self.catch_up.spacing.speed_up();
         }
         if !has_helped {
             // An empty answer may be to a poll, so only a source that gave earlier batches, or whose next one begins
@@ -415,7 +419,7 @@ impl Want {
         self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
         let take_in = |bytes: u32| Duration::from_nanos(u64::from(bytes) * TAKE_IN_NS_PER_BYTE);
         let transfer = take_in(others_bytes + window_bytes.min(NEAR_WINDOW_BYTES));
-        let rest = match self.catch_up.gap_us {
+        let rest = match self.catch_up.spacing.gap_us {
             0 => take_in(window_bytes.saturating_sub(NEAR_WINDOW_BYTES)),
             _ => LONGEST_SPACED_ROUND,
         };

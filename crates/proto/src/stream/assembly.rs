@@ -14,8 +14,8 @@ use crate::wire::{BodyKey, PIECE_BYTES, Piece, Shard};
 /// Counted for each part, so that small ones are bounded too.
 const PART_BYTES: usize = 48;
 const DECODER_BYTES: usize = 2048;
-/// Long enough for a repeated fetch to fill in lost pieces.
-const PIECES_LIFE: Duration = Duration::from_secs(2);
+/// Long enough for a dozen fetches from afar to fill in lost pieces.
+const PIECES_LIFE: Duration = Duration::from_secs(10);
 /// A body whose key is split leaves at once, so next door to its publisher it waits for as long as the farthest way takes.
 pub(crate) const BODY_LIFE: Duration = Duration::from_millis(500);
 

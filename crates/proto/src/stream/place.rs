@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Arrival, LATE_AFTER, NodeId, Now};
+use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Streams};
 use crate::context::Context;
@@ -55,14 +55,20 @@ impl<L: Store> Streams<L> {
         if self.is_ruled_out(&checked) || self.is_barred(publisher) && !checked.is_final {
             return;
         }
+        self.note_gap(context, publisher, first.previous.end);
+        self.hand_over(now, context, checked);
+        self.drain::<S>(now, context, publisher);
+    }
+
+    /// The chain is about to pass from its head to `end`.
+    pub(super) fn note_gap(&mut self, context: &mut Context, publisher: NodeId, end: Sequence) {
         context.counters.gaps += 1;
-        let word = Word { whole_from: first.previous.end, ..self.word(publisher) };
+        let (hole, word) =
+            (self.head(publisher).end + 1..=end, Word { whole_from: end, ..self.word(publisher) });
         for seam in Vec::from_iter(self.seams(publisher).filter(|it| hole.contains(&it.next))) {
             self.give_word(Word { missed: seam.jump(), ..word });
         }
         self.give_word(word);
-        self.hand_over(now, context, checked);
-        self.drain::<S>(now, context, publisher);
     }
 
     /// Places some of the waiting batches that no hole holds back. True if there may be more.

@@ -157,6 +157,25 @@ impl<L: Store> Streams<L> {
         }
     }
 
+    /// If the chain is closed, gives up all that it lacks. No batch will follow that gap, so the next start seeks them again.
+    pub fn skip_closed_end(&mut self, context: &mut Context, publisher: NodeId) {
+        let last = self.final_head(publisher);
+        if self.closure(publisher).is_some() && self.head(publisher).end < last.end {
+            self.note_gap(context, publisher, last.end);
+            self.streams[publisher.index()].head = last;
+            self.end_chain(publisher, last);
+        }
+    }
+
+    fn end_chain(&mut self, publisher: NodeId, last: Place) {
+        self.unreviewed.remove(&publisher);
+        self.forget_waiting(publisher);
+        self.rewind(publisher, last);
+        // No batch will follow, to show that to a subscriber who has read a tail at another node.
+        let refused = Refused { after: last.end, first: last.end, end: Sequence::MAX };
+        self.append(Record::Rewind { publisher, to: last, refused });
+    }
+
     /// Holds to the tape those chains that it has closed, or that could not be compared with it at the time.
     pub fn review<S: Suite>(&mut self, now: Now, context: &mut Context) {
         while let Some((_, link)) = self.unsigned.pop_front_if(|(until, _)| *until <= now.mono) {
@@ -175,11 +194,7 @@ impl<L: Store> Streams<L> {
                 self.changes.push(Change::Behind { publisher });
                 self.unreviewed.extend(closure.and(Some(publisher)));
             } else if closure.is_some() {
-                self.forget_waiting(publisher);
-                self.rewind(publisher, last);
-                // No batch will follow, to show that to a subscriber who has read a tail at another node.
-                let refused = Refused { after: last.end, first: last.end, end: Sequence::MAX };
-                self.append(Record::Rewind { publisher, to: last, refused });
+                self.end_chain(publisher, last);
             }
         }
     }

@@ -179,3 +179,58 @@ fn the_wait_for_a_dead_publisher_costs_none_of_the_orders_that_peers_retire_mean
     assert!(held.len() >= 1800 && held.len() < 3000);
     assert!(net.handed_over(4, 0) == held, "{} of {}", net.handed_over(4, 0).len(), held.len());
 }
+
+/// A subscriber at node 3 needs twenty large batches that only their publisher holds.
+fn assert_replayed_whole(seed: u64, spoil: impl FnOnce(&mut Net)) {
+    let mut net = Net::new(4, seed).started();
+    let burst = |_| {
+        net.run(ms(300));
+        net.publish(0, 14, 4000, ms(0))[0].0
+    };
+    let firsts = Vec::from_iter((0..21).map(burst));
+    net.run(ms(1000));
+    net.wrap_logs(1..4, 1);
+    let last = net.core(3).store().last(id(0)).unwrap().header().previous;
+    net.core(3).store_mut().asked = Some(Hole { publisher: id(0), after: firsts[0], last, is_damage: false });
+    spoil(&mut net);
+    while net.core(3).store().asked.is_some() {
+        net.run(ms(1000));
+    }
+    let mut oldest = Sequence::MAX;
+    let _ = net.core(3).store().read(id(0), firsts[0], &mut |batch| {
+        oldest = batch.header().first;
+        std::ops::ControlFlow::Break(())
+    });
+    assert_eq!(oldest, firsts[0], "seed {seed}");
+}
+
+/// 100.1.
+#[test]
+fn a_lossy_link_turns_no_replay_into_a_gap() {
+    (0..8).for_each(|seed| assert_replayed_whole(seed, |net| net.loss = 0.25));
+}
+
+/// 100.2.
+#[test]
+fn a_closed_chain_that_every_peer_has_retired_whole_ends_in_a_gap() {
+    for loses_disk in [false, true] {
+        let mut net = Net::new(7, 3).started();
+        net.publish(0, 2, 10, ms(300));
+        net.kill(6);
+        net.publish(0, 2, 10, ms(1000));
+        net.kill(0);
+        net.set_roster(crate::upgrades::without_node_0(7));
+        net.run(ms(3000));
+        (1..6).for_each(|node| net.core(node).store_mut().retire_whole(id(0)));
+        net.wrap_logs(1..6, 2);
+        net.nodes[6].disk.retain(|_| !loses_disk);
+        for _ in 0..2 {
+            net.start(6);
+            net.run(ms(10_000));
+            assert!(net.core(6).health().caught_up);
+            let closing = |node| net.records(node).iter().find_map(|it| it.closes());
+            assert!(closing(1).is_some() && closing(6) == closing(1));
+            net.kill(6);
+        }
+    }
+}

@@ -51,6 +51,11 @@ impl MemoryStore {
         }
     }
 
+    /// As a log does whose last batch of that chain has been withdrawn.
+    pub fn retire_whole(&mut self, publisher: NodeId) {
+        self.chains.remove(&publisher);
+    }
+
     /// As after damage that no peer could mend.
     pub fn lose(&mut self, publisher: NodeId, order: Sequence) {
         self.chains.entry(publisher).or_default().retain(|it| it.header().first != order);

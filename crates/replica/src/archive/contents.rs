@@ -46,6 +46,8 @@ pub(super) struct Contents {
     pub indexed: VecDeque<(Name, Index)>,
     /// Files in which a read has failed. They are read again soon, since that may pass.
     pub doubted: BTreeSet<Name>,
+    /// The disk read nothing at all when it was last tried.
+    pub fails_reads: bool,
     /// How often a name has passed to another file. A reading that spans that says nothing.
     pub renamings: u64,
     /// It tells the records after damage from forgeries.

@@ -258,12 +258,19 @@ impl Reader {
     }
 
     /// An error is a bad sector only if the disk reads elsewhere. One that reads nothing may have lost no block.
-    fn does_disk_read(&self) -> bool {
+    pub(super) fn does_disk_read(&self) -> bool {
         let contents = self.lock();
         let Some(index) = contents.last.as_ref().map(|it| &it.index) else { return true };
         let ends = [0, index.places.len() - 1].map(|at| index.found(at));
         drop(contents);
-        ends.iter().flatten().any(|it| it.read_unchecked(0..1).is_ok())
+        let does_read = ends.iter().flatten().any(|it| it.read_unchecked(0..1).is_ok());
+        self.lock().fails_reads = !does_read;
+        does_read
+    }
+
+    /// Whether the disk reads nothing at all. The scrubber tries it each second.
+    pub fn fails_reads(&self) -> bool {
+        self.lock().fails_reads
     }
 
     /// The file has not given these blocks.

@@ -48,6 +48,7 @@ impl Scrubber {
             self.last_doubted = earlier.or(contents.doubted.last()).copied();
             drop(contents);
             self.doubt_rest = DOUBT_EVERY;
+            self.reader.does_disk_read();
             self.last_doubted.into_iter().for_each(|name| drop(self.reader.check(name)));
         }
         if self.rest.is_zero() {

@@ -10,7 +10,7 @@ use evencast_proto::batch::Batch;
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId};
 
-use super::{BUSY_PATIENCE, IDLE_PATIENCE, Replica, Stream, Trouble};
+use super::{Replica, Stream, Trouble};
 use crate::Entry;
 use crate::note::Form;
 
@@ -118,10 +118,10 @@ impl<S: Suite> Replica<S> {
                 entry.start_at(first);
                 match self.keep(now, &entry) {
                     Ok(()) => {
-                        let is_idle = entry.certified.blocks.iter().all(|it| it.entries.is_empty());
+                        let patience = entry.next_due_within();
                         (self.hold_us, self.is_fed_here) = (Some(hold_us), source.is_none());
                         self.appended.push(Arc::new(entry.certified));
-                        self.move_to(now, after, source, if is_idle { IDLE_PATIENCE } else { BUSY_PATIENCE });
+                        self.move_to(now, after, source, patience);
                         return true;
                     }
                     Err(error) => {

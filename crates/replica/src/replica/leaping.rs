@@ -7,7 +7,8 @@ use evencast_proto::Suite;
 use evencast_tape::{Evidence, Ledger, Rejection};
 use evencast_types::{Instant, NodeId};
 
-use super::{BUSY_PATIENCE, IDLE_PATIENCE, OTHERS_CALLED, Replica, Stream, Trouble};
+use super::{OTHERS_CALLED, Replica, Stream, Trouble};
+use crate::entry::{BUSY_PATIENCE, IDLE_PATIENCE};
 use crate::follower::Peer;
 use crate::note::{Form, PRESENT};
 use crate::roll_call::{Answer, RollCall};

@@ -30,9 +30,6 @@ use crate::{Entry, Outbox};
 use leaping::Jump;
 pub use trouble::Trouble;
 
-/// How soon the next entry is due, after one with orders and after one without. An idle tape makes fewer blocks.
-const BUSY_PATIENCE: Duration = Duration::from_millis(200);
-const IDLE_PATIENCE: Duration = Duration::from_millis(650);
 const DISK_REST: Duration = Duration::from_secs(1);
 const OTHERS_CALLED: usize = 8;
 const ENTRIES_PER_TURN: usize = 64;

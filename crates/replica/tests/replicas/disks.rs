@@ -161,6 +161,20 @@ fn a_disk_that_reads_nothing_for_a_moment_has_lost_no_block() {
     assert!(reader.entry(5).is_ok());
 }
 
+/// 102.3.
+#[test]
+fn a_disk_that_reads_nothing_is_noticed_without_a_reader() {
+    let mut venue = Venue::new(1, 1);
+    venue.run(2 * SECOND);
+    let (path, mut other) = (&files(&venue.path(0))[0], Vec::new());
+    venue.is_ticking = false;
+    for fails in [true, false] {
+        edit(path, |bytes| std::mem::swap(bytes, &mut other));
+        venue.run(2 * SECOND);
+        assert_eq!(venue.nodes[0].reader.fails_reads(), fails);
+    }
+}
+
 #[test]
 fn a_joiner_gets_every_block_around_those_that_its_only_peer_has_lost() {
     let mut venue = Venue::new(2, 1);

@@ -34,6 +34,7 @@ fn version_1_opens_whole_and_its_records_are_still_written_alike() {
     assert_eq!(fs::read(&spare).unwrap(), fs::read(checkpoint).unwrap());
     fs::remove_file(spare).unwrap();
     remove_mirror(fresh.path());
+    fs::remove_file(fresh.path().join("ages")).unwrap();
     assert_eq!(fs::read_dir(fresh.path()).unwrap().count(), fs::read_dir(FIXTURE).unwrap().count());
     for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity") {
         let written = fs::read(fresh.path().join(file.file_name())).unwrap();

@@ -179,7 +179,7 @@ fn what_was_fetched_for_a_subscriber_stays_until_it_can_have_read_it() {
 }
 
 #[test]
-fn young_orders_stay_among_old_ones_on_a_disk_that_has_room() {
+fn young_orders_stay_while_the_old_ones_around_them_go() {
     let (dir, mut script) = (tempfile::tempdir().unwrap(), Script::default());
     let mut log = Log::open_on(options(dir.path(), 256 << 10), YOUNG, RealDisk, |_| ()).unwrap();
     script.arrival = Some(Arrival::Replayed);
@@ -187,6 +187,11 @@ fn young_orders_stay_among_old_ones_on_a_disk_that_has_room() {
         script.age = Duration::from_secs(age_s);
         script.extend(&mut log, publisher, 2000, batches);
     }
+    flush(&log);
+    wait_until(|| log.reader().stats().retained_bytes < 900 << 10);
     drop(log);
-    assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(2), Sequence::ZERO) == script.chain(NodeId(2)));
+    let log = open(dir.path(), AMPLE_BYTES);
+    assert!(chain(&log, NodeId(2), Sequence::ZERO) == script.chain(NodeId(2)));
+    let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
+    assert!(batches_of(&replayed, NodeId(2)) == script.chain(NodeId(2)));
 }

@@ -88,11 +88,23 @@ fn a_mirror_is_not_trusted_once_a_release_that_keeps_none_has_run() {
     for has_run in [false, true] {
         let dir = tempfile::tempdir().unwrap();
         written_with_mirror(dir.path(), 3, false);
-        let log = Log::open_on(options(dir.path(), SMALL_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
-        // That release leaves zeros where `ages` has this mark.
-        log.reader().shared.state.lock().is_mirrored &= !has_run;
-        drop(log);
+        drop(Log::open_on(options(dir.path(), SMALL_BYTES), YOUNG, RealDisk, |_| ()).unwrap());
+        if has_run {
+            start_as_release_0_4(dir.path());
+        }
         CHECKPOINTS.iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());
         assert_eq!(open_while_unreadable(dir.path(), &segment_files(dir.path())[..1]).is_err(), has_run);
+    }
+}
+
+/// All that it does outside the segments, if it is killed within two seconds.
+fn start_as_release_0_4(dir: &Path) {
+    let last = segment_files(dir).pop().unwrap();
+    let end =
+        last.file_stem().unwrap().to_str().unwrap().parse::<u64>().unwrap() + last.metadata().unwrap().len();
+    let ages = fs::read(dir.join("ages")).unwrap();
+    let positions = ages.as_chunks().0.iter().step_by(2).skip(1).map(|it| u64::from_le_bytes(*it));
+    if positions.take_while(|&it| it > 0).last() > Some(end) {
+        fs::remove_file(dir.join("ages")).unwrap();
     }
 }

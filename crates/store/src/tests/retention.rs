@@ -105,7 +105,9 @@ fn a_restart_does_not_make_old_records_young() {
     // An older copy of the segments takes new records where the old ones were.
     fs::write(&segment_files(dir.path())[0], []).unwrap();
     assert_eq!(open().reader().shared.state.lock().young_from, 0);
-    assert!(!dir.path().join("ages").exists());
+    let salt = crate::directory::Directory::open(dir.path(), "test venue", ME).unwrap().salt;
+    let saved = fs::read(dir.path().join("ages")).unwrap_or_default();
+    assert!(Ages::decode(Instant::now(), salt, patience, &saved).is_none_or(|it| it.0.end() == 0));
 }
 
 #[test]
