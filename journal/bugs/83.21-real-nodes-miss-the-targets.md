@@ -6,4 +6,6 @@ A model that read [an earlier account](../machines-with-the-tape.md) found that 
 
 **Cause.** The cause was not traced. That run also refused 0.19% of its orders, and 199 ended as unknown.
 
+Since then, one simulated run of that size, rate and attack on hosts of their own, with seed 10302, also gave 30 ms. There it was the depth of the queues into honest members' sites, and without those members it was 3.3 ms. That does not explain the real run, which gave 29 ms without them. That run needs 96 machines, so it could not be repeated.
+
 No fix has been tried since, and no test is expected to fail for it.
