@@ -382,6 +382,9 @@ impl<S: Suite> Fleet<S> {
             self.probes_per_s = self.borrow_budget(estimator) / timers as f64;
         }
         self.beats += usize::from(is_beat);
+        // One post's host must not be able to have itself fed sooner.
+        let surging = self.posts.iter().filter(|post| post.is_surging()).count();
+        let are_most_surging = surging > 1 && surging * 2 > self.posts.len();
         for place in 0..self.posts.len() {
             // It moves on at every other beat, so that a pulse which comes a little late misses no sibling.
             let sibling = self.posts[(place + self.beats / 2) % self.posts.len()].delegation.address;
@@ -389,8 +392,8 @@ impl<S: Suite> Fleet<S> {
             let (introduction, post) =
                 (Introduction { fleet_key: self.fleet_key, sibling }, &mut self.posts[place]);
             post.swing = self.own_swing;
+            post.follow_surge(now.mono, are_most_surging);
             has_changed |= post.judge(now, clock, context.roster.rules().max_delay);
-            post.follow_surge(now.mono);
             let (standing, ahead_us) = (post.standing, micros(span_of(post.moved_ns)));
             if standing == Fitness::Expired {
                 (post.channel, post.pulse) = (None, None);

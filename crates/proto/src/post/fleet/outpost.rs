@@ -78,8 +78,8 @@ pub(super) struct Outpost<S: Suite> {
     pub most_lead: Duration,
     /// The quickest haul of the last minute or so, and when that is forgotten.
     calm: (i64, Instant),
-    /// The slow hauls of the last minute that no later one has matched, and when each is forgotten.
-    surges: Vec<(i64, Instant)>,
+    /// The longest that it had while most hauls were slow, and when that is forgotten.
+    surge: Option<(i64, Instant)>,
     /// Of its pulses.
     returns: Timings,
     added: Instant,
@@ -120,7 +120,7 @@ impl<S: Suite> Outpost<S> {
             swing: Duration::ZERO,
             most_lead: Duration::ZERO,
             calm: (0, Instant::ZERO),
-            surges: Vec::new(),
+            surge: None,
             returns: Timings::default(),
             added: now,
             distance_us: None,
@@ -182,15 +182,14 @@ impl<S: Suite> Outpost<S> {
     /// How long before its instant a batch must leave for this post.
     pub fn lead(&self) -> Duration {
         let (calm, straight) = (self.haul(self.calm.0).min(self.straight_haul()), self.straight_haul());
-        let longest = self.surges.iter().max();
-        let surge = longest.map_or(Duration::ZERO, |&(ns, _)| self.haul(ns).saturating_sub(calm));
+        let surge = self.surge.map_or(Duration::ZERO, |(ns, _)| self.haul(ns).saturating_sub(calm));
         let queue = self.swing.max(surge);
         // A detour leaves by the same link, and may have been timed while that was empty.
         self.detoured_haul().map_or(straight.max(calm + queue), |haul| haul + queue) + self.own_lead()
     }
 
     /// Its haul is slower than it has lately been. So is the round trip, which no clock's move would make it.
-    fn is_surging(&self) -> bool {
+    pub fn is_surging(&self) -> bool {
         let rise_ns = || {
             let (there_ns, distance_ns) = (self.pulse?.haul_ns, i64::from(self.distance_us?) * 1000);
             let round_ns =
@@ -200,13 +199,12 @@ impl<S: Suite> Outpost<S> {
         self.standing == Fitness::Fit && rise_ns() > Some(LEAST_SURGE_NS)
     }
 
-    /// A queue that has slowed the haul may come back, wherever it lies, and pulses would tell of that too late. Call it
-    /// after [`Self::judge`], so that a haul that is too long to serve by is not kept.
-    pub fn follow_surge(&mut self, now: Instant) {
-        self.surges.retain(|&(_, until)| now < until);
-        if let Some(Pulse { haul_ns, .. }) = self.pulse.filter(|_| self.is_surging()) {
-            self.surges.retain(|&(ns, _)| ns > haul_ns.saturating_add(CALM_WITHIN_NS));
-            self.surges.push((haul_ns, now + CALM_KEPT));
+    /// What slows most hauls lies near the owner, and may come back, whether or not its probes have seen it.
+    pub fn follow_surge(&mut self, now: Instant, are_most_surging: bool) {
+        self.surge.take_if(|(_, until)| now >= *until);
+        let haul_ns = self.pulse.filter(|_| are_most_surging && self.is_surging()).map(|it| it.haul_ns);
+        if let Some(ns) = haul_ns.filter(|&ns| self.surge.is_none_or(|it| ns >= it.0 - CALM_WITHIN_NS)) {
+            self.surge = Some((ns, now + CALM_KEPT));
         }
     }
 
@@ -220,7 +218,7 @@ impl<S: Suite> Outpost<S> {
         if is_move {
             self.fed_at = self.fed_at.max(now + BEAT_START);
             // The haul is as much longer by the clocks, which pulses have yet to show.
-            self.surges.push((self.calm.0.saturating_add(ns), now + MIXED_FOR));
+            self.surge = self.surge.max(Some((self.calm.0.saturating_add(ns), now + MIXED_FOR)));
         }
         is_move
     }
