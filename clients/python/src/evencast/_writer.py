@@ -72,7 +72,7 @@ class Writer(Publisher):
         except BaseException:
             self.close()
             raise
-        self.number = self._number
+        self.number: int = self._number
         """The number of the block in which it opened."""
 
     @property
