@@ -34,3 +34,66 @@ That program ended right in all eleven records that were judged so. The breaches
 ## TapeKept
 
 With 2 MiB, a tape held as little as 8 s. Twice the roaming reader fell further behind than its tapes reached, and was told `too_old`, as the manual says. The checker allows that answer, but still wants the reader to reach the end. That is why the second series has 8 MiB.
+
+## A review of the corrected checker
+
+A tester, a model, that wrote neither checker compared the two.
+
+**The original is wrong about the program.** By the manual of 0.4.0, a program ignores unknown events and undoes only the stated range. So its breaches of StaysDone are false.
+
+**It is right about the words of two promises.** In 0.4.0, InSequence allowed a step back only with `abandoned`. Today's manual adds `superseded`, so that promise has changed. Agreement holds of orders, but no longer of numbers, which is how the original reads it.
+
+**The corrected one is not quite as strict.** The tester gave both nine short records, written by hand. The corrected one passed the two right ones, which the original failed. It failed five of the seven wrong ones, including a `superseded` of a taped copy, which the original passed. But it passed these two, which the original failed:
+
+- `superseded` comes before any other copy has been shown.
+- An `abandoned` begins at a superseded number and reaches over a taped repeat. Only its first number was checked.
+
+This is the whole difference from the original, with both holes closed. The tester added the two lines for `TrueSuperseded`, and widened the first `NeverWithdrawn` from `(p, low) not in v.at`. Apply it with `patch`, and run `python3 check.py RECORD`.
+
+```diff
+--- check_clients.py
++++ check_clients.py
+@@ -14 +14,2 @@
+-    used, uses = {}, set()  # what a program keeps if it follows the manual on `abandoned` and `repeat`
++    used, uses, undone = {}, set(), set()  # what a program keeps if it follows the manual on `abandoned` and `repeat`
++    kept = set()
+@@ -35 +36,2 @@
+-                if mark not in uses:
++                if not repeat or mark in undone:
++                    v("UsedOnce" + known, mark not in uses, name, r), undone.discard(mark)
+@@ -40 +42 @@
+-        v.seen[kind] += kind in ("gap", "abandoned", "fork", "keyreplaced", "rejected")
++        v.seen[kind] += kind in ("gap", "superseded", "abandoned", "fork", "keyreplaced", "rejected")
+@@ -56 +58 @@
+-        elif kind == "abandoned":
++        elif kind in ("abandoned", "superseded"):
+@@ -57,0 +60,10 @@
++            if kind == "abandoned":
++                lost = {used.pop(k) for k in list(used) if (p, low) <= k < (p, high)}
++                uses -= lost; undone |= lost
++                if (p, low) in kept:
++                    v("NeverWithdrawn", not any((p, low) <= k < (p, high) for k in v.at), name, r)
++                    continue
++            else:
++                kept |= {(p, n) for n in stands[p] if n >= low}
++                others = {m for q in stands if q != p for m in stands[q].values()}
++                v("TrueSuperseded", all(m in others for n, m in stands[p].items() if m and n >= low), name, r)
+@@ -65 +77 @@
+-            [(stands[p].pop(n), uses.discard(used.pop((p, n), None))) for n in gone]
++            [stands[p].pop(n) for n in gone]
+@@ -79,2 +91,5 @@
+-    for mark in marks & v.counting.keys():
+-        v("StaysDone", mark in uses or gaps, name, v.copies[mark])
++    for mark, o in v.counting.items():
++        if mark in marks or (o.publisher, o.number) in v.final:
++            v("StaysDone", mark in uses or any(p == o.publisher and a <= o.number < b for p, a, b in gaps), name, v.copies[mark])
++    for mark in uses:
++        v("OnlyTaped", mark in v.copies, name, mark)
+--- readers.py
++++ readers.py
+@@ -68,2 +68,2 @@
+-        elif e["type"] in ("gap", "abandoned", "restart", "fork", "key_replaced"):
+-            note(e["type"].replace("_", ""), *(e[it] for it in FIELDS[e["type"]].split()))
++        elif e["type"] in ("superseded", "gap", "abandoned", "restart", "fork", "key_replaced"):
++            note(e["type"].replace("_", ""), *(e[it] for it in FIELDS.get(e["type"], FIELDS["gap"]).split()))
+```
