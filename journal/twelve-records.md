@@ -48,7 +48,7 @@ A tester, a model, that wrote neither checker compared the two.
 - `superseded` comes before any other copy has been shown.
 - An `abandoned` begins at a superseded number and reaches over a taped repeat. Only its first number was checked.
 
-This is the whole difference from the original, with both holes closed. The tester added the two lines for `TrueSuperseded`, and widened the first `NeverWithdrawn` from `(p, low) not in v.at`. Apply it with `patch`, and run `python3 check.py RECORD`.
+This is the whole difference from the original, with both holes closed. The tester added the two lines for `TrueSuperseded`, and widened the first `NeverWithdrawn` from `(p, low) not in v.at`. Apply it with `patch`, and run `python3 check.py RECORD`. So tightened, it found no breach in the records 10603, 10612, 10613 and 10614, which have 107 `superseded` events. The others were not judged again.
 
 ```diff
 --- check_clients.py

@@ -8,7 +8,7 @@ A tester, a model, left this as [a lead](102-leads.md), and another confirmed it
 
 **Cause.** Only the libraries turn `abandoned` into `superseded`, because [a node cannot always know](../copies-of-an-order.md#why-the-node-cannot-decide-alone) which order had the lost number.
 
-**Test.** `clients/python/tests/test_plain_copies.py` has the case, which is expected to fail, and its controls.
+**Test.** `clients/python/tests/test_plain_copies.py` has the case, which is expected to fail, and its controls. They held in 20 runs of 20.
 
 ## State
 
