@@ -8,7 +8,7 @@ A tester, a model, found it on real daemons. It is a part of [102.4](102.4-faile
 
 **Cause.** An expiry is judged by the order's time on the tape, and not by when its block is signed. An opening from before the timeout can therefore count in a block that is signed after it. The error does not say that its outcome is unknown.
 
-**Script.** `tests/open_bugs/operator_finds/failed-opening-fences-after-a-stall.py`.
+**Script.** `tests/open_bugs/operator_finds/failed-opening-fences-after-a-stall.py`. It showed the bug in two runs of five, and in none of three controls.
 
 ## State
 
