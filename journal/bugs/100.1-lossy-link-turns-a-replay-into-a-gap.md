@@ -39,6 +39,8 @@ I thought that the first three would be enough. With distant peers and a quarter
 
 **Test.** `a_lossy_link_turns_no_replay_into_a_gap` in `crates/proto/tests/venue/gaps.rs`.
 
+On real daemons, the tester's script then gave all 2,101 orders on the link that drops bursts. With a fifth of all datagrams lost it gave them all too, but only once its wait of 60 s for the replay was raised to 200 s. Each ran once, on a busy machine. The new test was not run on the old code, but failed with the first three changes alone.
+
 ## State
 
-It is fixed. A peer that gets no batch across in 15 s counts as out of reach.
+The gap is fixed, though a replay over such a link is slow. A peer that gets no batch across in 15 s counts as out of reach.

@@ -42,6 +42,18 @@ Followers looked right, since they are other hosts. But each rule failed a test,
 
 `a_strained_publisher_gives_notice_if_junk_may_be_the_cause` in `crates/proto/tests/venue/holds.rs` holds that, and failed without it.
 
+## Every notice, at a lower capacity
+
+The trials above kept the tests' loads, which are multiples of a capacity of 160 orders a second that was measured without notices. So every notice was sent, and that figure was varied. Each row is one simulated run of the eleven tests.
+
+| Capacity | Tests that fail |
+|---|---|
+| 120 | Only that of the busy publishers, whose 1,200 orders a second do not scale |
+| 110 | That one and the test of capacity. A test that is expected to fail passes |
+| 100 | The same, and that of the colluders who cry overload |
+
+At 120 the venue does recover from a pause, a partition and a spike. The fix was not kept, since it needs those tests' loads lowered. It was not tried on real daemons, and the late orders were not counted.
+
 ## On real daemons
 
 Twenty-eight daemons on eight virtual cores took 98% of 4,500 orders a second, and the tape marked 99.97% of them late. So a venue can lose its order of priority well before it refuses much.
@@ -50,4 +62,4 @@ Twenty-eight daemons on eight virtual cores took 98% of 4,500 orders a second, a
 
 Junk that a node drops no longer costs it its notices. Junk that it [cannot tell from parts of batches](83.14-junk-is-not-charged.md) still can.
 
-For a rationed publisher, real attempts failed, and `a_rationed_publisher_gives_notice` is expected to fail. Sending every notice is right, but it takes about a quarter off an overloaded venue's capacity, and that venue then does not recover from a pause in time. It needs a cheaper notice first.
+For a rationed publisher, real attempts failed, and `a_rationed_publisher_gives_notice` is expected to fail. Sending every notice is right, but it takes about a quarter off an overloaded venue's capacity, and at the old load that venue does not recover from a pause in time. It needs a cheaper notice first.
