@@ -1,4 +1,4 @@
-# 100.1: A link that loses datagrams turns a replay into a gap
+# 100.1: A link that loses datagrams turns a replay into a gap (open, no test in CI)
 
 A tester, a model, found it by reading the backfill's code.
 
@@ -43,4 +43,4 @@ On real daemons, the tester's script then gave all 2,101 orders on the link that
 
 ## State
 
-The gap is fixed, though a replay over such a link is slow. A peer that gets no batch across in 15 s counts as out of reach.
+The gap is fixed, though a replay over such a link is slow. At a loss of 20% it missed the script's 60 s, and ended within 200 s. So the script stays, and the bug is open. A peer that gets no batch across in 15 s counts as out of reach.

@@ -1,4 +1,4 @@
-# 102.3: An archive or a node says `disk_ok` while its disk fails every read (open, no test in CI)
+# 102.3: An archive or a node says `disk_ok` while its disk fails every read
 
 A tester, a model, found it at 311b138f on real daemons, from [an earlier lead](94-leads.md).
 
@@ -12,7 +12,7 @@ In one more run, none of an archive's syncs ended for 40 s, and it stayed health
 
 **A disk that hangs.** An archive now reports one once no sync has ended for 10 s. Its `status` also ignored every failure of the disk, and now says `DISK` and fails. The last test of `clients/python/tests/test_archive.py` has both.
 
-**Script.** `tests/open_bugs/operator_finds/archive-is-healthy-on-a-dead-disk.py`. `DISK=sync-hangs` shows the second case. The node's case has no script.
+**Script.** Commit 876cbb38 has it, as `tests/open_bugs/operator_finds/archive-is-healthy-on-a-dead-disk.py`. `DISK=sync-hangs` shows the second case. The node's case has no script.
 
 ## State
 

@@ -31,7 +31,7 @@ In both, a node gave up damage in the part of a chain that was not final.
 ## Seven other seeds
 
 Seeds 9020058, 9020253, 9020257, 9020455, 9020656, 9020888 and 9021222 were judged to break Accepted. In each, the first absence stopped the tape for about 140 s, and a publisher then lost its disk with orders that it had accepted meanwhile.
-The promise allows that loss, but the checker excuses only an order of the last 45 s. The checker now adds the time for which the whole venue confirmed nothing, though orders were sent. A planted record tests that, and these seeds were not played again. Three of them also showed [90.4](90.4-start-waits-for-orders-that-can-be-no-gap.md).
+The promise allows that loss, but the checker excuses only an order of the last 45 s. A change in 876cbb38 also excused the time for which the whole venue confirmed nothing. A second reader found that it excused idle spells too, so it was taken back, and those seeds would still be blamed. Three of them also showed [90.4](90.4-start-waits-for-orders-that-can-be-no-gap.md).
 
 ## State
 

@@ -416,21 +416,6 @@ fn a_lost_disk_excuses_only_orders_that_may_not_have_left() {
 }
 
 #[test]
-fn a_stop_of_the_tape_prolongs_that_excuse_and_an_idle_spell_does_not() {
-    let other = Ticket { publisher: NodeId(PUBLISHER.0 + 1), ..ticket(4) };
-    for (idle_ms, stopped_ms, broken) in [(1, 140_000, &[][..]), (140_000, 1, &[Promise::Accepted])] {
-        Story::new()
-            .trade(ticket(3), &[Step::Submitted, Step::Accepted(103), Step::Unknown])
-            .add(idle_ms, Fact::Trader(other, Step::Submitted))
-            .add(stopped_ms, Fact::Note(Note::DiskLost(PUBLISHER)))
-            .trade(other, &[Step::Accepted(7), Step::Confirmed(7)])
-            .see(&ALL, Sight::Restart { publisher: other.publisher, next: 7 })
-            .see(&ALL, order(other, 7))
-            .breaks(broken);
-    }
-}
-
-#[test]
 fn a_leavers_last_order_reaches_all_or_is_abandoned() {
     let mut story = Story::new();
     story.strand().note(Note::Removed(PUBLISHER)).breaks(&[Promise::Agreement]);

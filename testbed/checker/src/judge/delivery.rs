@@ -1,7 +1,5 @@
 //! At the end of a record: who must have been shown what.
 
-use std::collections::BTreeSet;
-
 use evencast_types::NodeId;
 
 use super::orders::{Answer, Confirmations, Orders};
@@ -12,15 +10,11 @@ use crate::verdict::{Promise, Verdict};
 
 /// What every log keeps.
 const SURELY_RETAINED_US: u64 = 90_000_000;
-/// A round of faults, which ends in a calm. A lost disk or a removal excuses nothing that is older,
-/// apart from the time for which the whole venue then confirmed nothing.
+/// A round of faults, which ends in a calm. A lost disk or a removal excuses nothing that is older.
 const UNSETTLED_US: u64 = 45_000_000;
 
 pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     let confirmations = Confirmations::gather(orders);
-    let submissions = BTreeSet::from_iter(orders.values().map(|it| it.submitted_us));
-    let stop_us =
-        |at_us: u64| Some(confirmations.first_of_any_after(at_us)? - submissions.range(at_us + 1..).next()?);
     for (&ticket, fate) in orders {
         let (promise, answer) = match (fate.confirmed, fate.accepted) {
             (Some(answer), _) => (Promise::Confirmed, answer),
@@ -29,8 +23,8 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
         };
         // A later order that is confirmed before the loss takes this one with it.
         let may_be_lost = |(answer, tried_us): (Answer, u64)| {
-            let settled_us = answer.at_us + stop_us(answer.at_us).unwrap_or(0) + UNSETTLED_US;
-            let until_us = confirmations.first_after(ticket.publisher, answer.at_us).min(settled_us);
+            let until_us =
+                confirmations.first_after(ticket.publisher, answer.at_us).min(answer.at_us + UNSETTLED_US);
             notes.has_loss(ticket.publisher, tried_us..=until_us)
         };
         if promise == Promise::Confirmed || !fate.accepted.is_some_and(may_be_lost) {

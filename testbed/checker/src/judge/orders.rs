@@ -54,11 +54,6 @@ impl Confirmations {
         let times = self.0.get(&publisher).map_or(&[][..], Vec::as_slice);
         times.get(times.partition_point(|it| it.0 <= at_us)).map_or(u64::MAX, |it| it.1)
     }
-
-    /// The same among all publishers, if any was.
-    pub fn first_of_any_after(&self, at_us: u64) -> Option<u64> {
-        self.0.keys().map(|&it| self.first_after(it, at_us)).min().filter(|&it| it < u64::MAX)
-    }
 }
 
 pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders {
