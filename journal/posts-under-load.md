@@ -70,7 +70,7 @@ I first suspected relays that withhold. The cause is [a new queue at a post's ow
 |---|---|
 | Hear of the queue sooner | Reasoned. The busiest owner sends 1% of the run's orders in 35 ms, and word from New York takes longer |
 | Feed every post 30 ms sooner | [Measured before](posts-under-attack.md#what-a-queue-at-the-publisher-must-cost). Every host then reads every order that much earlier, and an outward queue stays |
-| **Have the two nearest posts both send** | Built, for signed legs of up to 5 ms in a dense fleet. It missed the limit of 5 ms at both sizes, and is not in the product. Among 1,200, the colluders held queues at both posts in Dallas |
+| **Have the two nearest posts both send** | Built in 37b91440, for signed legs of up to 5 ms in a dense fleet. It missed the limit of 5 ms at both sizes, and is not in the product. Among 1,200, the colluders held queues at both posts in Dallas |
 | Rent each post outside every member's site | Not tried. It changes the plan, and the simulated world |
 
 **Two posts are still the best lead.** Among 4,000 they removed both causes. Nearly all the orders that stayed over 5 ms were those of a few borrowers, whose own uplinks I suspect. An ordinary node's load rose from 0.25 to 0.28 cores, it sent twice the datagrams, and repair at p99.9 rose from 0.7 to 1.4 s. The change is small: `Fleet::tell` also gives a `Serve` to the second of `Ward::ready`, with the lesser of its signed leg and the placing's credit. That trial did not feed a post that is nobody's first.

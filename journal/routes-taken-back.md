@@ -28,6 +28,8 @@ The last still failed with both of those mends off, with or without the fix of 8
 
 The fixes of 76.9, 103.1 and 103.3 stay. Those of 31.4, 61.2, 71.2, 83.22, 88.1 and 103.2 are undone by the commit "Take back the changes to the watchers and the gauge, which tip three tests". To go on, revert it, and trace these three over many throws.
 
+Commit c27e8773 has the newest form of that work, with the traces of those three tests, and is the place to go on from. One of them passes there, and two still fail.
+
 ## The uplink's changes too
 
 Commits 7e951ab9, f8014a7b, c528d1b0, 992ef20c, 0877e7c8 and 4d20b545 held fixes for bursts and drops in a shared uplink, and for 5.2, 31.9, 39.3 and 83.2, with their journal files. Without the changes above, they fail `prompt_last_hops_on_the_internet_are_found`. It had passed once at -926 us, against a limit of -1,000.

@@ -16,4 +16,4 @@ In one more run, none of an archive's syncs ended for 40 s, and it stayed health
 
 ## State
 
-Both cases have a fix. The scrubber now tries the disk each second, and `disk_ok` is false while it reads nothing or an archive's sync hangs. The script passed once in each form, and `a_disk_that_reads_nothing_is_noticed_without_a_reader` in `crates/replica/tests/replicas/disks.rs` guards the first. The mark and the known issue can go when the script is deleted.
+Both cases have a fix. The scrubber now tries the disk each second, and `disk_ok` is false while it reads nothing or an archive's sync hangs. The script passed once in each form, and `a_disk_that_reads_nothing_is_noticed_without_a_reader` in `crates/replica/tests/replicas/disks.rs` guards the first.
