@@ -1,6 +1,6 @@
 # A finding speaks only for the routes that were seen
 
-A model wrote this. Figures are simulated, from one run each. These changes [were taken back](routes-taken-back.md#taken-back-again), and are not in the product.
+A model wrote this. Figures are simulated, from one run each.
 
 ## The problem
 Three bugs had one cause: a sender took what had been seen of one route as evidence for another.

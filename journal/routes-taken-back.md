@@ -1,9 +1,9 @@
-# The changes to how routes are credited were taken back
+# The changes to how routes are credited were taken back, and came back
 
 Commits c7d7007e and 53d4cd37 held fixes and traces for 31.4, 37.1, 61.2, 68.4, 71.2, 76.9 and 83.22, and arguments for several more. They were joined after only 14 tests of attacks had run. The whole set then had four failures, and 0fc1319b reverted them.
 
 With each part switched off in turn, the fix of 83.22 was blamed for three, and two mends of 61.2 for the fourth. That method misled. Any change in the probes throws a run's dice afresh, so a part can tip a test and not be the cause. With the same commits restored on their own, two tests failed, and they were not the two that had been named.
-So I traced each failure by setting every sender's credit beside the true route, from moment to moment. No test was changed. Figures are simulated.
+So I traced each failure by setting every sender's credit beside the true route, from moment to moment. All the parts are now back, and no test was changed. Figures are simulated.
 
 | Test | What it showed | Cause |
 |---|---|---|
@@ -14,19 +14,17 @@ So I traced each failure by setting every sender's credit beside the true route,
 
 The earlier run's other two failures were not recorded by name, so I cannot say that they were these.
 
-## Taken back again
+## Three more failures
 
-With those mends, all four passed, and so did 1,061 of the 1,064 tests of the estimators and the core. Three that had passed before the mends now failed. I switched parts off one at a time, and traced none of them.
+With those mends, 1,061 of the 1,064 tests of the estimators and the core passed. One of the other three is mended, and **two still fail**.
 
-| Test | What it showed | It passed without any one of |
+| Test | What the trace showed | State |
 |---|---|---|
-| `a_signed_leg_gives_nothing_to_a_member_that_plays_its_gateway` | A gain of 704 us, against 250 | The fix of 83.22, or that of 103.2 |
-| `a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable` | A gain of 1,643 us | The fix of 83.22, its extra probe of the first gateway, or a look's keeping its turn |
-| `held_replies_and_stalls_leave_listed_venues_fair` | Three members 7.9 ms late for one sender | Either of the last two mends of 61.2, or the fix of 103.2 |
+| `held_replies_and_stalls_leave_listed_venues_fair` | The partial fix of [88.1](bugs/88.1-flood-hides-a-quicker-branch.md) made an honest site 1.2 to 9.7 ms late, on over half of 40 throws | That fix is taken out, and none of the 40 fails |
+| `a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable` | The sender's search for a quicker cable had 5 replies of the 12 that it needs when it said `fair` at 28 s, and none showed the quicker. Datagrams to another gateway, which I take for a tenant's of that hop, had drawn 22 errors. A liar gains on 14 throws of 200 | It fails. I twice tried to pause those datagrams while a search starves, finding the tenant first by the roster and then by depth and distance. Neither changed any sender's count of replies. The roster links no tenant to that site, and I did not find why the second did nothing |
+| `a_signed_leg_gives_nothing_to_a_member_that_plays_its_gateway` | The liar is not early. In the **honest** twin it and three others are 2.0 to 2.4 ms late for one owner, and under attack at most 0.5 ms. That owner reports no queue, moved clock or late peer | It fails. Why those four are late is not traced. A race of ports at one post is my guess |
 
-The last still failed with both of those mends off, with or without the fix of 83.22. So these too seem to be faults that only some throws meet, and a set of parts that passed would only be lucky.
-
-The fixes of 76.9, 103.1 and 103.3 stay. Those of 31.4, 61.2, 71.2, 83.22, 88.1 and 103.2 are undone by the commit "Take back the changes to the watchers and the gauge, which tip three tests". To go on, revert it, and trace these three over many throws.
+The 200 throws were not run without these changes, so I cannot say whether that gain is new.
 
 ## The uplink's changes too
 

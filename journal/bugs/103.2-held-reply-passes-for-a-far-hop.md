@@ -11,4 +11,4 @@ A model found it in the simulator, while it traced [a failing test](../routes-ta
 **Test.** `a_hop_that_holds_some_replies_back_has_not_left_its_anchor` fails without it.
 
 ## State
-The fix and its test [were taken back](../routes-taken-back.md#taken-back-again), along with the rule that made such a site adrift. By reading, the loss of credit needs that rule, so the fix must return with it.
+**Fixed.**

@@ -1,4 +1,4 @@
-# 61.2: A queue that swings hides a route that has shortened for a few (open)
+# 61.2: A queue that swings hides a route that has shortened for a few
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs a route that has shortened, and the colluder's own host.
 
@@ -41,8 +41,5 @@ A queue that was 300 ms deeper for 650 ms of every 1,013, from the first moment,
 
 `a_queue_that_swings_from_the_first_hides_no_shorter_route` reads every credit each second from the start. It failed before, and no false credit now shows on any of the three seeds. `a_watcher_tells_how_deep_a_swinging_queue_has_lately_been` holds the third mend.
 
-## What that attempt gave
-It ended the bug. A route that changes for no watcher at all still pays until the sender's own probes show it, which is [5.1](5.1-lying-pays.md).
-
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_queue_that_swings_from_the_first_hides_no_shorter_route` is expected to fail.
+**Fixed.** A route that changes for no watcher at all still pays until the sender's own probes show it, which is [5.1](5.1-lying-pays.md).

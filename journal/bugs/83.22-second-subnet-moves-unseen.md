@@ -1,4 +1,4 @@
-# 83.22: A second subnet behind one router can move unseen (open)
+# 83.22: A second subnet behind one router can move unseen
 
 A model that read [an earlier account](../../crates/distance/WATCHERS.md) found that it had no number. It was not run again.
 
@@ -16,8 +16,5 @@ Senders time only a router's first gateway, but a watcher told the delay of whic
 A watcher now tells only the first gateway's delay, and goes on asking that one while another has the turn. That costs the gateway one more probe from each watcher every 5 s. The same venue then showed no such fall.
 `a_watcher_tells_the_delay_of_the_timed_gateway_whichever_has_its_turn` fails without it.
 
-## What that attempt gave
-It ended the bug. Like any other move, it pays until the look that finds it ([5.1](5.1-lying-pays.md)). Behind a flood, or with no anchor, that also holds for a move from before the start.
-
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_second_subnet_of_one_router_cannot_move_behind_a_queue` is expected to fail.
+**Fixed.** Like any other move, it pays until the look that finds it ([5.1](5.1-lying-pays.md)). Behind a flood, or with no anchor, that also holds for a move from before the start.

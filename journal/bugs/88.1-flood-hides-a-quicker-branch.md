@@ -15,15 +15,13 @@ Linux sends every echo to one router by one branch, so only datagrams find a qui
 
 The lateness is that of 5.10 and 59.1. Four routers reach back into the backbone, so a site with no anchor is credited only as far as the last router that answers.
 
-## The fix so far
+## The attempts
 In a venue of under 40, a site whose flooded anchor and gateway answer no datagrams is credited less by the widest gap between branches that the sender has seen elsewhere. It is told `branch`. That can make an honest member there late by the same few milliseconds.
 `a_flood_hides_no_quicker_branch_than_a_sender_has_seen_elsewhere` holds seed 8813, which gained without it.
 
 A first form did so for any site that answered few datagrams. Routers that were only short of errors then made members 1 to 4.7 ms late, in four of the rehearsal's tests.
 
-## What that attempt gave
-It ended the bug at a site with an anchor, for branches that are no wider than the sender has seen. At a site with none, **a real attempt failed**. The first form covered those, made an honest member behind a flood 3 ms late, and left the liar of seed 8820 its 2.5 ms.
-Nothing can show a branch that no probe comes back from. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.
-
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.
+**Both attempts failed**, and neither is in the product. The first form made an honest member behind a flood 3 ms late, and left the liar of seed 8820 its 2.5 ms.
+The second made an honest site late on over half of 40 throws of seed 20002. That was by 1.2 ms on some, which fits a true branch, and by up to 9.7 ms where held replies passed for one. Its test went with it.
+Nothing can show a branch that no probe comes back from. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.

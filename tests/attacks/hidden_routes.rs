@@ -34,7 +34,6 @@ fn false_credits(simulation: &Simulation<StandIn>) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "open bug 61.2")]
 fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
     let options =
         RunOptions { nodes: 80, colluders: 0.05, ..listed("hide-shortening:form=shorter-for-a-few", 6121) };
@@ -52,14 +51,13 @@ fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
             }
             wait(&mut simulation, lasts_ms);
         }
-        assert_eq!(false_credits(&simulation), [""; 0], "open bug 61.2: after {second} s");
+        assert_eq!(false_credits(&simulation), [""; 0], "after {second} s");
     }
     let mut honest = simulation.nodes().filter(|&it| !simulation.colludes(it));
     assert!(honest.all(|it| simulation.core(it).unwrap().estimator().readiness() != Readiness::Surveying));
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.22")]
 fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
     let options = RunOptions { attack: None, colluders: 0.0, seconds: 1.0, ..listed("", 1) };
     let mut simulation = run(&options, Variant::Honest, |_| ()).1;
@@ -82,5 +80,5 @@ fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
     wait(&mut simulation, 30_000);
     let mut credits = false_credits(&simulation);
     credits.retain(|it| it.contains(&format!("to {nth}:")));
-    assert_eq!(credits, [""; 0], "open bug 83.22");
+    assert_eq!(credits, [""; 0]);
 }

@@ -19,6 +19,7 @@ mod queue;
 mod rivals;
 mod scouts;
 mod standing;
+mod steady;
 mod table;
 #[cfg(test)]
 mod tests;

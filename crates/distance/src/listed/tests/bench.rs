@@ -36,6 +36,8 @@ pub struct Bench {
     luck: ChaCha8Rng,
     /// To the far peer's site.
     pub way: &'static [Hop],
+    /// To the second peer's.
+    pub other_way: &'static [Hop],
     pub gateway_answers: bool,
     pub member_answers: bool,
     /// Its node answers this one's each second, after this much more than the way takes.
@@ -55,6 +57,8 @@ pub struct Bench {
     pub added: fn(u8) -> u64,
     /// Datagrams to these take an ECMP branch that is 1 ms slower than their echoes'.
     pub branching: &'static [u8],
+    /// It is the echoes that take that branch.
+    pub echoes_are_slower: bool,
 }
 
 impl Bench {
@@ -84,6 +88,7 @@ impl Bench {
             replies: BTreeMap::new(),
             luck: ChaCha8Rng::from_seed([seed; 32]),
             way: &TRANSIT,
+            other_way: &OTHER,
             gateway_answers: false,
             member_answers: false,
             node_answers: None,
@@ -96,6 +101,7 @@ impl Bench {
             cut: &[],
             added: |_| 0,
             branching: &[],
+            echoes_are_slower: false,
         }
     }
 
@@ -114,6 +120,16 @@ impl Bench {
         self.way = &[(1, 0), (2, 0)];
     }
 
+    /// Puts the second peer's subnet behind the far site's last router.
+    pub fn share_last_router(&mut self) {
+        let (members, mut sites) =
+            (self.listed.roster.members().cloned().collect(), self.listed.roster.prefixes().to_vec());
+        (self.other_way, sites[2].anchors) = (&TRANSIT, sites[1].anchors.clone());
+        sites[1..].iter_mut().for_each(|it| it.last_router = Some(address(108)));
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        self.listed.set_roster(self.now, Arc::new(roster));
+    }
+
     /// Gives the sender the roster that it has already.
     pub fn renew_roster(&mut self) {
         self.listed.set_roster(self.now, self.listed.roster.clone());
@@ -127,9 +143,11 @@ impl Bench {
             [198, 51, 101, host] if self.way.is_empty() => (&[], host == 1 && self.gateway_answers),
             [198, 51, 101, 1] => (self.way, self.gateway_answers),
             [198, 51, 101, host] => (self.way, self.member_answers && host == 2),
-            [198, 51, 102, host] => (&OTHER, host == 1),
+            [198, 51, 102, host] => (self.other_way, host == 1),
             [.., router] => (
-                [&TRANSIT[..], &OTHER, self.way].into_iter().find(|it| it.iter().any(|it| it.0 == router))?,
+                [&TRANSIT[..], &OTHER, self.way, self.other_way]
+                    .into_iter()
+                    .find(|it| it.iter().any(|it| it.0 == router))?,
                 false,
             ),
         };
@@ -151,7 +169,7 @@ impl Bench {
         };
         let (from, length) = (from.octets(), icmp.len() as u16);
         let header = Ipv4Header::new(length, 65 - depth, IpNumber::ICMP, from, header.source).unwrap();
-        let branch = 1000 * u64::from(!is_echo && self.branching.contains(&router));
+        let branch = 1000 * u64::from(is_echo == self.echoes_are_slower && self.branching.contains(&router));
         let after = Duration::from_micros(ms * 2000 + 50 + (self.added)(router) + branch);
         Some(([&header.to_bytes()[..], &icmp].concat(), after))
     }

@@ -313,7 +313,10 @@ impl Listed {
 
     fn begin_audit(&mut self, level: Level, id: NodeId) -> Option<Audit> {
         let ((nth, site), ward) = self.find_ward(id)?;
-        let (site, note) = (&self.watch.duties[nth].sites[site], self.roster.site(id)?);
+        let site = &self.watch.duties[nth].sites[site];
+        // With no anchor, a credit rests on the route to the router's first subnet, so any other must share that route.
+        let place = Some(&self.places[&site.key]).filter(|it| it.anchor().is_none() && level != Level::Last);
+        let note = self.roster.site(place.map_or(id, |it| it.members[0]))?;
         let (ward, last, gateway) = (&site.wards[ward], site.look.last()?, note.gateway?);
         let stride = self.stride(last);
         let (first, is_due) = (self.first_compared(last), ward.due[level as usize] <= self.now);

@@ -131,12 +131,22 @@ impl Finding {
         self.shortfall().is_some_and(|(nearer, evidence)| nearer > NEWS && evidence != Shown::Lapsed)
     }
 
+    /// The shortfall of a route that has left its anchor for no hop that the watchers can name.
+    pub(super) fn parted_by(&self) -> Option<Micros> {
+        self.shortfall().filter(|it| it.1 == Shown::Parted).map(|it| it.0)
+    }
+
+    fn needs_own_route(&self) -> bool {
+        self.delay() > Micros::ZERO || self.parted_by().is_some()
+    }
+
     pub(super) fn own_route(&self) -> Option<&OwnRoute> {
-        self.faults.as_ref().filter(|it| it.delay > Micros::ZERO).map(|it| &it.own_route)
+        self.faults.as_ref().filter(|_| self.needs_own_route()).map(|it| &it.own_route)
     }
 
     pub(super) fn own_route_mut(&mut self) -> Option<&mut OwnRoute> {
-        self.faults.as_mut().filter(|it| it.delay > Micros::ZERO).map(|it| &mut it.own_route)
+        let is_needed = self.needs_own_route();
+        self.faults.as_mut().filter(|_| is_needed).map(|it| &mut it.own_route)
     }
 }
 
@@ -158,7 +168,7 @@ impl Listed {
             return Evidence { cap: Some(Micros::ZERO), ..evidence };
         }
         let router = self.found_distance(place).map_or(evidence.router, |it| it.min(evidence.router));
-        let own = place.finding.own_route().and_then(|it| it.cap(place.facts.last_link));
+        let own = self.cap_by_own_route(place);
         Evidence { router, cap: evidence.cap.into_iter().chain(own).min(), ..evidence }
     }
 
@@ -310,7 +320,7 @@ impl Listed {
         }
         let faults = finding.faults.get_or_insert_default();
         let has_grown = delay > faults.delay + Micros::NOISE;
-        if delay == Micros::ZERO {
+        if delay == Micros::ZERO && faults.delay > Micros::ZERO {
             faults.own_route = OwnRoute::default();
         }
         faults.delay = delay;

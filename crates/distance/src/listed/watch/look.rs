@@ -77,6 +77,7 @@ pub(super) struct Look {
     by_echo: bool,
     /// The gateway's round trips, and how far away it seemed in this look.
     pub gateway: Least<1>,
+    latest: [Micros; 4],
     gateway_depth: Option<Ttl>,
     /// The deepest hop that has answered, its round trips, and how many those are.
     hop: Option<Way>,
@@ -117,6 +118,7 @@ impl Look {
             turns: 0,
             by_echo: true,
             gateway: Least::default(),
+            latest: Default::default(),
             gateway_depth: None,
             hop: None,
             rtts: Default::default(),
@@ -141,6 +143,38 @@ impl Look {
 
     pub fn is_seen(&self) -> bool {
         self.is_seen
+    }
+
+    /// Whether it has come to a conclusion after `since`, and waits for its next round.
+    pub fn has_rested_since(&self, since: Instant) -> bool {
+        let is_resting = matches!(self.step, Step::Begin) && !self.is_away && self.due > self.seen_at;
+        is_resting && self.is_seen && self.seen_at > since
+    }
+
+    pub fn presume_seen(&mut self) {
+        self.is_seen = true;
+    }
+
+    /// It is its turn after `other`, which looks at another gateway of the same router.
+    pub fn take_over(&mut self, now: Instant, other: &Self) {
+        self.due = if self.is_seen { other.due } else { now };
+        // Behind a flood, a walk would wait at each silent hop.
+        if self.is_new() {
+            (self.hop, self.arrives, self.station_depth, self.by_echo) =
+                (other.hop, other.arrives, other.station_depth, other.by_echo);
+        }
+        self.seen_at = other.seen_at.min(now);
+    }
+
+    fn sample_gateway(&mut self, rtt: Micros) {
+        self.gateway.sample(rtt);
+        self.latest.rotate_right(1);
+        self.latest[0] = rtt;
+    }
+
+    /// How much later than now the gateway has lately answered.
+    pub fn swing(&self) -> Micros {
+        self.latest.into_iter().max().zip(self.gateway.get()).map_or(Micros::ZERO, |it| it.0 - it.1)
     }
 
     /// It has yet to send a probe.
@@ -349,7 +383,7 @@ impl Look {
             return self.handle_press(now, ground, query, heard);
         }
         if role == Role::Glance {
-            heard.filter(Heard::arrived).into_iter().for_each(|it| self.gateway.sample(it.rtt));
+            heard.filter(Heard::arrived).into_iter().for_each(|it| self.sample_gateway(it.rtt));
             return false;
         }
         if role == Role::Branch {
@@ -409,7 +443,7 @@ impl Look {
 
     fn handle_gateway(&mut self, now: Instant, ground: &Ground, heard: Option<Heard>) {
         let heard = heard.filter(Heard::arrived);
-        heard.into_iter().for_each(|heard| self.gateway.sample(heard.rtt));
+        heard.into_iter().for_each(|heard| self.sample_gateway(heard.rtt));
         self.gateway_depth = heard.map(|heard| heard.place());
         self.by_echo ^= heard.is_none();
         // Many gateways ignore echoes, and only one that answers shows where a walk ends.
@@ -512,12 +546,19 @@ impl Look {
         self.short_by(ground) <= slack
     }
 
-    /// The hop before the gateway, if it lies far past where the anchor's lengths put it. The route has then left the
-    /// anchor, and though it is longer from here it may be shorter from elsewhere.
-    fn stranger(&self, ground: &Ground) -> Option<Ipv4Addr> {
+    /// What the deepest hop shows, if it lies far past where the anchor's lengths put the last. The route has then left
+    /// the anchor, and though it is longer from here it may be shorter from elsewhere.
+    fn stranger(&self, ground: &Ground) -> Option<Shown> {
         let (way, distance) = self.hop.zip(ground.distance.filter(|_| ground.way.is_none()))?;
-        let is_far = self.last_hop()? > distance + ground.forfeit + NEWS + ground.slack.max(ground.unsounded);
-        (is_far && distance > Micros::ZERO && way.hop != ground.station).then_some(way.hop)
+        let is_far =
+            self.rtts.0.get()? > distance + ground.forfeit + NEWS + ground.slack.max(ground.unsounded);
+        let shown = match self.last_hop() {
+            Some(_) => Shown::Hop(way.hop),
+            // A router before the silence that answers later than the gateway is only slow.
+            None if self.gateway_depth.is_some() && Some(self.latest[0]) < self.rtts.0.get() => return None,
+            None => Shown::Parted,
+        };
+        (is_far && distance > Micros::ZERO && way.hop != ground.station).then_some(shown)
     }
 
     fn review_walk(&mut self, now: Instant, ground: &Ground) {
@@ -548,8 +589,12 @@ impl Look {
 
     fn judge(&mut self, now: Instant, ground: &Ground) {
         let last = self.hop.filter(|way| way.is_last);
-        if let Some(hop) = self.stranger(ground) {
-            self.report(ground, Shown::Hop(hop), false);
+        if let Some(shown) = self.stranger(ground) {
+            // One reply that the router has held back makes any hop seem far.
+            if self.rtts.1 < SAMPLES && self.left.is_none() {
+                return self.rest(now, Duration::ZERO);
+            }
+            self.report(ground, shown, false);
             self.rest(now, ground.rest * 4);
         } else if self.fits(ground) {
             let may_hide_more =

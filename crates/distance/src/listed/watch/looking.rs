@@ -91,7 +91,7 @@ impl Listed {
         let is_urgent = station
             .is_some_and(|it| it.echoes.is_some() && !it.by_expiry && matches!(it.misses, 1..=URGENT_MISSES));
         Some(Ground {
-            gateway: site.key,
+            gateway: site.rota.gateway,
             station: address.unwrap_or(site.key),
             distance,
             forfeit: anchor
@@ -134,7 +134,7 @@ impl Listed {
 
     /// This node's rank among the site's wardens, while its credit waits for a first sight of its route.
     fn owed_rank(&self, duty: &Duty, site: &Site) -> Option<u8> {
-        let finding = Some(site).filter(|it| !it.look.is_seen()).map(|it| &self.places[&it.key].finding)?;
+        let finding = Some(site).filter(|it| !it.is_seen()).map(|it| &self.places[&it.key].finding)?;
         let wardens = finding.wardens.filter(|_| finding.unseen_part.is_none())?;
         Some(wardens.rank(self.watch.lots[&duty.lot].tally.seat_of(self.me?)?))
     }
@@ -176,21 +176,23 @@ impl Listed {
         next.map(|it| it.0)
     }
 
-    /// A look may press on for minutes, and a queue at its gateway must be told meanwhile.
-    fn glance_past_silence(&mut self, nth: usize) {
+    /// A look may press on or wait its turn for minutes, and a queue at its gateway must be told meanwhile.
+    fn glance_out_of_turn(&mut self, nth: usize) {
         let (now, Duty { sites, echoes, .. }) = (self.now, &mut self.watch.duties[nth]);
-        for Site { key, look, .. } in sites {
-            let is_due = look.is_pressing() && now >= look.glance_at && look.gateway.get().is_some();
-            let Some(anchor) = is_due.then(|| self.places[key].anchor()).flatten() else { continue };
+        for site in sites {
+            let (key, is_held_up) = (site.key, site.look.is_pressing() || site.rota.is_waiting(site.key));
+            let look = site.timed_look_mut();
+            let is_due = is_held_up && now >= look.glance_at && look.gateway.get().is_some();
+            let Some(anchor) = is_due.then(|| self.places[&key].anchor()).flatten() else { continue };
             let mut send = |query, role| {
                 self.prober.send(
                     now,
                     query,
                     PATIENCE,
-                    Task::Watch(Errand { site: *key, job: Job::Look(role) }),
+                    Task::Watch(Errand { site: key, job: Job::Look(role) }),
                 );
             };
-            send(look.glance(now + REST, *key, self.rng.random()), Role::Glance);
+            send(look.glance(now + REST, key, self.rng.random()), Role::Glance);
             let echoes = echoes.entry(anchor.address).or_default();
             if now >= echoes.due {
                 echoes.due = now + ECHO_GAP;
@@ -202,7 +204,7 @@ impl Listed {
     /// False if no look wants the turn.
     pub(super) fn take_look_turn(&mut self, nth: usize) -> bool {
         let Some(site) = self.next_look(nth) else { return false };
-        self.glance_past_silence(nth);
+        self.glance_out_of_turn(nth);
         let (now, key, ground) = (self.now, self.watch.duties[nth].sites[site].key, self.ground((nth, site)));
         let place = &self.places[&key];
         if place.anchor().is_none() && (!place.standing.is_traced || place.awaits_a_hop) && ground.is_some() {
@@ -224,7 +226,8 @@ impl Listed {
             }
             Some(ground) => {
                 let probes = look.take_turn(now, &ground, self.rng.random());
-                let (is_pressing, rtt) = (look.is_pressing(), look.gateway.get().max(ground.distance));
+                let (is_pressing, rtt) =
+                    (look.is_pressing(), look.gateway.get().map(|it| it + look.swing()).max(ground.distance));
                 look.silent_from = look.silent_from.or(is_pressing.then_some(duty.desk.lane.silences));
                 let patience = rtt
                     .filter(|&it| it > Micros::ZERO)
@@ -260,6 +263,10 @@ impl Listed {
     pub(super) fn handle_look(&mut self, at: (usize, usize), role: Role, query: Query, heard: Option<Heard>) {
         let (crew, is_new) = (self.crew(&self.watch.duties[at.0], Level::Before), self.is_new());
         let (now, duty) = (self.now, &mut self.watch.duties[at.0]);
+        // The site's turn has passed to another gateway while this probe was away.
+        if matches!(role, Role::Press | Role::Branch) && duty.sites[at.1].rota.is_waiting(*query.to.ip()) {
+            return;
+        }
         // Silence shows nothing of a site while this host hears nothing at all.
         if role == Role::Press && heard.is_none() && self.hearing.is_deaf() {
             return;
@@ -290,7 +297,8 @@ impl Listed {
         let (key, ground) = (self.watch.duties[at.0].sites[at.1].key, self.ground(at));
         let duty = &mut self.watch.duties[at.0];
         let past = duty.presses_past();
-        let look = &mut duty.sites[at.1].look;
+        let site = &mut duty.sites[at.1];
+        let look = if role == Role::Glance { site.timed_look_mut() } else { &mut site.look };
         let Some(ground) = ground else { return look.abstain(now + REST) };
         let (was_seen_at, has_leaked) = (look.seen_at, look.handle(now, &ground, role, query, heard));
         look.silent_from = look.silent_from.or(look.is_pressing().then_some(duty.desk.lane.silences));
@@ -314,7 +322,7 @@ impl Listed {
             (Role::Hop | Role::Press, Some(heard)) if ground.is_outrun_by(query, heard) => {
                 self.resume_trace(key, query, heard)
             }
-            (Role::Gateway, _) => self.handle_gateway(key, query, heard),
+            (Role::Gateway, _) if *query.to.ip() == key => self.handle_gateway(key, query, heard),
             _ => {}
         }
         if is_confirmed {
@@ -369,28 +377,35 @@ impl Listed {
         let branches = self.ground((nth, index)).map(|it| it.slack.max(it.unsounded))?;
         let [latest, before] = duty.echoes.get(&place.anchor()?.address)?.latest;
         // A hop that a flood hides may be far past the last that answers.
-        let listed = Some(latest?.max(before?) + place.length());
-        let by_hop = site.look.last_hop().map(|rtt| rtt + place.facts.last_link);
-        let due = if site.look.left.is_some() { by_hop.or(listed) } else { by_hop.max(listed) }?;
+        let listed = Some(latest.max(before)? + place.length());
+        let look = site.timed_look();
+        let by_hop = look.last_hop().map(|rtt| rtt + place.facts.last_link);
+        let due = if look.left.is_some() { by_hop.or(listed) } else { by_hop.max(listed) }?;
         // Datagrams to an anchor at the end of one cable never take the other, which echoes to the gateway may.
         let branches =
             branches.max(Some(place.flows.spread()).filter(|&it| it * 5 <= due).unwrap_or_default());
-        Some(site.look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS)
+        let delay = Some(look.gateway.get()? - due).filter(|&delay| (delay - branches) * 2 > NEWS);
+        // A sender's only sample may have met a queue that swings at its deepest.
+        delay.map(|delay| delay + look.swing())
     }
 
     fn review_site(&mut self, at: (usize, usize)) {
+        let gateways = self.gateways_to_watch(self.watch.duties[at.0].sites[at.1].key);
+        let is_flooded = self.watch.duties[at.0].desk.lane.is_flooded(self.now);
+        let site = &mut self.watch.duties[at.0].sites[at.1];
+        site.set_gateways(self.now, &gateways);
+        site.pass_turn(self.now, is_flooded);
         let site = &self.watch.duties[at.0].sites[at.1];
         let (key, duty) = (site.key, &self.watch.duties[at.0]);
         // One watcher's lease lapses by chance now and then, so it goes by that only if it cannot hear the others.
         let is_alone = !self.crew(duty, Level::Before).has_quorum;
-        let own =
-            site.look.left.filter(|it| site.look.is_plain && (is_alone || it.evidence != Shown::Lapsed));
-        let sight = match site.look.is_seen() {
+        let own = site.left().filter(|it| site.is_plain() && (is_alone || it.evidence != Shown::Lapsed));
+        let sight = match site.is_seen() {
             _ if self.is_seeking(site) => Sight::Seeking,
             true => Sight::Seen,
             false => Sight::Unseen,
         };
-        let unseen_part = site.look.left.map_or(Micros::ZERO, |it| it.nearer.max(Micros::ZERO));
+        let unseen_part = site.left().map_or(Micros::ZERO, |it| it.nearer.max(Micros::ZERO));
         self.take_own_look(key, sight, own);
         self.take_sight(key, (sight == Sight::Seen).then_some(unseen_part));
         self.review_words(at.0);

@@ -14,6 +14,7 @@ mod look;
 mod looking;
 pub mod lot;
 mod own_route;
+mod rota;
 mod tally;
 mod telling;
 pub mod word;
@@ -32,6 +33,7 @@ use self::lane::Crew;
 pub(super) use self::look::SLIGHT;
 use self::look::{Look, Role};
 use self::looking::Echoes;
+use self::rota::Rota;
 use self::tally::{Seats, Tally};
 use self::telling::Telling;
 use self::word::{Left, Word};
@@ -109,6 +111,7 @@ struct Duty {
 struct Site {
     key: Key,
     look: Look,
+    rota: Rota,
     /// A traced hop that the route has left, and until when that is told. Other senders may still be timing it.
     former: Option<(Left, Instant)>,
     /// This node's own trace has ended short of the gateway, and it waits for the hop between.
@@ -200,6 +203,7 @@ impl Listed {
                     .filter(|_| self.places[&key].finding.is_watched)
                     .unwrap_or_else(|| self.new_site(key));
                 self.list_wards(&mut site);
+                site.set_gateways(self.now, &self.gateways_to_watch(key));
                 self.place(key).finding.is_watched = true;
                 duty.sites.push(site);
             }
@@ -224,6 +228,7 @@ impl Listed {
         Site {
             key,
             look: Look::new(due),
+            rota: Rota::new(key, self.now),
             former: None,
             is_seeking: false,
             seekers: 0,

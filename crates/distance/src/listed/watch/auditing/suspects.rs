@@ -66,7 +66,7 @@ impl Listed {
     pub(in crate::listed::watch) fn handle_ward(&mut self, id: NodeId, heard: Option<Heard>) {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let site = &mut self.watch.duties[nth].sites[site];
-        let Some(gateway) = site.look.gateway.get() else { return };
+        let Some(gateway) = site.timed_look().gateway.get() else { return };
         let ward = &mut site.wards[ward];
         if heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway)) {
             ward.find_odd();

@@ -121,7 +121,7 @@ impl Listed {
         };
         let site = &self.watch.duties[nth].sites[site];
         let patience =
-            site.look.gateway.get().map_or(PATIENCE, |rtt| (rtt.whole() + SPARE_WAIT).min(PATIENCE));
+            site.timed_look().gateway.get().map_or(PATIENCE, |rtt| (rtt.whole() + SPARE_WAIT).min(PATIENCE));
         self.prober.send(
             now,
             query,
@@ -135,7 +135,7 @@ impl Listed {
     fn is_as_far_as_gateway(&self, (nth, site): (usize, usize), rtt: Micros) -> bool {
         let site = &self.watch.duties[nth].sites[site];
         let (credit, slack) = (self.places[&site.key].standing.credit, NEWS + self.census.widest(rtt));
-        (site.look.gateway.get().zip(credit))
+        (site.timed_look().gateway.get().zip(credit))
             .is_none_or(|(gateway, credit)| (gateway.min(credit) - slack..=gateway + slack).contains(&rtt))
     }
 
