@@ -82,7 +82,7 @@ impl<S: Suite> Fleet<S> {
             let Some(peer) = self.stirred.pop_first() else { break };
             let placing = self.place(&terms, context, estimator, peer);
             self.settle(now, context, peer, placing);
-            self.tell(now, context, peer);
+            self.tell(&terms, context, peer);
         }
         (self.plan, self.geometry) = (plan, geometry);
     }
@@ -173,8 +173,8 @@ impl<S: Suite> Fleet<S> {
         Some(way_us.max(leg_us) - leg_us.min(most_credit_us))
     }
 
-    fn tell(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
-        let ward = &mut self.wards[peer.index()];
+    fn tell(&mut self, terms: &Terms<'_>, context: &mut Context, peer: NodeId) {
+        let (now, ward) = (terms.now, &mut self.wards[peer.index()]);
         if !self.posts.is_empty() && context.is_up(peer) {
             ward.grants.announce(now);
         }
@@ -184,6 +184,8 @@ impl<S: Suite> Fleet<S> {
         let before = std::mem::take(&mut ward.involved);
         ward.involved = ward.search.timers().chain(ward.grants.posts()).collect();
         let known = &context.peers[peer.index()];
+        let servers =
+            [ward.placing.server.map(|post| (post, ward.placing.most_credit_us)), ward.second(terms, peer)];
         for post in &mut self.posts {
             let is_involved = ward.involved.contains(&post.number);
             let Some(channel) =
@@ -192,8 +194,8 @@ impl<S: Suite> Fleet<S> {
                 continue;
             };
             let grant = ward.grants.get(post.number);
-            let serve = Serve {
-                most_credit_us: ward.placing.most_credit_us,
+            let serve = |(_, most_credit_us)| Serve {
+                most_credit_us,
                 locality: known.locality,
                 guest: (known.guest.host, known.guest.reach_us),
                 bypasses: ward.bypasses,
@@ -202,7 +204,7 @@ impl<S: Suite> Fleet<S> {
                 lead: ward.lead.clone().filter(|_| is_involved && ward.is_timed),
                 key: grant.map(|grant| grant.key),
                 knock: grant.is_some_and(|grant| !grant.is_heard),
-                serve: (ward.placing.server == Some(post.number)).then_some(serve),
+                serve: servers.into_iter().flatten().find(|it| it.0 == post.number).map(serve),
             };
             channel.table.set(peer, duty);
         }

@@ -169,6 +169,23 @@ impl Ward {
         Placing { server, most_credit_us, leg_us, is_near, is_stand_in, lateness }
     }
 
+    /// A second post near the peer, which sends too, and the most that it may credit. Any site's link can be queued without
+    /// warning, and a post there would make the other sites that it serves late. No signed leg makes a peer early.
+    pub fn second(&self, terms: &Terms<'_>, peer: NodeId) -> Option<(PostNumber, u32)> {
+        let server = self.placing.server.filter(|_| terms.is_surely_dense)?;
+        let is_near = |post| self.search.figure_us(post).is_some_and(|us| us <= NEAR_US);
+        let post = self
+            .ready
+            .iter()
+            .copied()
+            .find(|&post| post != server && is_near(post) && self.may_be_served_by(terms, post))?;
+        Some((post, signed_leg_us(terms, Some(post), peer)?.min(self.placing.most_credit_us)))
+    }
+
+    fn may_be_served_by(&self, terms: &Terms<'_>, post: PostNumber) -> bool {
+        terms.posts.iter().any(|it| it.number == post && it.is_fit && it.counts) && self.grants.is_heard(post)
+    }
+
     /// Serves a peer with no proven distance from where its neighbours are served. It is credited nothing,
     /// so it cannot gain by naming false ones.
     pub fn place_beside(&mut self, terms: &Terms<'_>, neighbours: Nearest, rng: &mut impl Rng) -> Placing {
@@ -178,10 +195,8 @@ impl Ward {
 
     /// Introduces the `ready` posts to the peer, and returns the best that it hears.
     fn choose(&mut self, terms: &Terms<'_>, ready: Nearest, rng: &mut impl Rng) -> Option<PostNumber> {
-        let may_serve =
-            |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && it.counts);
         let candidates = ready.iter().copied().chain(self.placing.server.filter(|_| !ready.is_empty()));
-        let server = { candidates }.find(|&post| may_serve(post) && self.grants.is_heard(post));
+        let server = { candidates }.find(|&post| self.may_be_served_by(terms, post));
         self.grants.retain(terms.now, |post| ready.contains(&post) || Some(post) == server);
         ready.iter().for_each(|&post| self.grants.add(terms.now, post, rng));
         self.ready = ready;
