@@ -1,0 +1,13 @@
+# 113.1: A closed chain stays a gap after its holder is back (open, no test in CI)
+
+A tester, a model, found it while it tested the fix of [100.2](100.2-removed-member-keeps-a-new-disk-catching-up.md).
+
+**How it showed.** A member was removed with an unconfirmed order, and every log but one wrapped. A node that had been away returned while that one peer was down, and rightly gave five confirmed orders up. Ten seconds after the peer was back, a subscriber that resumed at the node still got the `gap`, which breaks Retention. A restart of the node brought all five.
+
+`tests/open_bugs/core_finds/closed-chain-stays-a-gap.py` showed it in both runs. Without the unconfirmed order, the subscriber got every order.
+
+**Cause.** This comes from reading. A replay asks peers only for a hole that a later batch in the log names (`ask_some` in crates/store/src/tail.rs). No batch follows the gap at a closed chain's end, so the subscription reports it from `closings` and nobody is asked.
+
+## State
+
+It is not fixed.
