@@ -1,12 +1,13 @@
-# 112.4: a far colluder hides a tenant's queue (open, no test in CI)
+# 112.4: the farthest member can hide a tenant's new queue (open, no test in CI)
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
-**How it shows.** The farthest member, nine hops away or fewer, answers the trace of the way out as a router with two addresses. The tenant of 31.9 then reads 19 to 21 ms early under `fair`.
+**The promise.** Nothing that a peer says or does moves its copy earlier (docs/guarantees.md).
 
-**Cause, by reading.** `handle_trunk` takes each new answer for a new route, and forgets which hop had grown.
+**How it shows.** An unlisted tenant of the router above the publisher's begins a queue of 28 ms in that router's uplink. The farthest member is nine hops from the publisher. Its host says that the publisher's probes have expired there, from two addresses by turns. The tenant read 17 to 21 ms early at all 20 looks, which were 40 s and 150 s into two runs. The publisher said `fair` at 14 of them. In two runs without those answers, the tenant was at most 1.6 ms early, and the publisher never said `fair`. Answers from one address hid the queue for about 45 s.
+
+Two of the four members colluded. By the code, the same two would do in a venue of any size.
+
+**Cause, by reading.** This is a way round the fix of [31.9](31.9-border-tenant-is-not-found.md). `watch_trunk` traces nine hops towards one member, and does not stop at that member's gateway. `handle_trunk` forgets every grown hop if a later one has not grown, and a hop with a new address never has.
 
 **Script.** tests/open_bugs/fairness_finds/far-colluder-hides-a-tenants-queue.py.
-
-## State
-It is open, and no fix has been tried.

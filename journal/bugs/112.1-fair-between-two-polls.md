@@ -1,0 +1,18 @@
+# 112.1: a publisher keeps going back to `fair` while a route makes half its peers late (open, no test in CI)
+
+**Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
+
+**The promise.** A node says `fair` only while it has no reason to doubt that its copies land together (docs/running-a-node.md).
+
+**How it shows.** Each fault touched three peers, of six or seven. With no fault, all 499 orders went under `fair`, and none was late.
+
+| The fault | Orders that all three read over 15 ms late, under `fair` |
+|---|---|
+| A steady loss of three in ten, by the unchanged script of [101.5](101.5-fair-on-a-lossy-route.md) | 26 of 359, 28 of 160 and 31 of 199. The script failed in three runs of three. |
+| Everything is lost for 1.5 s in about every 8 | 117 of 717, and 54 of 497 on a very busy machine |
+| The route takes 40 ms longer for 0.3 s in about every second | 141 of 498, 105 of 398, and 54 of 497 on a very busy machine |
+| A filter drops a post's large copies, and one order in twelve is large | 50 of 299 |
+
+**Cause, by reading.** Each poll replaces `Pollster::missed_by`, so one quiet poll ends the doubt, where a spread needs a calm minute. The question crosses the same lossy route as the copies, and a member that never gets it counts as having missed nothing. `Misses` also forgets a spell of loss after 32 batches. It counts no copy that came late, and `Floor` goes by the quickest, so nothing shows a pulsed queue to a publisher that has no posts or lenders.
+
+**Scripts.** tests/open_bugs/fairness_finds has fair-while-a-route-loses-its-copies.py for the first row, and fair-while-a-fault-comes-and-goes.py for the next two.
