@@ -1,4 +1,4 @@
-# 112.2: one short queue on the way to a post delays its owner's orders for a minute (open, no test in CI)
+# 112.2: one short queue on the way to a post delays its owner's orders for a minute
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
@@ -8,4 +8,7 @@
 
 **Cause.** This is the cost of the fix of [109.2](109.2-owner-forgets-a-queue-to-one-post.md), which the manual leaves out. By the code, anyone who can fill a link on the way to one post for 0.3 s in each minute keeps that owner's orders behind all others, and its verdict does not say so.
 
-**Script.** tests/open_bugs/fairness_finds/one-pulse-lengthens-an-owners-hold.py.
+**Script.** Commit 1be33baf has it, as tests/open_bugs/fairness_finds/one-pulse-lengthens-an-owners-hold.py.
+
+## State
+It is fixed, by taking back the attempt at 109.2 that caused it.
