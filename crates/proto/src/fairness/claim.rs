@@ -153,7 +153,7 @@ impl fmt::Display for Reason {
                 return write!(
                     out,
                     "{peers} of the members that it asked miss over a tenth of its copies, and get those orders late; \
-                     look for loss or a filter on the routes from it and from its posts"
+                     look for loss, a queue or a filter on the routes from it and from its posts"
                 );
             }
             Self::Spread { us, uses_posts } => {

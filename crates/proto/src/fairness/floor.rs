@@ -20,14 +20,16 @@ struct Span {
 pub(super) struct Floor(SmallVec<[Span; 1]>);
 
 impl Floor {
-    pub fn push(&mut self, now: Instant, instant: WallTime, offset_us: i32) {
+    /// Returns how much later the copy was than the quickest of its span.
+    pub fn push(&mut self, now: Instant, instant: WallTime, offset_us: i32) -> Duration {
         let number = (instant.as_nanos() / SPAN_NS) as u32;
         if let Some(span) = self.0.iter_mut().find(|span| span.number == number) {
             span.least_us = span.least_us.min(offset_us);
-        } else {
-            self.0.truncate(2);
-            self.0.insert(0, Span { number, least_us: offset_us, began: now });
+            return Duration::from_micros(offset_us.abs_diff(span.least_us).into());
         }
+        self.0.truncate(2);
+        self.0.insert(0, Span { number, least_us: offset_us, began: now });
+        Duration::ZERO
     }
 
     /// The median of the three, if all began within `age`.

@@ -199,7 +199,10 @@ impl Fairness {
         }
         if let Some(clocks) = self.now {
             let instant = clocks.wall_at(now).as_nanos().saturating_add_signed(offset_ns.saturating_neg());
-            watched.floor.push(now, WallTime::from_nanos(instant), micros(offset_ns));
+            let behind = watched.floor.push(now, WallTime::from_nanos(instant), micros(offset_ns));
+            if behind > evencast_types::LATE_AFTER && self.clocks.bound_us.is_some() {
+                self.misses.handle_straggler(now, publisher);
+            }
         }
         watched.batches = watched.batches.saturating_add(1);
         // In a backlog `now` is long past, and must not bring the next question forward.

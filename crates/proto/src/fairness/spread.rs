@@ -29,6 +29,8 @@ const UNEVEN_US: u32 = 2 * TOLERANCE_US as u32;
 /// A publisher is uneven once two polls in a row say so, since a clock's step can spoil one. It is even again after
 /// this long, since a congested network has lulls.
 const CALM: Duration = Duration::from_secs(60);
+/// A question can be lost like a copy, so it takes this many polls in a row to show that members miss few.
+const CLEAN_POLLS: u8 = 4;
 
 /// What the latest poll showed of this node's own copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,8 +71,9 @@ struct Poll {
 #[derive(Default)]
 pub(super) struct Pollster {
     pub spread: Spread,
-    /// How many of the latest poll had missed many copies, if liars cannot account for them.
+    /// How many of a recent poll had missed many copies, if liars cannot account for them.
     pub missed_by: usize,
+    clean_polls: u8,
     poll: Option<Poll>,
     serial: u32,
     next: Instant,
@@ -105,7 +108,12 @@ impl Pollster {
             let readings: Vec<_> = poll.members.iter().filter_map(|&(_, reading)| reading).collect();
             let (asked, missed_by, is_mixed) = (poll.asked, poll.missed_by.len(), poll.is_mixed);
             let liars = most_liars(asked, context.peer_count() + 1, ODDS);
-            self.missed_by = if missed_by > liars && is_too_wide(missed_by, asked) { missed_by } else { 0 };
+            self.clean_polls = self.clean_polls.saturating_add(1);
+            if missed_by > liars && is_too_wide(missed_by, asked) {
+                (self.missed_by, self.clean_polls) = (missed_by, 0);
+            } else if self.clean_polls >= CLEAN_POLLS {
+                self.missed_by = 0;
+            }
             self.poll = None;
             if !is_mixed {
                 self.conclude(now, asked, &readings, liars);
