@@ -1,6 +1,9 @@
 //! What a sender makes of its watchers' words.
 
+use evencast_types::{Member, PublicKey, Rules};
+
 use super::bench::{Bench, Shape};
+use crate::listed::watch::lot::watchers;
 use crate::listed::watch::word::{Left, Page, Shown, Word};
 use crate::listed::*;
 
@@ -71,4 +74,39 @@ fn a_site_behind_a_flood_is_credited_as_soon_as_any_other() {
     };
     assert_eq!(credits_after_5_s(&[]), [Some(60); 16]);
     assert_eq!(credits_after_5_s(&[6, 7, 8]), [Some(60); 16], "open bug 76.10");
+}
+
+/// Ten members of 300 are at the far site. Behind a flood, the watchers of a large lot can take this long to see it.
+#[test]
+#[should_panic(expected = "open bug 114.1")]
+fn a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers() {
+    let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+    let member = |id: u16| Member {
+        id: NodeId(id),
+        name: id.to_string(),
+        keys: vec![PublicKey(blake3::hash(&id.to_le_bytes()).into())],
+        address: SocketAddrV4::new([198, 51, if id < 12 { 101 } else { 102 }, 2].into(), 7400 + id),
+        gateway: None,
+    };
+    let few = bench.listed.roster.clone();
+    let members = few.members().cloned().chain((3..300).map(member)).collect();
+    let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, few.prefixes().to_vec());
+    let roster = Arc::new(roster.unwrap());
+    bench.gateway_answers = true;
+    bench.listed.set_roster(bench.listed.now, roster.clone());
+    (1..300).for_each(|id| bench.listed.handle_peer_up(bench.listed.now, NodeId(id)));
+    let mut hear_for_10_s = |far: Option<Word>| {
+        for (anchor, word) in [(8, far), (31, None)] {
+            let lot = Ipv4Addr::new(203, 0, 113, anchor);
+            let note = Note::Watched(Page::all(lot, Vec::from_iter(word.map(|it| (NodeId(1), it))))).encode();
+            for watcher in watchers(&roster, lot) {
+                bench.listed.handle_note(bench.listed.now, watcher, &note);
+            }
+        }
+        (bench.run(10).pop().flatten(), bench.listed.readiness())
+    };
+    let unseen: Vec<_> = (0..40).map(|_| hear_for_10_s(Some(Word::Unseen))).collect();
+    assert!(unseen.iter().all(|it| it.0.is_none()), "{unseen:?}");
+    assert_eq!(hear_for_10_s(None), (Some(60), Readiness::Fair));
+    assert_eq!(unseen.iter().position(|it| it.1 == Readiness::Fair), None, "open bug 114.1");
 }
