@@ -119,6 +119,7 @@ impl Peer {
             Request::Terms(_)
             | Request::History(_)
             | Request::Steady
+            | Request::Copies { .. }
             | Request::Columns
             | Request::Writer { .. }
             | Request::AskTime { .. }

@@ -140,6 +140,8 @@ class Python(Client):
 class WebSocket(Client):
     """It follows crates/client/README.md: an order stands while any of its copies does."""
 
+    matches_copies = True
+
     def __init__(self, venue):
         super().__init__(venue)
         self.positions, self.turns = {}, {}
@@ -181,6 +183,8 @@ class WebSocket(Client):
 
     def events(self, node):
         with self.stream(node) as socket:
+            if self.matches_copies:
+                socket.send(json.dumps({"type": "copies"}))
             socket.send(json.dumps({"type": "subscribe", "cursor": self.positions}))
             moves = {"order": "sequence", "gap": "to", "restart": "next", "abandoned": "from"}
             while (kind := (event := hear(socket, "live", "closed", *moves))["type"]) != "live":

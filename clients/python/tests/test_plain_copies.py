@@ -11,6 +11,8 @@ from venue import Venue
 class OldManual(WebSocket):
     """As the manual of 0.4.0 says, it skips a repeat unless it has undone the first copy."""
 
+    matches_copies = False
+
     def handle(self, event):
         super().handle(event | {"repeat": event.get("text") in self.used.values()})
 
@@ -24,34 +26,35 @@ def held():
     with venue:
         clients, number = [it(venue) for it in (OldManual, WebSocket, Python)], open_writer(venue)
 
-        def read_up_to(text, node):
-            for client in clients:
+        def read_up_to(text, node, shown=clients):
+            for client in shown:
                 wait_until(lambda client=client: text in client.read(node))
             return {type(it): it.read(node) for it in clients}
 
-        def write(node, last):
+        def write(node, last, shown=clients):
             with stream(venue, node) as socket:
                 accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
                 accept(socket, "f3", last)
-            return read_up_to(last, node)
+            return read_up_to(last, node, shown)
 
         venue.kill(2), venue.kill(3), write(0, "lost")
         for node in 0, 1:
             venue.kill(node), venue.wipe(node)
         start_again(venue, 1, 2, 3)
-        before = write(1, "later")
+        before = write(1, "later", clients[1:])
         start_again(venue, 0)
         assert taped(venue)["the writer's"][0] == "confirmed"
         return before, read_up_to("end", 3)
 
 
-def test_only_the_old_rule_loses_the_order_and_only_to_the_abandonment(held):
+@pytest.mark.parametrize("kind", [OldManual, WebSocket, Python])
+def test_it_keeps_an_order_that_is_confirmed_through_another_node(held, kind):
     before, after = held
-    assert "the writer's" in before[OldManual]
-    assert after[WebSocket] == after[Python] == ["end", "later", "the writer's"]
+    assert "the writer's" in before[kind]
+    assert after[kind] == ["end", "later", "the writer's"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 111.1")
-def test_a_websocket_that_follows_the_old_manual_keeps_a_confirmed_order(held):
-    _, after = held
-    assert "the writer's" in after[OldManual]
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 111.3")
+def test_the_old_manual_gets_the_second_nodes_orders_while_the_first_is_down(held):
+    before, _ = held
+    assert "later" in before[OldManual]

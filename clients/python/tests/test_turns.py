@@ -201,3 +201,11 @@ def test_a_forked_worker_does_not_keep_the_understudy_alive():
             # An `exec` does just this.
             understudy._process.stdin.close()
             assert understudy._process.wait(PATIENCE_S) == 0
+
+
+def test_a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still(monkeypatch, memory):
+    desk = Desk(monkeypatch, WritersSide(memory, pytest.fail))
+    desk.turns.opens_by = 30
+    assert (desk.sent_after(1), desk.turns.may_fence) == ([], False)
+    desk.tape([])
+    assert (len(desk.sent_after(0)), desk.turns.may_fence) == (1, True)

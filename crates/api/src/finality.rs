@@ -34,6 +34,16 @@ impl Finality {
         Self { ends, told: FxHashMap::default() }
     }
 
+    /// Whether a subscriber that has come through `end` to `next` can no longer be told to abandon what lies before `end`.
+    pub fn stands(&self, publisher: NodeId, (end, next): (u64, u64), log: &Reader) -> bool {
+        let taped = self.ends.0[publisher.index()].load(SeqCst);
+        if taped < end {
+            // The tape forgets a chain that it has closed.
+            return log.refused(publisher).is_some_and(|(it, last)| it.end == Sequence::MAX && end <= last.0);
+        }
+        end == 0 || taped <= next || is_on_the_tapes_chain(publisher, Sequence(end), Sequence(taped), log)
+    }
+
     /// What a subscriber at these positions has yet to be told.
     pub fn news(&mut self, positions: impl Iterator<Item = (NodeId, u64)>, log: &Reader) -> Option<Message> {
         let mut cursor = Positions::new();

@@ -37,6 +37,7 @@ mod subscription;
 mod tape;
 mod tls;
 mod wire;
+mod withheld;
 mod writer_facts;
 mod writers;
 

@@ -18,6 +18,7 @@ use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
 use crate::wire::Wire;
+use crate::withheld::Withheld;
 use crate::writer_facts::WriterFacts;
 
 pub struct Subscription {
@@ -30,6 +31,7 @@ pub struct Subscription {
     /// Which of those a replay shows.
     are_shown: Vec<bool>,
     finality: Finality,
+    withheld: Withheld,
     silences: Told,
     checks: Checks,
     /// The subscriber has read another version of this publisher's orders, so it gets no more.
@@ -43,7 +45,14 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub fn open(from: Option<Positions>, history: History, context: &Context, wire: &mut Wire) -> Self {
+    /// `unknown` is what the subscriber sent with `copies`, if it did.
+    pub fn open(
+        from: Option<Positions>,
+        history: History,
+        unknown: Option<Positions>,
+        context: &Context,
+        wire: &mut Wire,
+    ) -> Self {
         let log = &context.log;
         let is_from_now = from.is_none();
         let (cursor, mut tail) = match from {
@@ -103,7 +112,12 @@ impl Subscription {
             }
         }
         let level_at = is_from_now.then(Instant::now);
-        Self {
+        let mut read = if is_from_now { Positions::new() } else { feed.positions() };
+        if let Some(unknown) = &unknown {
+            read.iter_mut().for_each(|(it, end)| *end = unknown.get(it).map_or(0, |it| *it.min(end)));
+        }
+        let mut subscription = Self {
+            withheld: Withheld::new(Arc::clone(&context.writer_facts), read, unknown.is_some()),
             log: log.clone(),
             clock: Arc::clone(&context.venue_clock),
             writer_facts: Arc::clone(&context.writer_facts),
@@ -119,11 +133,17 @@ impl Subscription {
             encoded: Arc::clone(&context.encoded),
             level_at,
             is_held: false,
-        }
+        };
+        subscription.settle_doubts();
+        subscription
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.level_at.is_some() && self.tail.is_caught_up() && self.diverged.is_none()
+        self.level_at.is_some() && self.has_read_all() && self.diverged.is_none()
+    }
+
+    fn has_read_all(&self) -> bool {
+        self.tail.is_caught_up() && !self.withheld.is_due()
     }
 
     pub fn can_be_fed(&self) -> bool {
@@ -132,7 +152,10 @@ impl Subscription {
 
     /// Whether it is live, at most `most_bytes` behind, and needs no disk for its next `feed`.
     pub fn is_at_hand(&self, most_bytes: u64) -> bool {
-        self.level_at.is_some() && self.tail.behind_bytes() <= most_bytes && self.tail.is_in_memory()
+        self.level_at.is_some()
+            && self.tail.behind_bytes() <= most_bytes
+            && self.tail.is_in_memory()
+            && !self.withheld.is_due()
     }
 
     /// A subscriber that has read a branch which the tape has ruled out goes back to where that began. Of any other
@@ -168,8 +191,30 @@ impl Subscription {
         self.checks.look_again();
     }
 
-    /// Gets the next records, and all that a replay must read besides to tell of them.
+    /// Gets the next records that may be shown.
     fn read(&mut self) -> Result<(), Halt> {
+        self.read_tail()?;
+        let mut are_shown = self.are_shown.drain(..);
+        self.records.retain(|it| are_shown.next().unwrap_or(true) && self.withheld.admit(it, &self.feed));
+        // Any other record may move the position from which a publisher catches up.
+        if self.withheld.is_due() && self.records.iter().all(|it| matches!(it, Record::Batch { .. })) {
+            let read = self.withheld.catch_up(&mut self.records, &self.log, &self.feed, (self.clock)().wall);
+            if read.is_err() && self.records.is_empty() {
+                return Err(Halt::Unreadable);
+            }
+        }
+        Ok(())
+    }
+
+    fn settle_doubts(&mut self) {
+        self.withheld.settle(|it, end| {
+            let next = self.feed.position(it);
+            self.finality.stands(it, (end.min(next), next), &self.log)
+        });
+    }
+
+    /// Gets the next records, and all that a replay must read besides to tell of them.
+    fn read_tail(&mut self) -> Result<(), Halt> {
         if self.records.is_empty() {
             self.tail.read(&mut self.records)?;
         }
@@ -211,9 +256,14 @@ impl Subscription {
             }
             Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),
         }
+        // No later batch shows a gap at the end of a closed chain.
+        let ends_replay = self.level_at.is_none() && self.tail.is_caught_up();
+        let mut closings = if ends_replay { self.log.closings() } else { Vec::new() };
+        closings.retain(|it| self.withheld.admit(it, &self.feed));
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
+            self.withheld.handle_event(&event);
             wire.send(&Message::Event(self.writer_facts.complete(event)));
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
@@ -249,7 +299,6 @@ impl Subscription {
                 _ => None,
             };
             match record {
-                _ if is_replay && !self.are_shown[index] => {}
                 _ if is_replay => self.feed.replay_sifted(&record, |event| emit(wire, event)),
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
@@ -261,16 +310,18 @@ impl Subscription {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }
         }
-        // No later batch shows a gap at the end of a closed chain.
-        if is_replay && self.tail.is_caught_up() {
-            for record in self.log.closings() {
-                self.feed.check_gap(&record, |id, next| self.log.jump_over(id, next), |it| emit(wire, it));
-                self.feed.step(&record, |event| emit(wire, event));
-            }
+        for record in closings {
+            self.feed.check_gap(&record, |id, next| self.log.jump_over(id, next), |it| emit(wire, it));
+            self.feed.step(&record, |event| emit(wire, event));
+        }
+        if is_replay || self.withheld.is_due() {
+            self.settle_doubts();
         }
         tally.orders_handed_over.add(orders + shared_orders);
         self.tell_finality(replayed, wire);
-        if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {
+        // A live subscriber is not slow for having a publisher to catch up with.
+        let is_level = if is_replay { self.has_read_all() } else { self.tail.is_caught_up() };
+        if is_level && self.level_at.replace(now).is_none() {
             wire.send(&Message::Event(Event::Live));
         }
         Ok(())
@@ -287,6 +338,7 @@ impl Subscription {
                 .habits
                 .poll(context.now, &mut self.silences, |event| wire.send(&Message::Event(event)));
         }
+        self.settle_doubts();
         self.level_at
     }
 }

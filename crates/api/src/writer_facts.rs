@@ -56,6 +56,13 @@ impl WriterFacts {
         self.samples.store(Arc::new(refined(samples, firms, tape)));
     }
 
+    /// Whether one writer, which opened in that block, may have written through both nodes.
+    pub fn have_shared_a_firm(&self, [one, other]: [NodeId; 2], since: u64) -> bool {
+        let roster = self.roster.load();
+        let first = roster_in(&self.samples.load(), since).min(roster.number());
+        (first..=roster.number()).any(|it| roster.firms().of(one, it) == roster.firms().of(other, it))
+    }
+
     /// Fills in a writer's order.
     pub fn complete(&self, mut event: Event) -> Event {
         let Event::Order(order) = &mut event else { return event };
@@ -65,7 +72,7 @@ impl WriterFacts {
         let then = at_instant.map_or(roster.number(), |it| it.roster.min(roster.number()));
         let firm = *order.firm.insert(roster.firms().of(order.publisher, then));
         if let Act::Write { number, .. } = tag.act {
-            let first = samples.iter().rfind(|it| it.block <= number).map_or(0, |it| it.roster).min(then);
+            let first = roster_in(&samples, number).min(then);
             // Only a mark tells two writers apart whose firms have since become one.
             let last = if writers_mark(order.id).is_some() { roster.number() } else { then };
             if roster.firms().change_between(first, last) {
@@ -80,6 +87,11 @@ impl WriterFacts {
         }
         event
     }
+}
+
+/// The roster in force in that block, or an earlier one.
+fn roster_in(samples: &[Sample], block: u64) -> u32 {
+    samples.iter().rfind(|it| it.block <= block).map_or(0, |it| it.roster)
 }
 
 /// Of that block, or of the first after it that the tape still has.

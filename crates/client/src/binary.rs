@@ -22,6 +22,7 @@ mod kind {
     pub const HISTORY: u8 = 0x07;
     pub const STEADY: u8 = 0x08;
     pub const WRITER: u8 = 0x09;
+    pub const COPIES: u8 = 0x0a;
     pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
@@ -160,6 +161,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_slice(venue.as_bytes());
         }),
         Request::Steady => frame(out, kind::STEADY, |_| {}),
+        Request::Copies { unknown } => frame(out, kind::COPIES, |out| put_positions(out, unknown)),
         Request::Columns => {}
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
@@ -202,6 +204,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             Request::History(History { last, venue: get_text(body)? })
         }
         kind::STEADY => Request::Steady,
+        kind::COPIES => Request::Copies { unknown: get_positions(body)? },
         kind::TAPE if body.is_empty() => Request::Tape { from: None },
         kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
         kind::WRITER => Request::Writer {

@@ -93,8 +93,13 @@ enum Type {
     Subscribe,
     History,
     Steady,
+    Copies,
     Columns,
     Tape,
+}
+
+fn positions(cursor: BTreeMap<u16, u64>) -> crate::Positions {
+    cursor.into_iter().map(|(publisher, next)| (NodeId(publisher), next)).collect()
 }
 
 enum Origin {
@@ -188,6 +193,9 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             Err(DecodeError::Terms)
         }
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
+        Fields { r#type: Type::Copies, cursor, .. } => {
+            Ok(Request::Copies { unknown: cursor.map(positions).unwrap_or_default() })
+        }
         Fields { r#type: Type::Columns, .. } => Ok(Request::Columns),
         Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {
@@ -202,9 +210,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             let from = match (from, cursor) {
                 (None | Some(Origin::Now), None) => None,
                 (Some(Origin::Beginning), None) => Some(Positions::new()),
-                (None, Some(cursor)) => {
-                    Some(cursor.into_iter().map(|(id, next)| (NodeId(id), next)).collect())
-                }
+                (None, Some(cursor)) => Some(positions(cursor)),
                 (Some(_), _) => return Err(DecodeError::Subscribe),
             };
             Ok(Request::Subscribe { from })

@@ -32,6 +32,11 @@ pub enum Request {
     },
     /// What the next `Subscribe` is checked against. On the binary stream, orders then come with their batches' hashes.
     History(History),
+    /// The next `Subscribe` is of a client that keeps a writer's order while any copy stands, so no copy need wait for
+    /// the fate of another. It cannot do that for the orders that it read before the `unknown` positions.
+    Copies {
+        unknown: Positions,
+    },
     /// With no positions, from now. A publisher that they leave out is read from the beginning.
     Subscribe {
         from: Option<Positions>,

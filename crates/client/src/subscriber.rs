@@ -227,6 +227,7 @@ async fn begin(
 
 /// With no cursor, from now.
 fn subscribe(connection: &mut Connection, welcome: &Welcome, cursor: Option<&Cursor>) {
+    connection.send(&Request::Copies { unknown: cursor.map(Cursor::unknown).unwrap_or_default() });
     let mut requests = [
         Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())),
         Request::Subscribe { from: cursor.map(Cursor::positions) },

@@ -47,6 +47,7 @@ fn requests() -> impl Strategy<Value = Request> {
         (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
             .prop_map(|(venue, last)| Request::History(History { venue, last })),
         Just(Request::Steady),
+        positions.clone().prop_map(|unknown| Request::Copies { unknown }),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),
     ]
 }

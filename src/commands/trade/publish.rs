@@ -133,9 +133,7 @@ impl Args {
             Writer::begin_by(self.node.target()?, name, options, (!self.standby).then_some(deadline)).await,
         )?;
         let opening = async {
-            let opened = timeout(if self.standby { Duration::MAX } else { self.timeout() }, opening).await;
-            let late = "the writer's opening did not reach the tape in time, and `evencast status` says why";
-            let writer = opened.ok().context(late)??;
+            let writer = opening.await?;
             let _ = writeln!(
                 io::stderr(),
                 "writing as {name}, number {}, of firm {}",

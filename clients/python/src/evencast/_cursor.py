@@ -83,6 +83,11 @@ class Cursor:
             **self.copies.save(),
         }
 
+    def unknown(self) -> dict[int, int]:
+        """The positions before which it cannot tell what it was shown, where that may yet be abandoned."""
+        ends = {key: self._recent[key].first(next) for key, next in self.positions.items()}
+        return {key: end for key, end in ends.items() if end > self.confirmed.get(key, 0)}
+
     def confirm(self, ends: Mapping[int, int]) -> None:
         """Takes in how far orders are on the tape. If it is interrupted, it can be begun again."""
 

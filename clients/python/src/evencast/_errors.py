@@ -54,6 +54,10 @@ class OutcomeUnknown(EvencastError):
         return f"order {self.id:032x} may have been published{cause}"
 
 
+class OpeningUnknown(EvencastError, TimeoutError):
+    """The tape did not show a writer's opening in time. It may still fence the name's last writer."""
+
+
 class NoEvidence(EvencastError):
     """The node does not hold the batch, or the batch or the venue file does not verify."""
 

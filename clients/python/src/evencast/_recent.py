@@ -56,6 +56,9 @@ class Recent:
             spare -= len(stretches.popleft().marks)
         stretches += (Stretch(order.sequence, second, bytearray(mark)),)
 
+    def first(self, default: int) -> int:
+        return self.stretches[0].first if self.stretches else default
+
     def since(self, start: int) -> Iterator[Stretch]:
         """The orders numbered `start` and up."""
         for it in self.stretches:

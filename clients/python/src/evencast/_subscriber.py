@@ -58,7 +58,8 @@ class Subscriber:
         history = _wire.history(venue, self._cursor.last)
         # Bare positions do not know which holders were announced, and a node takes a history to say they do.
         is_bare = self._cursor.venue is None and self._cursor.positions
-        connection.send(_wire.steady() + (request + history if is_bare else history + request))
+        copies = _wire.copies(self._cursor.unknown())
+        connection.send(_wire.steady() + copies + (request + history if is_bare else history + request))
         while not isinstance(message := connection.receive(), _wire.Subscribed):
             early.append(message)
             if isinstance(message, Heartbeat):
@@ -208,6 +209,7 @@ class Subscriber:
             self._clock.handle_reconnection()
             history = _wire.history(connection.welcome.venue, self._cursor.last)
             connection.output += _wire.steady() + _wire.ask_time(self._now_ns())
+            connection.output += _wire.copies(self._cursor.unknown())
             connection.output += history + _wire.subscribe(self._cursor.positions)
             self._link = connection
 

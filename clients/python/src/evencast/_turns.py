@@ -81,6 +81,8 @@ class Turns:
         self.number: int | None = None
         # No opening counts later, since the program is then told that it has failed.
         self.opens_by = math.inf
+        # It has sent an opening that fences the name's holder if it counts.
+        self.may_fence = False
         # Why it takes no more orders.
         self.ended: str | None = None
         self.beat_s = beat_of(opening.lease_ms)
@@ -151,8 +153,9 @@ class Turns:
         while link.unanswered < link.window and now >= link.rest_until:
             next_turn = max(link.sent, self._settled) + 1
             if self.number is None:
-                if link.follows and now < self._beat_at:
+                if not self._may_open() or (link.follows and now < self._beat_at):
                     break
+                self.may_fence = not self._opening.standby
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
                 expires_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
                 send(self._opening_id, None, expires_ns, self._opening)
@@ -178,6 +181,11 @@ class Turns:
             else:
                 break
         return b"".join(frames)
+
+    def _may_open(self) -> bool:
+        """An opening cannot be taken back, and a tape that stands still may count it when it goes on. So a
+        writer that would fence another, and may give up, waits until it has seen a new block."""
+        return self._opening.standby or self.opens_by == math.inf or self._hash is not None
 
     def _turn(self, number: int) -> OpenTurn | None:
         """Whether the writer or its understudy gave it that number."""

@@ -31,6 +31,7 @@ _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
+_COPIES = 0x0A
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
 _ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN = range(0x20, 0x26)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
@@ -180,7 +181,15 @@ def history(venue: str, last: Mapping[int, tuple[int, bytes | None]]) -> bytes:
 def subscribe(cursor: Mapping[int, int] | None) -> bytes:
     if cursor is None:
         return _frame(_SUBSCRIBE_NOW, b"")
-    return _frame(_SUBSCRIBE_FROM, b"".join(_POSITION.pack(*position) for position in cursor.items()))
+    return _frame(_SUBSCRIBE_FROM, _pack_positions(cursor))
+
+
+def copies(unknown: Mapping[int, int]) -> bytes:
+    return _frame(_COPIES, _pack_positions(unknown))
+
+
+def _pack_positions(cursor: Mapping[int, int]) -> bytes:
+    return b"".join(_POSITION.pack(*position) for position in cursor.items())
 
 
 def tape(start: int | None) -> bytes:

@@ -11,7 +11,7 @@ from ._attempt import Attempt
 from ._conditions import Opening
 from ._connection import Connection, Endpoints, Target
 from ._endpoints import ANSWER_TIME_S, Nodes, most_telling
-from ._errors import Rejected
+from ._errors import OpeningUnknown, Rejected
 from ._pending import MARKED
 from ._publisher import READY_POLL_S, Publisher
 from ._tls import CaFile
@@ -26,7 +26,7 @@ class Writer(Publisher):
 
     Making one waits until the tape has given it the name, which fences the firm's last writer of that name. A
     `standby` fences nobody, and waits until the name is free. After `timeout_s` it raises `TimeoutError`. By
-    default that is 30 s, or never for a standby. The opening expires then too.
+    default that is 30 s, or never for a standby. It has then fenced nobody, unless the error is an `OpeningUnknown`.
 
     It renews its lease until it is closed, and waits out refusals. A lease lasts three auctions at least.
     """
@@ -67,6 +67,8 @@ class Writer(Publisher):
                 if self.ended:
                     raise Rejected(self.ended)
                 if time.monotonic() >= deadline:
+                    if self._turns.may_fence:
+                        raise OpeningUnknown(f"the opening timed out, but may still fence the last {name!r}")
                     raise TimeoutError(f"the tape did not give this writer the name {name!r} in time")
                 time.sleep(READY_POLL_S)
         except BaseException:

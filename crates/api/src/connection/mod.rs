@@ -88,6 +88,7 @@ pub struct Connection {
     was_refused: Arc<AtomicBool>,
     /// For the subscription.
     history: History,
+    unknown: Option<Positions>,
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
@@ -120,6 +121,7 @@ impl Connection {
             was_invalid: false,
             was_refused: Arc::default(),
             history: History::default(),
+            unknown: None,
             wanted_start: None,
             subscription: None,
             tape: None,

@@ -229,6 +229,7 @@ impl Connection {
             (Incoming::Request(Request::History(history)), _) => {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
+            (Incoming::Request(Request::Copies { unknown }), _) => self.unknown = Some(unknown),
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Tape { .. } | Request::Writer { .. } | Request::Copy(_)), _)
                 if self.tape.is_some() =>
@@ -366,7 +367,8 @@ impl Connection {
         if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
             context.silences.listen(context.now, true);
             let history = std::mem::take(&mut self.history);
-            self.subscription = Some(Subscription::open(from, history, context, &mut self.wire));
+            self.subscription =
+                Some(Subscription::open(from, history, self.unknown.take(), context, &mut self.wire));
             context.subscribers_changed = true;
         }
     }

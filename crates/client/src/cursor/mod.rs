@@ -41,6 +41,8 @@ struct Stream {
     /// The orders below this number are on the tape. Unknown until a node has said so.
     confirmed: Option<u64>,
     recent: Recent,
+    /// The caller has moved the position, and can [recall](Cursor::recall) the orders from this number on.
+    recalls_from: Option<u64>,
     /// Orders that were shown and then abandoned. A retry would bring them again.
     abandoned: BTreeSet<Mark>,
     /// The numbers that the publisher's latest restarts passed over: from, and up to.
@@ -62,9 +64,18 @@ impl Cursor {
         History { venue, last: last.collect() }
     }
 
+    /// The positions before which it cannot tell what it was shown, where that may yet be abandoned.
+    pub(crate) fn unknown(&self) -> Positions {
+        let open = self.streams.iter().filter(|(_, it)| it.known_from() > it.confirmed.unwrap_or(0));
+        open.map(|(&publisher, stream)| (publisher, stream.known_from())).collect()
+    }
+
     /// Puts one publisher at a bare position, which no node can check.
     pub fn move_to(&mut self, publisher: NodeId, next: u64) {
         let stream = self.stream(publisher);
+        let last = next.saturating_sub(1);
+        let first = if last > stream.next { last } else { stream.known_from() };
+        stream.recalls_from.get_or_insert(first);
         stream.confirmed.take_if(|_| stream.next != next);
         (stream.next, stream.last) = (next, None);
     }
@@ -189,6 +200,10 @@ impl From<Positions> for Cursor {
 }
 
 impl Stream {
+    fn known_from(&self) -> u64 {
+        self.recalls_from.or(self.recent.first()).map_or(self.next, |it| it.min(self.next))
+    }
+
     fn admit(&mut self, order: &mut Order) -> bool {
         if order.sequence < self.next {
             return false;

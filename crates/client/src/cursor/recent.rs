@@ -33,6 +33,10 @@ impl Recent {
         self.0.iter().map(|stretch| stretch.orders.len()).sum()
     }
 
+    pub fn first(&self) -> Option<u64> {
+        self.0.front().map(|stretch| stretch.first)
+    }
+
     pub fn push(&mut self, order: &Order, mark: Mark) {
         let second = order.instant.as_nanos() / 1_000_000_000;
         if let Some(last) = self.0.back_mut() {

@@ -5,6 +5,8 @@
 //! settles an order.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -97,6 +99,8 @@ pub struct Turns {
     beat_at: Option<Instant>,
     /// No opening counts later.
     pub opens_by: Option<Instant>,
+    /// It has sent an opening that fences the name's holder if it counts.
+    pub may_fence: Arc<AtomicBool>,
     /// The instants of the last two orders of the name's present holder.
     holder_heard: [Option<WallTime>; 2],
     is_hurried: bool,
@@ -129,6 +133,7 @@ impl Turns {
             settled,
             beat_at,
             opens_by: None,
+            may_fence: Arc::default(),
             hash: None,
             spacing: Spacing::default(),
             holder_heard: [None; 2],
@@ -151,6 +156,12 @@ impl Turns {
 
     fn opening_beat(&self) -> Duration {
         self.beat() / if self.is_hurried { HURRY } else { 1 }
+    }
+
+    /// An opening cannot be taken back, and a tape that stands still may count it when it goes on. So a writer that
+    /// would fence another, and may give up, waits until it has seen a new block.
+    fn may_open(&self) -> bool {
+        self.options.standby || self.opens_by.is_none() || self.hash.is_some()
     }
 
     fn leave_at(&self) -> Option<Instant> {
@@ -335,8 +346,9 @@ impl Account for Turns {
             let is_beat = self.beat_at <= Some(now);
             match (self.standing(), self.open.get(self.link.sent)) {
                 (Standing::Ended(_), _) => return None,
-                (Standing::Opening, _) if is_beat || !self.link.follows => {
+                (Standing::Opening, _) if self.may_open() && (is_beat || !self.link.follows) => {
                     let (lease_ms, standby) = (self.options.lease.as_millis() as u16, self.options.standby);
+                    self.may_fence.store(!standby, SeqCst);
                     let last = self.opens_by.into_iter().fold(now + OPENING_EXPIRY, Instant::min);
                     let expires = Some(clock.at_venue(last));
                     self.send(

@@ -1,6 +1,8 @@
 //! A publisher with a name, which may use any of its firm's nodes, and which a standby can take over.
 
 use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use evencast_types::{LEASES_MS, NodeId, WriterName};
@@ -50,6 +52,12 @@ pub enum WriterEnd {
     TurnedAway,
     #[error("a lease is from 0.1 to 60 s")]
     BadLease,
+    #[error("the writer's opening did not reach the tape in time, and `evencast status` says why")]
+    NotOpened,
+    #[error(
+        "the tape did not show the writer's opening in time, but it may still fence the name's last writer"
+    )]
+    OpeningUnknown,
 }
 
 /// It publishes as a [`Publisher`] does. The tape counts each of its orders once, in the order of the calls, through
@@ -96,7 +104,8 @@ impl Writer {
         Self::begin_by(target, name, options, None).await
     }
 
-    /// The same, but the opening expires at `deadline`. So a caller that gives up then fences nobody later.
+    /// The same, but it gives up at `deadline`, when its opening expires. It has then fenced nobody, unless it ends
+    /// with [`WriterEnd::OpeningUnknown`].
     pub async fn begin_by(
         target: Target,
         name: WriterName,
@@ -107,13 +116,19 @@ impl Writer {
         let firm = firm_of(&target, name).await?;
         let (mut turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         turns.opens_by = deadline;
+        let may_fence = Arc::clone(&turns.may_fence);
         let publisher = Publisher::start(target, turns).await?;
         Ok((publisher.clone(), async move {
-            let first = *standing.wait_for(|it| *it != Standing::Opening).await.map_err(|_| Error::Ended)?;
-            match first {
+            let answer = async { standing.wait_for(|it| *it != Standing::Opening).await.map(|it| *it) };
+            let first = match deadline {
+                Some(deadline) => timeout_at(deadline, answer).await.unwrap_or(Ok(Standing::Opening)),
+                None => answer.await,
+            };
+            match first.map_err(|_| Error::Ended)? {
                 Standing::Open(number) => Ok(Self { publisher, firm, number, standing }),
                 Standing::Ended(end) => Err(end.into()),
-                Standing::Opening => unreachable!("that was waited out"),
+                Standing::Opening if may_fence.load(SeqCst) => Err(WriterEnd::OpeningUnknown.into()),
+                Standing::Opening => Err(WriterEnd::NotOpened.into()),
             }
         }))
     }

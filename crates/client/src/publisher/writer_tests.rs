@@ -1,6 +1,7 @@
 //! A writer's turns, with no socket and no clock.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use evencast_types::{Act, NodeId, Refusal, WallTime};
@@ -183,4 +184,14 @@ fn an_opening_expires_by_its_deadline() {
     desk.turns.opens_by = Some(desk.now + SECOND);
     let expires = desk.sent_after(Duration::ZERO)[0].conditions.expires.unwrap();
     assert!(NODE_TIME < expires && expires <= NODE_TIME + SECOND);
+}
+
+#[test]
+fn a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still() {
+    let mut desk = Desk::unopened();
+    desk.turns.opens_by = Some(desk.now + 30 * SECOND);
+    let step = |desk: &mut Desk| (desk.sent_after(SECOND).len(), desk.turns.may_fence.load(SeqCst));
+    assert_eq!(step(&mut desk), (0, false));
+    desk.tape(Vec::new());
+    assert_eq!(step(&mut desk), (1, true));
 }

@@ -1,0 +1,146 @@
+//! A subscriber that cannot match the copies of a writer's order would skip the second as a repeat, and undo the order
+//! if the first were then abandoned. So it is not shown what may be a second copy until the first is on the tape or
+//! has been abandoned. The publisher's later orders wait behind that. See `journal/withholding-a-copy.md`.
+
+use std::sync::Arc;
+
+use evencast_client::{Event, Positions};
+use evencast_proto::batch::Batch;
+use evencast_proto::store::{Record, Unreadable};
+use evencast_store::Reader;
+use evencast_types::{Act, Arrival, NodeId, Sequence, WallTime, WriterName, WriterTag};
+use rustc_hash::FxHashMap;
+
+use crate::feed::Feed;
+use crate::writer_facts::WriterFacts;
+
+/// Each may take a few reads of the disk.
+const BATCHES_PER_TURN: usize = 16;
+
+/// A writer's name and number.
+type Writer = (WriterName, u64);
+/// A publisher's orders before a position.
+type Doubt = (NodeId, u64);
+
+pub struct Withheld {
+    facts: Arc<WriterFacts>,
+    /// What the subscriber read before it came, and cannot account for. Any of it may be a first copy.
+    unknown: Vec<Doubt>,
+    /// The last turn that each publisher has shown of a writer. None if the subscriber keeps track of that itself.
+    shown: Option<FxHashMap<Writer, Vec<(Doubt, u64)>>>,
+    /// The publishers that the log's tail does not serve, each with what it waits for, unless it is catching up.
+    held: FxHashMap<NodeId, Option<Doubt>>,
+}
+
+impl Withheld {
+    pub fn new(facts: Arc<WriterFacts>, unknown: Positions, matches_copies: bool) -> Self {
+        let shown = (!matches_copies).then(FxHashMap::default);
+        Self { facts, unknown: unknown.into_iter().collect(), shown, held: FxHashMap::default() }
+    }
+
+    /// Whether a publisher has yet to catch up.
+    pub fn is_due(&self) -> bool {
+        self.held.values().any(Option::is_none)
+    }
+
+    /// Whether a record of the log's tail may be shown now. If not, [`catch_up`](Self::catch_up) gives it later.
+    pub fn admit(&mut self, record: &Record, feed: &Feed) -> bool {
+        match record {
+            Record::Batch { batch, .. } => {
+                !self.held.contains_key(&batch.header().publisher) && self.admit_batch(batch, feed)
+            }
+            _ => record.closes().is_none_or(|(publisher, end)| {
+                !self.held.contains_key(&publisher) || end.0 <= feed.position(publisher)
+            }),
+        }
+    }
+
+    fn admit_batch(&mut self, batch: &Batch, feed: &Feed) -> bool {
+        if self.unknown.is_empty() && self.shown.is_none() {
+            return true;
+        }
+        let publisher = batch.header().publisher;
+        let next = feed.position(publisher);
+        let turns = || {
+            batch.orders().filter_map(move |order| match order.conditions.writer? {
+                WriterTag { name, act: Act::Write { number, turn } }
+                    if order.sequence.0 >= next && !order.bytes.is_empty() =>
+                {
+                    Some(((name, number), turn, order.sequence.0 + 1))
+                }
+                _ => None,
+            })
+        };
+        if let Some(doubt) = turns().find_map(|(writer, turn, _)| self.first_copy(publisher, writer, turn)) {
+            self.held.insert(publisher, Some(doubt));
+            return false;
+        }
+        let Some(shown) = &mut self.shown else { return true };
+        for (writer, turn, end) in turns() {
+            let copies = shown.entry(writer).or_default();
+            match copies.iter_mut().find(|it| it.0.0 == publisher) {
+                Some(last) => *last = ((publisher, end), turn.max(last.1)),
+                None => copies.push(((publisher, end), turn)),
+            }
+        }
+        true
+    }
+
+    /// Where the subscriber may have had that turn from another of the firm's nodes.
+    fn first_copy(&self, publisher: NodeId, writer: Writer, turn: u64) -> Option<Doubt> {
+        let shown = self.shown.iter().filter_map(|it| it.get(&writer)).flatten();
+        let mut doubts = shown.filter(|it| turn <= it.1).map(|it| it.0).chain(self.unknown.iter().copied());
+        doubts.find(|it| it.0 != publisher && self.facts.have_shared_a_firm([it.0, publisher], writer.1))
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        if let Event::Abandoned { publisher, from, .. } = *event {
+            self.revise(|(of, end)| Some(if of == publisher { end.min(from) } else { end }));
+        }
+    }
+
+    pub fn settle(&mut self, stands: impl Fn(NodeId, u64) -> bool) {
+        self.revise(|(publisher, end)| (!stands(publisher, end)).then_some(end));
+    }
+
+    /// Gives each doubt its new end, or drops it. A publisher whose doubt has changed is looked at again.
+    fn revise(&mut self, new_end: impl Fn(Doubt) -> Option<u64>) {
+        let remains = |doubt: &mut Doubt| new_end(*doubt).map(|end| doubt.1 = end).is_some();
+        self.unknown.retain_mut(remains);
+        if let Some(shown) = &mut self.shown {
+            shown.retain(|_, copies| {
+                copies.retain_mut(|it| remains(&mut it.0));
+                !copies.is_empty()
+            });
+        }
+        for awaited in self.held.values_mut() {
+            awaited.take_if(|it| new_end(*it) != Some(it.1));
+        }
+    }
+
+    /// Adds the next records of one publisher that waits no longer. It reads the disk.
+    pub fn catch_up(
+        &mut self,
+        records: &mut Vec<Record>,
+        log: &Reader,
+        feed: &Feed,
+        now: WallTime,
+    ) -> Result<(), Unreadable> {
+        let Some((&publisher, _)) = self.held.iter().find(|it| it.1.is_none()) else { return Ok(()) };
+        let mut next = Sequence(feed.position(publisher));
+        for _ in 0..BATCHES_PER_TURN {
+            let Some(batch) = log.batch_after(publisher, next)? else {
+                let is_its_own = |it: &Record| it.closes().is_some_and(|it| it.0 == publisher);
+                records.extend(log.closings().into_iter().filter(is_its_own));
+                self.held.remove(&publisher);
+                break;
+            };
+            if !self.admit_batch(&batch, feed) {
+                break;
+            }
+            next = batch.header().end();
+            records.push(Record::Batch { batch, arrived: now, arrival: Arrival::Replayed });
+        }
+        Ok(())
+    }
+}
