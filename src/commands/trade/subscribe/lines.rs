@@ -1,40 +1,18 @@
 //! Moves a cursor past lines that the command printed earlier.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::Context;
-use evencast_client::{Cursor, Event, NodeId, Order, OrderId, Positions, is_a_writers, json};
+use evencast_client::{Cursor, Event, NodeId, Positions, json};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::text::print_text;
+use super::handled::Handled;
 
 const ID_DIGITS: usize = 32;
-
-/// The writers' orders among plain lines, which tell a cursor no turns.
-#[derive(Default)]
-pub struct Handled(HashMap<blake3::Hash, (NodeId, u64)>);
-
-impl Handled {
-    /// Its publisher and number.
-    pub fn copy_of(&self, order: &Order) -> Option<(NodeId, u64)> {
-        if self.0.is_empty() || !is_a_writers(order.id) {
-            return None;
-        }
-        let mut text = Vec::new();
-        print_text(order, &mut text).ok()?;
-        self.0.get(&Self::hash(order.id, &text)).copied()
-    }
-
-    /// A shell's `read` trims a line.
-    fn hash(id: OrderId, text: &[u8]) -> blake3::Hash {
-        blake3::Hasher::new().update(&id.0.to_le_bytes()).update(text.trim_ascii()).finalize()
-    }
-}
 
 /// Moves `cursor` to the lines of `--after`, which its reader has kept.
 pub fn pass_handled(path: &Path, cursor: &mut Cursor, handled: &mut Handled) -> anyhow::Result<()> {
@@ -115,12 +93,8 @@ fn pass_plain(cursor: &mut Cursor, handled: &mut Handled, line: &[u8]) -> Option
     let (publisher, sequence) = (NodeId(words.next()?.parse().ok()?), words.next()?.parse::<u64>().ok()?);
     // The id shows that the number is whole.
     let id = words.next().filter(|id| id.len() == ID_DIGITS)?;
-    if let Some(id) = json::parse_id(id).ok().filter(|&id| is_a_writers(id)) {
-        handled.0.extend(
-            line.splitn(6, |&byte| byte == b' ')
-                .nth(5)
-                .map(|text| (Handled::hash(id, text), (publisher, sequence))),
-        );
+    if let (Ok(id), Some(text)) = (json::parse_id(id), line.splitn(6, |&byte| byte == b' ').nth(5)) {
+        handled.add((publisher, sequence), id, text);
     }
     cursor.move_to(publisher, sequence.checked_add(1)?);
     Some(())

@@ -1,5 +1,6 @@
 //! `evencast subscribe`. One thread prints, and may block on the reader. Another keeps the cursor and hears signals.
 
+mod handled;
 mod lines;
 mod output;
 mod place;
@@ -20,7 +21,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use lines::Handled;
+use handled::Handled;
 use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
 use repeats::Repeats;
@@ -108,7 +109,7 @@ impl Args {
                 tokio::select! {
                     biased;
                     _ = stopping.changed() => Ok(()),
-                    printed = self.print_events(&mut subscriber, &handled, &mut out, log, stopped) => printed,
+                    printed = self.print_events(&mut subscriber, &mut handled, &mut out, log, stopped) => printed,
                 }
             });
             let flushed = unless_closed(out.flush()).context("cannot write the output");
@@ -140,7 +141,7 @@ impl Args {
                 Some(path) => {
                     lines::pass_handled(path, &mut cursor, handled).with_context(|| about(path))?;
                     self.repeats()
-                        .map_or(Ok(()), |it| it.recall(&mut cursor))
+                        .map_or(Ok(()), |it| it.recall(&mut cursor, handled))
                         .context("cannot read the repeats")?;
                     resumes |= !cursor.positions().is_empty();
                 }
@@ -167,7 +168,7 @@ impl Args {
     async fn print_events(
         &self,
         subscriber: &mut Subscriber,
-        handled: &Handled,
+        handled: &mut Handled,
         out: &mut BufWriter<&Output>,
         log: Option<mpsc::Sender<Printed>>,
         stopped: watch::Receiver<()>,
@@ -200,13 +201,11 @@ impl Args {
                 order.repeat = true;
                 subscriber.recall(order, copy);
             }
-            if let (Some(repeats), Event::Order(order)) = (&mut repeats, &event) {
-                let kept = match order.repeat.then(|| subscriber.cursor().other_copies(order)) {
-                    Some(others) if others.is_empty() => Ok(()),
-                    Some(others) => repeats.add(&event, &others),
-                    None => repeats.sync(),
-                };
-                kept.context("cannot keep the repeats beside the cursor")?;
+            handled.admit(&mut event);
+            if let Some(repeats) = &mut repeats {
+                repeats
+                    .keep(&event, subscriber.cursor())
+                    .context("cannot keep the repeats beside the cursor")?;
             }
             line.clear();
             match &event {
