@@ -1,4 +1,4 @@
-# 111.1: A subscriber with no library undoes a writer's confirmed order (open)
+# 111.1: A subscriber with no library undoes a writer's confirmed order
 
 A tester, a model, left this as [a lead](102-leads.md), and another confirmed it on real daemons. It is a part of [74.5](74.5-confirmed-writers-order-is-undone.md) that the fix left.
 

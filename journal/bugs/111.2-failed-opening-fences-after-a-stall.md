@@ -1,4 +1,4 @@
-# 111.2: A writer that failed to open during a stall still fences the running one (open, no test in CI)
+# 111.2: A writer that failed to open during a stall still fences the running one (open)
 
 A tester, a model, found it on real daemons. It is a part of [102.4](102.4-failed-opening-fences-a-writer.md) that the fix left.
 

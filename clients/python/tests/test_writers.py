@@ -75,6 +75,7 @@ def test_quotes_that_were_held_up_do_not_follow_the_next_writers_cancel(venue):
     with Writer("maker", venue.unix(0), **LONG) as old, Writer("maker", venue.unix(2), **LONG) as stranger:
         sequence = old.publish(b"quote")
         venue.processes[0].send_signal(signal.SIGSTOP)
+        os.waitpid(venue.processes[0].pid, os.WUNTRACED)
         stale = old.submit(b"stale", timeout_s=60)
         with Writer("maker", [venue.unix(0), venue.unix(1)], **LONG) as new:
             new.publish(b"cancel all")

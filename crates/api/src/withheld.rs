@@ -56,7 +56,7 @@ impl Withheld {
     }
 
     fn admit_batch(&mut self, batch: &Batch, feed: &Feed) -> bool {
-        if self.unknown.is_empty() && self.shown.is_none() {
+        if (self.unknown.is_empty() && self.shown.is_none()) || !batch.has_writers() {
             return true;
         }
         let publisher = batch.header().publisher;

@@ -26,7 +26,8 @@ class Writer(Publisher):
 
     Making one waits until the tape has given it the name, which fences the firm's last writer of that name. A
     `standby` fences nobody, and waits until the name is free. After `timeout_s` it raises `TimeoutError`. By
-    default that is 30 s, or never for a standby. It has then fenced nobody, unless the error is an `OpeningUnknown`.
+    default that is 30 s, or never for a standby. It has then fenced nobody, unless the error is an
+    `OpeningUnknown`.
 
     It renews its lease until it is closed, and waits out refusals. A lease lasts three auctions at least.
     """

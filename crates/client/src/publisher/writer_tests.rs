@@ -182,6 +182,7 @@ fn a_writer_that_waits_for_its_name_fits_its_lease_to_longer_auctions() {
 fn an_opening_expires_by_its_deadline() {
     let mut desk = Desk::unopened();
     desk.turns.opens_by = Some(desk.now + SECOND);
+    desk.tape(Vec::new());
     let expires = desk.sent_after(Duration::ZERO)[0].conditions.expires.unwrap();
     assert!(NODE_TIME < expires && expires <= NODE_TIME + SECOND);
 }
