@@ -307,3 +307,18 @@ fn one_of_two_clerks_that_starts_with_a_fast_clock_keeps_no_lead() {
     venue.run(TURN_MS);
     assert_eq!(venue.ahead_ms(), 0);
 }
+
+#[test]
+#[should_panic(expected = "open bug 110.3")]
+fn nor_does_it_if_it_restarts_before_it_has_saved_the_step() {
+    let mut venue = Venue::new(2, 0);
+    venue.nodes[1] = (VenueTime::default(), 24 * HOUR_MS);
+    venue.run(2000);
+    let saved = venue.nodes[1].0.setting.unwrap();
+    venue.nodes[1] = (VenueTime::resume(saved.read.shifted(-24 * HOUR_MS * MS), saved, true), 0);
+    venue.nodes[0].1 = HOUR_MS;
+    venue.run(6000);
+    venue.set_all(0);
+    venue.run(8000);
+    assert_eq!(venue.ahead_ms(), 0, "open bug 110.3");
+}

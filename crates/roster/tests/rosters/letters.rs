@@ -246,6 +246,18 @@ fn the_handovers_lead_a_node_to_a_roster_in_which_it_knows_nobody() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 110.2")]
+fn the_handovers_lead_on_from_a_roster_whose_clerks_never_took_office() {
+    let mut old = founded(4);
+    amend(&mut old, vec![Change::SetClerks { ids: vec![0, 1, 2] }]);
+    let mut new = old.clone();
+    admit_as_clerks(&mut new, 20);
+    let handovers = [handover(&new, 0, 3)];
+    amend(&mut new, (1..4).map(|id| Change::Remove { id }).collect());
+    assert_eq!(reached_by(&handovers, &old, &new, None), 3, "open bug 110.2");
+}
+
+#[test]
 fn replaced_signers_get_no_proof_from_true_handovers_or_from_too_few_clerks() {
     let old = founded(4);
     let (mut new, mut rival) = (old.clone(), old.clone());

@@ -5,6 +5,10 @@ use super::*;
 /// How many batches are late of those that land while all but a third of the clerks are away, and of later ones. One
 /// clerk that stays is far from the rest.
 fn late_after_an_outage(seed: u64, clerks: usize) -> [usize; 2] {
+    late_after_a_return(seed, clerks, |_| ())
+}
+
+fn late_after_a_return(seed: u64, clerks: usize, then: impl FnOnce(&mut Venue)) -> [usize; 2] {
     let away = clerks - (clerks - 1) / 3 - 1;
     let far = NodeId(clerks as u16 - 1);
     let delay_ms = Box::new(move |a, b| if a != b && (a == far || b == far) { 140.0 } else { 2.0 });
@@ -16,6 +20,7 @@ fn late_after_an_outage(seed: u64, clerks: usize) -> [usize; 2] {
     venue.run(1000 + seed * 700);
     (0..away).for_each(|at| venue.start(at));
     let returned = venue.now;
+    then(&mut venue);
     assert_live(&mut venue, 15_000);
     let batches = venue.record.batches.values().filter(|it| it.is_late);
     [left..returned, returned..u64::MAX]
@@ -30,6 +35,17 @@ fn orders_that_two_clerks_of_four_had_on_time_keep_their_instants_when_the_rest_
 #[test]
 fn so_do_those_that_four_of_ten_had() {
     assert_eq!(std::array::from_fn(|seed| late_after_an_outage(seed as u64, 10)), [[0, 0]; 12]);
+}
+
+#[test]
+#[should_panic(expected = "open bug 77.5")]
+fn so_do_they_if_one_that_stayed_is_heard_a_moment_after_the_other() {
+    let [late, _] = late_after_a_return(4, 4, |venue| {
+        venue.hosts[3].side = 1;
+        venue.run(2000);
+        venue.hosts[3].side = 0;
+    });
+    assert_eq!(late, 0, "open bug 77.5");
 }
 
 /// 77.8. The other publishers' orders in the same slots are on time at every clerk.

@@ -145,6 +145,27 @@ fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 110.1")]
+fn clerks_that_were_named_while_one_was_down_go_short_handed() {
+    let mut venue = Venue::found(0, 4, AMPLE);
+    venue.name_clerks(&[0, 1, 2, 3]);
+    venue.run(5000);
+    venue.hosts[3].process = None;
+    venue.run(1000);
+    for _ in 0..3 {
+        let joiner = venue.admit();
+        venue.start(joiner);
+    }
+    venue.name_clerks(&[2, 3, 4, 5, 6]);
+    venue.run(10_000);
+    venue.assert_trades(10);
+    venue.revoke(2);
+    venue.run(2000);
+    let since = venue.now().wall;
+    assert!(venue.run_until(10, |it| it.have_all_traded(since)), "open bug 110.1");
+}
+
+#[test]
 fn a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost_quorum() {
     let mut venue = Venue::found(0, 5, AMPLE);
     venue.name_clerks(&[0, 1, 2, 3]);
