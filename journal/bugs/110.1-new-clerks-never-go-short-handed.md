@@ -1,4 +1,4 @@
-# 110.1: Clerks that are named while one is down never go short-handed (open, no test in CI)
+# 110.1: Clerks that are named while one is down never go short-handed (open)
 
 A tester, a model, found this on real daemons at e639d2bf, while it tested the fix of [107.3](107.3-short-handed-clerks-stop-an-upgrade.md).
 
@@ -9,4 +9,6 @@ A tester, a model, found this on real daemons at e639d2bf, while it tested the f
 
 ## State
 
-It is not fixed.
+It is not fixed, and `clerks_that_were_named_while_one_was_down_go_short_handed` in `crates/node` is expected to fail.
+
+A fix was built, and it worked in virtual time. A claim of reach also said whether its sender might go short-handed when it was last a clerk. A clerk with no word of its own on its disk took that from a third of any committee. The test then passed, the tape still waited if the absent clerk ran 0.4.0, and the seeded and exhaustive tests of the tape passed. It was left out because it adds a field to the wire, and no tester had tried it on real daemons or with mixed releases.

@@ -1,4 +1,4 @@
-# 110.2: An absent node cannot follow some handovers (open, no test in CI)
+# 110.2: An absent node cannot follow some handovers (open)
 
 A tester, a model, found this on real daemons at e639d2bf, while it tested the fix of [4.11](4.11-frozen-roster.md).
 
@@ -9,4 +9,13 @@ A tester, a model, found this on real daemons at e639d2bf, while it tested the f
 
 ## State
 
-It is not fixed. A new venue file should end the wait, as it does for 4.11, but we did not try that.
+It is not fixed, and `the_handovers_lead_on_from_a_roster_whose_clerks_never_took_office` in `crates/roster` is expected to fail. A new venue file should end the wait, as it does for 4.11, but we did not try that.
+
+Two changes were built together, and run through the tests of letters.
+
+| Change | Result |
+|---|---|
+| Take any conclusive certificate | `replaced_signers_get_no_proof_from_true_handovers_or_from_too_few_clerks` fails. Replaced signers remove two clerks in a rival roster, and the other two keys then capture the node. |
+| Start from any committee that the node knows | The second case passes. It was not kept since, by reading, the keys of any former committee could then prove a rival roster. |
+
+Two safer changes are untried. Nodes could also keep the certificate that ended the epoch between the two removals, and judge the handover by `Bench::since_roster`. A node could also start from the clerks of its own last block, if a full quorum of them has signed.

@@ -1,4 +1,4 @@
-# 77.5: Timely orders are late, and quotes expire, after clerks return
+# 77.5: Timely orders are late, and quotes expire, after clerks return (open)
 
 A tester, a model, found it at 971e8a31 on real daemons, in about one outage of ten.
 
@@ -14,4 +14,9 @@ I guessed that the slot was too fresh for the guard, and removing that condition
 **Tests.** `testbed/clerks/tests/clerks/witnesses.rs`. The last slot's was an expected failure, and is now part of the test of ten clerks.
 
 ## State
-It is fixed.
+
+The tester's script still failed one run of two at 5e0ff512, in 1 outage of 29, on a swamped machine. Of 161 timely orders, 30 were late by up to 0.7 s, and 30 answers came first. No quote expired, and the control passed. That run was not traced.
+
+One way shows in virtual time. If the returning clerks hear one that stayed 2 s after the other, they make a quorum without it, and no row of the backlog has a third. `so_do_they_if_one_that_stayed_is_heard_a_moment_after_the_other` is expected to fail.
+
+A leader that also waits for clerks that it does not hear was built, and 238 batches were late in that test, since the wait ends after the longest round trip. No bounded wait can cover every such case. The three cannot tell the fourth from a dead clerk, without which they must go on, and one witness alone may be false. A longer wait after an outage could make it rarer, and is untried.
