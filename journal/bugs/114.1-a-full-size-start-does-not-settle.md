@@ -10,18 +10,20 @@ A model found it in the simulator, by running the fix of [76.1](76.1-hidden-rout
 | Its early side | | 176 us | 172 us | 300 us |
 | All say `fair` after | 103 s | | 300 s | |
 
-Nobody read over 210 us early in those two seconds. At 330 s the worst-served honest members still had no credit from at least 84 of 85 sampled senders, which gave `Waiting` as the cause. Some estimate was also 146 ms too high then, against 108 us at p99.9. That pair was not traced.
+Nobody read over 210 us early in those two seconds. At 330 s the worst-served honest members still had no credit from at least 84 of 85 sampled senders, which gave `Waiting` as the cause. Some estimate was also 146 ms too high then, against 108 us at p99.9. In the longer run below, the largest such errors were for colluders that give a victim's address as their own.
 
 ## The cause
 **The false `fair`** comes from `FIRST_SIGHTS`. A node holds back `fair` for unseen routes only in its first 300 s. Senders of 80% of the flow said it at 300.02 s, and all at 300.04 s.
 
 **The wait grows with the largest flooded lot.** A flooded anchor leaks about two replies a second to all of its watchers, however many sites lie behind it. A sight takes five, and two more for each false warden that ranks high. On this seed three flooded lots had 77, 49 and 45 sites, and at 100 s only five of those sites had been seen. Audits also take a quarter of the turns while they are in a hurry, as they were for 22 of 26 sampled watchers of the largest lot at 400 s.
 
-| Seconds after the start | 100 | 200 | 300 | 400 | 500 | 580 |
-|---|---|---|---|---|---|---|
-| Peers whose credit one sender withheld | 419 | 274 | 170 | 125 | 71 | 38 |
+| Seconds after the start | 100 | 200 | 300 | 400 | 500 | 580 | 700 |
+|---|---|---|---|---|---|---|---|
+| Peers whose credit one sender withheld | 419 | 274 | 170 | 125 | 71 | 38 | 0 |
 
-Those counts are from a build without the limit of 300 s. I guessed that 300 nodes in two or three cities would make lots as large, and so a cheap test. Their sites were all seen by 180 s.
+Those counts are from a build without the limit of 300 s. In it all said `fair` after 620 s. At 739 s the head start was 288 us at p99 and 343 us at most, its early side was 167 us, and the added delay 6.9 ms. At least two honest members still had 119 ms too little credit then, with the cause `AnchorLeft`, which was not traced.
+
+I guessed that 300 nodes in two or three cities would make lots as large, and so a cheap test. Their sites were all seen by 180 s.
 
 ## State
 **Open.** `a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers` is expected to fail. It passes without the limit of 300 s. That change is not in, since it mends only the verdict, and it has not been shown that colluders could not then keep a venue from `fair` for good.
