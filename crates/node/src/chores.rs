@@ -92,8 +92,13 @@ impl Chores {
                 next_round = clock::mono() + ROUND;
             }
         }
-        self.follow_chain();
         Ok(())
+    }
+
+    /// Keeps what the other threads have left, once they have ended.
+    pub fn finish(&mut self) {
+        self.follow_chain();
+        self.save_estimates();
     }
 
     fn count_uplinks(&mut self) {
@@ -111,7 +116,7 @@ impl Chores {
         }
     }
 
-    pub fn save_estimates(&self) {
+    fn save_estimates(&self) {
         let Some(node) = &self.node else { return };
         for (file, state) in
             [(&node.estimates, &self.shared.estimates), (&node.post_estimates, &self.shared.post_estimates)]

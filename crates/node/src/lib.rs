@@ -88,7 +88,7 @@ fn supervise(
         shared.waker.wake();
         core.join().expect("a panic aborts").and(kept)
     });
-    chores.save_estimates();
+    chores.finish();
     last_words("");
     outcome
 }

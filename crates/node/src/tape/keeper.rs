@@ -229,6 +229,9 @@ impl Keeper {
     pub fn turn(&mut self, now: Instant) -> Duration {
         let shown = self.setup.reader.shown_end();
         let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook));
+        if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
+            self.machine.note_tip(self.replica.ledger().tip());
+        }
         self.desk.send(Voice::Replica, self.replica.take_notes());
         if self.replica.take_jump() {
             self.unsynced.clear();
@@ -393,9 +396,6 @@ impl Keeper {
     }
 
     fn publish_status(&mut self, now: Instant) {
-        if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
-            self.machine.note_tip(self.replica.ledger().tip());
-        }
         let bench = self.replica.ledger().bench(&self.outlook.roster);
         // With no bench, a restart has named a block that no peer has.
         let has_roster = self.outlook.roster.number() >= self.replica.ledger().tip().term().1;
