@@ -253,7 +253,7 @@ impl<S: Suite> Borrower<S> {
         self.lenders
             .iter_mut()
             .find(|lender| lender.id == Some(from))?
-            .handle_answer(now, self.swing, datagram)?;
+            .handle_answer(now, self.most, self.swing, datagram)?;
         self.take_stock();
         Some(())
     }

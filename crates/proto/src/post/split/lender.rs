@@ -149,11 +149,17 @@ impl<S: Suite> Lender<S> {
     }
 
     /// None if it is not from one of this lender's posts.
-    pub fn handle_answer(&mut self, now: Instant, swing: Duration, datagram: &[u8]) -> Option<()> {
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        most: Duration,
+        swing: Duration,
+        datagram: &[u8],
+    ) -> Option<()> {
         let key = LoanKey(self.loan.as_ref()?.0.key).for_answers();
         let (number, needs) = siblings::read_hail(&key, datagram)?;
         let post = self.posts.iter_mut().find(|post| post.number == number)?;
-        post.needs.add(now, needs - WallTime::ZERO);
+        post.needs.add(now, needs - WallTime::ZERO, most);
         post.unanswered = 0;
         self.take_stock(swing);
         Some(())

@@ -17,7 +17,9 @@ pub(super) struct Needs {
 }
 
 impl Needs {
-    pub fn add(&mut self, now: Instant, needs: Duration) {
+    /// Nobody can allow for a queue that needs over `most`, so it counts only while it lasts.
+    pub fn add(&mut self, now: Instant, needs: Duration, most: Duration) {
+        self.answers.retain(|&(_, earlier)| earlier <= most || needs > most);
         self.answers.truncate(ANSWERS_KEPT - 1);
         self.answers.push_front((now, needs));
     }
