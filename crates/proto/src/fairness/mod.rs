@@ -306,10 +306,10 @@ impl Fairness {
                 }
             }
             Ok(Note::Poll { serial, age_s }) => {
-                if self.misses.are_many(arrived.mono, from) {
+                let age = Duration::from_secs(age_s.into());
+                if self.misses.are_many(arrived.mono, from, age) {
                     send(context, from, &Note::Missed { serial });
                 }
-                let age = Duration::from_secs(age_s.into());
                 let floor_us = self.watched.get(&from).and_then(|it| it.floor.get(arrived.mono, age));
                 if let Some((offset_us, bound_us)) = floor_us.zip(self.clocks.bound_us) {
                     send(context, from, &Note::Reading { serial, reading: Reading { offset_us, bound_us } });

@@ -29,6 +29,8 @@ const UNEVEN_US: u32 = 2 * TOLERANCE_US as u32;
 /// A publisher is uneven once two polls in a row say so, since a clock's step can spoil one. It is even again after
 /// this long, since a congested network has lulls.
 const CALM: Duration = Duration::from_secs(60);
+/// Questions can be lost like copies. So if misses return within a calm's length, they count this long without a word.
+const RELAPSE_HOLDS: Duration = Duration::from_secs(8);
 
 /// What the latest poll showed of this node's own copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,8 +71,11 @@ struct Poll {
 #[derive(Default)]
 pub(super) struct Pollster {
     pub spread: Spread,
-    /// How many of the latest poll had missed many copies, if liars cannot account for them.
+    /// How many of a recent poll had missed many copies, if liars cannot account for them.
     pub missed_by: usize,
+    misses_ended: Option<Instant>,
+    has_relapsed: bool,
+    missed_at: Instant,
     poll: Option<Poll>,
     serial: u32,
     next: Instant,
@@ -88,6 +93,7 @@ impl Pollster {
     pub fn set_way(&mut self, now: Instant, way: Way) {
         if way != self.way {
             (self.way, self.way_since, self.spread, self.against) = (way, now, Spread::default(), None);
+            (self.misses_ended, self.has_relapsed) = (None, false);
             self.poll.iter_mut().for_each(|poll| poll.is_mixed = true);
         }
     }
@@ -105,7 +111,10 @@ impl Pollster {
             let readings: Vec<_> = poll.members.iter().filter_map(|&(_, reading)| reading).collect();
             let (asked, missed_by, is_mixed) = (poll.asked, poll.missed_by.len(), poll.is_mixed);
             let liars = most_liars(asked, context.peer_count() + 1, ODDS);
-            self.missed_by = if missed_by > liars && is_too_wide(missed_by, asked) { missed_by } else { 0 };
+            self.count_misses(
+                now,
+                if missed_by > liars && is_too_wide(missed_by, asked) { missed_by } else { 0 },
+            );
             self.poll = None;
             if !is_mixed {
                 self.conclude(now, asked, &readings, liars);
@@ -153,6 +162,17 @@ impl Pollster {
             self.poll.as_mut().filter(|it| serial == self.serial && !it.missed_by.contains(&from))
         {
             poll.missed_by.extend(poll.members[..poll.asked].iter().map(|it| it.0).find(|&id| id == from));
+        }
+    }
+
+    fn count_misses(&mut self, now: Instant, missed_by: usize) {
+        if missed_by > 0 {
+            if self.missed_by == 0 {
+                self.has_relapsed = self.misses_ended.is_some_and(|at| now < at + CALM);
+            }
+            (self.missed_by, self.missed_at) = (missed_by, now);
+        } else if self.missed_by > 0 && !(self.has_relapsed && now < self.missed_at + RELAPSE_HOLDS) {
+            (self.missed_by, self.misses_ended) = (0, Some(now));
         }
     }
 

@@ -172,3 +172,70 @@ fn no_publisher_is_fair_while_a_town_misses_many_of_its_copies() {
         assert_eq!(line.nodes[OWNER].claim(), Claim::Fair, "{lost_in_ten} in ten");
     }
 }
+
+fn alone_on_even_routes() -> Line {
+    let mut line = Line::new(FleetPlan::default(), true);
+    for (peer, way_ms) in [(2, 40), (3, 40), (4, 100), (5, 100)] {
+        line.change(|it| it.routes.extend([(OWNER, peer), (peer, OWNER)].map(|ends| (ends, ms(way_ms)))));
+    }
+    line.started()
+}
+
+/// Returns how many orders went under `fair`, once the fault had come and gone a few times.
+fn fair_orders_in_spells(line: &mut Line, spans_ms: [u64; 2], set_fault: impl Fn(&mut Line, bool)) -> usize {
+    line.trade(OWNER, ms(5000));
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+    let (began, mut fair) = (line.now, 0);
+    while line.now < began + ms(50_000) {
+        for (is_on, span_ms) in [true, false].into_iter().zip(spans_ms) {
+            set_fault(line, is_on);
+            for _ in 0..span_ms / 100 {
+                let orders = line.trade(OWNER, ms(100)).len();
+                if line.now > began + ms(15_000) && line.nodes[OWNER].claim() == Claim::Fair {
+                    fair += orders;
+                }
+            }
+        }
+    }
+    line.trade(OWNER, ms(40_000));
+    assert_eq!(line.nodes[OWNER].claim(), Claim::Fair);
+    fair
+}
+
+#[test]
+fn no_publisher_is_fair_between_spells_of_loss() {
+    let mut line = alone_on_even_routes();
+    let lose = |line: &mut Line, is_on: bool| {
+        line.passes = Box::new(move |_, to, bytes| {
+            !(is_on && FAR_PEERS.contains(&to) && bytes[1] != Lane::Control as u8 && bytes.len() > 500)
+        });
+    };
+    assert_eq!(fair_orders_in_spells(&mut line, [1500, 6500], lose), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug 112.1")]
+fn no_publisher_is_fair_while_a_queue_to_a_town_comes_and_goes() {
+    let mut line = alone_on_even_routes();
+    let queue = |line: &mut Line, is_on: bool| line.slow_town = ms(if is_on { 40 } else { 0 });
+    assert_eq!(fair_orders_in_spells(&mut line, [300, 800], queue), 0, "open bug 112.1");
+}
+
+#[test]
+#[should_panic(expected = "open bug 109.2")]
+fn no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes() {
+    let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true).started();
+    let queue = |line: &mut Line, is_on: bool| line.slow_haul = ms(if is_on { 40 } else { 0 });
+    assert_eq!(fair_orders_in_spells(&mut line, [300, 2900], queue), 0, "open bug 109.2");
+}
+
+#[test]
+fn a_borrower_goes_back_to_its_lenders_as_soon_as_a_deep_queue_has_gone() {
+    let mut line = borrowing_with(1, &[1, 2, 3]);
+    for (way_ms, span_ms) in [(10, 5000), (600, 4000), (10, 4000)] {
+        line.change(|it| _ = it.routes.insert((BORROWER, SPARE_POST), ms(way_ms)));
+        line.trade(BORROWER, ms(span_ms));
+    }
+    let orders = line.trade(BORROWER, ms(1000));
+    assert_fair(line.spread_us(BORROWER, &orders));
+}

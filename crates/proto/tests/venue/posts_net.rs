@@ -148,6 +148,8 @@ pub struct Line {
     pub owners: usize,
     /// The owner's own way to the far post is this much longer.
     pub slow_haul: Duration,
+    /// A queue on the way from the owner to the far peers, which no probe sees.
+    pub slow_town: Duration,
     /// So is every way out of the owner, and its estimator does not see that.
     pub slow_way_out: Duration,
     /// The way into and out of every other node is this much longer, and no estimator sees that.
@@ -231,6 +233,7 @@ impl Line {
             queue: Duration::ZERO,
             hidden: None,
             slow_haul: Duration::ZERO,
+            slow_town: Duration::ZERO,
             slow_way_out: Duration::ZERO,
             last_link: Duration::ZERO,
             probes_wait: Duration::ZERO,
@@ -380,7 +383,11 @@ impl Line {
                     |host| self.paused != Some(host) && (host < NODES || self.posts.contains_key(&host));
                 let arrived = self.clock(to);
                 if !has_left && is_up(from) && (self.passes)(from, to, &bytes) {
-                    let extra = if (from, to) == (OWNER, FAR_POST) { self.slow_haul } else { Duration::ZERO };
+                    let extra = match (from, to) {
+                        (OWNER, FAR_POST) => self.slow_haul,
+                        (OWNER, _) if FAR_PEERS.contains(&to) => self.slow_town,
+                        _ => Duration::ZERO,
+                    };
                     let extra = extra + if from == OWNER { self.slow_way_out } else { Duration::ZERO };
                     let last_links = [from, to].into_iter().filter(|host| (1..NODES).contains(host));
                     let extra = extra + self.last_link * last_links.count() as u32;
