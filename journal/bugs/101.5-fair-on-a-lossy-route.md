@@ -21,4 +21,4 @@ Counting requests for repair would not do, since they choose themselves, and mos
 **Test.** `no_publisher_is_fair_while_a_town_misses_many_of_its_copies` in crates/proto/tests/venue/audits.rs. It fails without the fix.
 
 ## State
-It is fixed. In one run of the script, on a very busy machine, none of 476 orders went under `fair`.
+The first fix was incomplete. My one passing run was on a machine so busy that the node never said `fair` at all, and a tester then saw the script fail three times in three. What remained is [112.1](112.1-fair-between-two-polls.md).

@@ -13,4 +13,4 @@
 **Test.** `a_queue_that_comes_and_goes_on_the_way_to_one_post_makes_its_peers_late_only_once` in crates/proto/tests/venue/post_links.rs. Without the fix, 42 of 430 orders were late, and the owner was `degraded` at the end.
 
 ## State
-It is open, since the attempt was taken back. A second tester put one queue of 150 ms on the way to a post, for 0.3 s. For a minute afterwards that post's host could read each order 157 ms early, and the hold rose from 64 to 209 ms, all under `fair`. An early read is worse than the lateness that this cured. Remembering the queue in the verdict alone has not been tried.
+It is open, since the attempt was taken back. A second tester put one queue of 150 ms on the way to a post, for 0.3 s. For a minute afterwards that post's host could read each order 157 ms early, and the hold rose from 64 to 209 ms, all under `fair`. An early read is worse than the lateness that this cured. A second attempt, 0d8f987b, changed the verdict alone. It passed `no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes`, where 515 orders otherwise go under `fair`, but it let busy members degrade a publisher, as [112.1](112.1-fair-between-two-polls.md) tells.

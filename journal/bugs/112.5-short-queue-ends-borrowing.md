@@ -1,4 +1,4 @@
-# 112.5: a deep queue of three seconds ends borrowing for over half a minute (open, no test in CI)
+# 112.5: a deep queue of three seconds ends borrowing for over half a minute
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
@@ -9,3 +9,10 @@
 **Cause, by reading.** Since the fix of [101.3](101.3-borrower-misses-a-pulsed-queue.md), `Needs` keeps the second slowest answer for 35 s, even if that is too long to borrow by. An owner's `follow_surge` leaves such a haul out.
 
 **Script.** tests/open_bugs/fairness_finds/short-queue-ends-borrowing.py.
+
+**Fix.** An answer that is too slow to borrow by is dropped at the next one that is not.
+
+**Test.** `a_borrower_goes_back_to_its_lenders_as_soon_as_a_deep_queue_has_gone` in crates/proto/tests/venue/audits.rs. It fails without the fix.
+
+## State
+It is fixed.
