@@ -9,6 +9,6 @@ A tester, a model, found this on real daemons at e639d2bf, in a random series th
 
 ## State
 
-The file is now saved as soon as the wall clock has stepped, which by the code shortens the window from 10 s to about 0.2 s. `a_step_of_the_wall_clock_is_saved_at_once_though_the_offset_stays` in `crates/node` holds that. The script waited 6 s, so it is deleted. It was not run again.
+The file is now saved as soon as the wall clock has stepped, which by the code shortens the window from 10 s to about 0.2 s. `a_step_of_the_wall_clock_is_saved_at_once_though_the_offset_stays` in `crates/node` holds that. The script then passed three runs of three, while the earlier build failed beside them, so it is deleted.
 
 A clerk that stops within that window, or whose clock is set right while it is stopped, still starts with the lead. `nor_does_it_if_it_restarts_before_it_has_saved_the_step` in `crates/replica` is expected to fail. Saving no later time than another clerk backs should close that, and is untried.

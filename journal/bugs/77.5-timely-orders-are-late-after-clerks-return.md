@@ -19,4 +19,4 @@ The tester's script still failed one run of two at 5e0ff512, in 1 outage of 29, 
 
 One way shows in virtual time. If the returning clerks hear one that stayed 2 s after the other, they make a quorum without it, and no row of the backlog has a third. `so_do_they_if_one_that_stayed_is_heard_a_moment_after_the_other` is expected to fail.
 
-A leader that also waits for clerks that it does not hear was built, and 238 batches were late in that test, since the wait ends after the longest round trip. No bounded wait can cover every such case. The three cannot tell the fourth from a dead clerk, without which they must go on, and one witness alone may be false. A longer wait after an outage could make it rarer, and is untried.
+A leader that also waits for clerks that it does not hear was built, and 238 batches were late in that test, against 380 without it. The wait ends after the longest round trip. No bounded wait can cover every such case. The three cannot tell the fourth from a dead clerk, without which they must go on, and one witness alone may be false. A longer wait after an outage could make it rarer, and is untried.

@@ -28,3 +28,5 @@ Seven daemons on `routed` then ran at 700 orders/s for 15 s, once for each row, 
 | 7712 | 300 ms | 0 | 0 | 706 | 733 |
 
 The delay of 1.7 s came in 4 runs of 15 before the fix too. It costs no order its place, and is not traced.
+
+Seeds 7701 and 7711 ran again at 5e0ff512 on a busy machine, once with auctions and once without. None of the 10,500 orders of any run was late.
