@@ -37,7 +37,7 @@ The promise Agreement speaks of orders, and the order does reach every subscribe
 
 On a record with 39 such events, that checker counted 39 breaches of sequence and 33 orders undone. Its program undoes every number from an event's `from` on, where the event names only those up to `to`. Until `superseded`, the two readings were the same. A program that undoes the stated range, and ignores the new event, ended right in all 259,181 checks of that record. The changelog warns of the other reading.
 
-A client with no library gets the node's `abandoned` as it is, and so do the libraries of 0.4.0. They must follow the new rule or be upgraded, for the reason that the node cannot decide alone.
+A client with no library gets the node's `abandoned` as it is, and so do the libraries of 0.4.0. For them the node [withholds the second copy](withholding-a-copy.md).
 
 ## What it costs
 

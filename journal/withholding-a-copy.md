@@ -16,3 +16,5 @@ A node counts as a possible first copy each turn that it has shown, and everythi
 The request `copies` turns this off, except before the positions that it names. The libraries name those that their cursor cannot account for.
 
 The cost is [a wait](bugs/111.3-plain-subscriber-waits-for-a-stopped-node.md) for as long as the first node is down. We had refused that for every subscriber. It is now paid only by those that would otherwise risk a wrong answer. A node also reads the conditions of each writer's order once more for such a subscriber, which was not timed.
+
+Five records of the testers' load ran with this change, on seeds 11701 to 11705. Each had 240 s of faults, writers, late retries and logs of 8 MiB. [The corrected checker](twelve-records.md#a-review-of-the-corrected-checker) found no breach among 313,077 confirmed orders.

@@ -19,8 +19,10 @@ That mends only one run, since `--after` saves no cursor, and a later run does n
 | Print repeats, or turns, on standard output | Programs that read plain lines would double orders, or fail |
 | Search the node's log at each `abandoned` | The lost node may return after the log has retired the second copy |
 
-**Tests.** `clients/python/tests/test_resumed_copies.py`. Three cases failed before, and the fourth is expected to fail. The tester's script passes, also with the command of 0.4.0.
+**Tests.** `clients/python/tests/test_resumed_copies.py`. Six cases failed before their fixes, and the last is expected to fail. The tester's script passes, also with the command of 0.4.0.
+
+**A second fix.** We had called a brief cursor impossible to serve, since it does not say which order had the lost number. It need not. The library now names what it cannot account for, and the node [withholds the second copy](../withholding-a-copy.md). That also serves bare positions, and a file of handled lines that begins after the first copy. Those two held the order twice until the abandonment. They still get the second copy with no `repeat` mark, which is 3.1.
 
 ## State
 
-It is fixed for plain lines, and for a whole cursor of 0.4.0 that was saved before the second copy. No fix is possible for a brief one. It does not say which order had the lost number, and the only node that knew has lost its disk. A file of handled lines that leaves out the first copy says no more. A cursor that 0.4.0 saved after both copies has their ids but not their firms, so any member could pass for the second.
+It is fixed for a subscriber that reads the second copy under this release. What is left is one that read both under 0.4.0, so that nothing remains to withhold. No fix is possible for its brief cursor, which is the same whether the lost order was that copy or a plain order, and the two need opposite answers. A whole cursor has both ids but not their firms, so any member could pass for the second.

@@ -8,8 +8,10 @@ A tester, a model, left this as [a lead](102-leads.md), and another confirmed it
 
 **Cause.** Only the libraries turn `abandoned` into `superseded`, because [a node cannot always know](../copies-of-an-order.md#why-the-node-cannot-decide-alone) which order had the lost number.
 
-**Test.** `clients/python/tests/test_plain_copies.py` has the case, which is expected to fail, and its controls. They held in 20 runs of 20.
+**Test.** `clients/python/tests/test_plain_copies.py` has the case and its controls. The old client no longer waits there for the second node's orders while the first is down. `crates/api/tests/server/copies.rs` has the node's rule.
+
+**Fix.** The node [withholds a second copy](../withholding-a-copy.md) from such a client until the first is on the tape or abandoned.
 
 ## State
 
-It is open. A client avoids it by [keeping an order while any copy stands](../../crates/client/README.md#following-a-subscription).
+It is fixed, at the cost of [a wait](111.3-plain-subscriber-waits-for-a-stopped-node.md).

@@ -1,4 +1,4 @@
-# 116.1: `subscribe --after` prints a retried order twice (open, no test in CI)
+# 116.1: `subscribe --after` prints a retried order twice
 
 A tester, a model, found it at 5e0ff512 on real daemons. [74.8](74.8-after-prints-a-writers-order-twice.md) was the same fault for a writer's orders.
 
@@ -8,8 +8,12 @@ A tester, a model, found it at 5e0ff512 on real daemons. [74.8](74.8-after-print
 
 **Cause.** A plain line only moves the cursor's position, so the cursor has no mark by which to know the retry. `Handled` remembers the ids of writers' orders alone. Unlike the bare position of [3.1](3.1-subscribers-miss-orders.md), the file has the id and the text that are needed.
 
-**Script.** `tests/open_bugs/operator_finds/after-prints-a-retried-order-twice.py`. It showed the bug in three runs of three, and in neither of two controls.
+**Script.** The tester's showed the bug in three runs of three, and in neither of two controls.
+
+**Fix.** `Handled` remembers each publisher's latest lines, and knows an abandoned one when it comes again. `FILE.repeats` keeps abandonments and those repeats for later runs. The script then passed in two runs of two, and was deleted.
+
+**Test.** The first in `src/commands/trade/subscribe/repeats.rs`.
 
 ## State
 
-It is open.
+It is fixed.

@@ -1,4 +1,4 @@
-# 116.2: `subscribe --after` says to keep an order of which no copy stands (open, no test in CI)
+# 116.2: `subscribe --after` says to keep an order of which no copy stands (open)
 
 A tester, a model, found it at 5e0ff512 on real daemons. It lies in the fix of [102.1](102.1-resumed-subscriber-undoes-a-confirmed-order.md).
 
@@ -12,4 +12,4 @@ A tester, a model, found it at 5e0ff512 on real daemons. It lies in the fix of [
 
 ## State
 
-It is open.
+It is open, and no fix has been tried. The file could record `superseded` too, and `recall` could apply it. The last test in `src/commands/trade/subscribe/repeats.rs` is expected to fail.

@@ -1,4 +1,4 @@
-# 116.3: A start with a fast clock lengthens the first orders' expiries (open, no test in CI)
+# 116.3: A start with a fast clock lengthens the first orders' expiries (open)
 
 A tester, a model, found it at 5e0ff512, in a record of clients on real daemons.
 
@@ -12,4 +12,4 @@ A tester, a model, found it at 5e0ff512, in a record of clients on real daemons.
 
 ## State
 
-It is open. The node knows which skew it last told each connection, so it could refuse or correct such an order.
+It is open, and no fix has been tried. The last test in `crates/api/src/steady.rs` is expected to fail. It shows only the stale skew, and not the signed order. The node knows which skew it last told each connection, so it could refuse or correct such an order.

@@ -19,6 +19,13 @@ The file has a hash, and names the last restart of the tape. If either is wrong 
 
 ## State
 
-A restart is fixed. No fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.
+A restart is fixed. Within the tape's limit, no fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.
 
-That argument takes the tape's limit in bytes as given. If peers kept 90 s of blocks whatever that limit, a new disk could fetch the block. That option was judged by its cost, and was never built.
+That argument takes the tape's limit in bytes as given. If peers kept 90 s of blocks whatever that limit, a new disk could fetch the block. We built that as a trial: no file of the tape was retired within 90 s of its last write, and a new disk fetched all that its peers had. Four real nodes had tapes of 8 MiB, took 16 MB of orders, and one then lost its disk.
+
+| Tape | Retries after 33 s that got their number | A peer's tape |
+|---|---|---|
+| As released | 0 of 3 | 6.5 MiB |
+| With the floor | 3 of 3 | 16.6 MiB |
+
+So the floor works, and this bug is not impossible to fix where the disk has room. The trial was not kept, because it let the tape grow without limit, into the room that the log needs for accepted orders. The script `reader-is-told-too-old-when-its-archive-restarts` also failed its set-up, since the tape did not wrap in time. A floor with a cap, like the log's, is untried. It would narrow this bug, and leave it beyond the cap.

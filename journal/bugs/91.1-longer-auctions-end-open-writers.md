@@ -28,6 +28,16 @@ Four real nodes had writers with leases of 0.1, 0.25, 0.5 and 1 s, and changed t
 | Vote only for the longer leases | With two clerks of each release, neither block would get three votes, and the tape would stop |
 | Fit every lease in every block | A program may open a shorter lease at 0.4.0. While it ran, old clerks would refuse every block of a new leader |
 
+We then built both. Four real clerks had writers with leases of 0.5, 0.9, 1 and 2.5 s, and changed to auctions of 1 s. Each cell has two runs on a busy machine, and gives the writers that lapsed and the longest wait for a block.
+
+| Clerks of 0.4.0 | Today's rule | Vote only for the longer | Fit in every block |
+|---|---|---|---|
+| One | 0 of 8, 0.8 s | 0 of 8, 0.8 s | 0 of 8, 1.2 s |
+| Two | 6 of 8, 0.8 s | 8 of 8, 13.8 s | 6 of 8, 0.8 s |
+| Three | 6 of 8, 0.6 s | 6 of 8, 0.7 s | 6 of 8, 0.7 s |
+
+Neither saved a writer, and the first stalled the tape, though not for good as we had guessed. Both were dropped. Neither was run against a false leader, or with an opening on its way.
+
 **Tests.** Both in `clients/python/tests/test_new_auctions.py` failed before. `longer_auctions_lengthen_a_lease_to_three_of_them` in `crates/tape/tests/rules/writers.rs` has the rule, and the test after it is expected to fail.
 
 ## State

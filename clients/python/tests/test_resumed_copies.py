@@ -64,7 +64,7 @@ def save_as_0_4_0(client):
 
 @pytest.fixture(scope="module")
 def held():
-    """By kind of subscriber, what it holds once the first copy is abandoned and the second confirmed."""
+    """By kind of subscriber, what it holds before and after the first copy is abandoned."""
     venue = Venue(4)
     venue.run("venue clerks node-2 node-3")
     venue.name_firm(0, 1)
@@ -92,17 +92,21 @@ def held():
         for node in 0, 1:
             venue.kill(node), venue.wipe(node)
         start_again(venue, 1, 2, 3), write(1, "later", clients[:4])
+        before = {type(it): list(it.used.values()) for it in clients}
         save_as_0_4_0(clients[1]), start_again(venue, 0)
         assert taped(venue).keys() == {"the writer's", "later"}
         read_up_to("end", 3)
-        return {type(it): it.read(3) for it in clients}
+        return before, {type(it): it.read(3) for it in clients}
 
 
 @pytest.mark.parametrize("kind", [PlainLines, Commands, Whole, Brief, Bare, LastLine])
 def test_it_keeps_an_order_that_stands_through_another_node(held, kind):
-    assert held[kind] == ["end", "later", "the writer's"]
+    before, after = held
+    assert before[kind].count("the writer's") == 1
+    assert after[kind] == ["end", "later", "the writer's"]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 102.1")
 def test_so_does_one_whose_cursor_release_0_4_0_saved_after_both_copies(held):
-    assert held[AfterBoth] == ["end", "later", "the writer's"]
+    _, after = held
+    assert after[AfterBoth] == ["end", "later", "the writer's"]

@@ -77,4 +77,13 @@ mod tests {
         let told = readings.map(|(now, may_fall)| clock.poll_skew(now, may_fall));
         assert_eq!(told, [None, Some(3_000_000), None, None, Some(-1_000_000)]);
     }
+
+    #[test]
+    #[should_panic(expected = "open bug 116.3")]
+    fn a_client_reckons_by_the_venues_time_from_the_moment_that_the_node_learns_it() {
+        let (mut clock, now, life) =
+            (SteadyClock::new(at(0, 29_000)), at(1, 9001), Duration::from_millis(300));
+        clock.poll_skew(now, false);
+        assert_eq!(clock.deadline(clock.time(now) + life).1, now.wall + life, "open bug 116.3");
+    }
 }

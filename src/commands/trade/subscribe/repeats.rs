@@ -76,6 +76,8 @@ fn parse(line: &[u8]) -> Option<(Event, Vec<(NodeId, u64)>)> {
 
 #[cfg(test)]
 mod tests {
+    use evencast_client::{Act, Positions, WriterTag};
+
     use super::super::lines::pass_handled;
     use super::*;
 
@@ -110,5 +112,21 @@ mod tests {
         assert!(run(&[(0, 7)], vec![abandoned(), order(101)]));
         assert!(run(&[(0, 7), (100, 8)], vec![order(101)]));
         assert!(!run(&[(0, 7), (100, 8), (102, 9)], vec![order(103)]));
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug 116.2")]
+    fn a_later_run_withdraws_a_writers_order_with_its_last_copy() {
+        let (dir, [one, two], mut repeat) = (tempfile::tempdir().unwrap(), [1, 2].map(NodeId), order(0));
+        let Event::Order(copy) = &mut repeat else { unreachable!() };
+        let tag = WriterTag { name: "m".parse().unwrap(), act: Act::Write { number: 9, turn: 1 } };
+        (copy.publisher, copy.firm, copy.conditions.writer) = (two, Some(one), Some(tag));
+        let mut repeats = Repeats::beside(&dir.path().join("cursor"));
+        let mut cursor = Cursor::from(Positions::from([(one, 101), (two, 2)]));
+        repeats.add(&repeat, &[(one, 0)]).unwrap();
+        repeats.keep(&Event::Superseded { publisher: one, from: 0, to: 1 }, &cursor).unwrap();
+        repeats.recall(&mut cursor, &mut Handled::default()).unwrap();
+        let withdrawal = Event::Abandoned { publisher: two, from: 0, to: 2 };
+        assert_eq!(cursor.divide(two, 0, 2), [withdrawal], "open bug 116.2");
     }
 }
