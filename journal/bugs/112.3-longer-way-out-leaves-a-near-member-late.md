@@ -1,4 +1,4 @@
-# 112.3: a longer route out of a publisher's site leaves a near member late (open, no test in CI)
+# 112.3: a longer route out of a publisher's site leaves a near member late (open)
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
@@ -11,3 +11,7 @@ In three runs the link then became as short as before. The publisher still said 
 **Cause.** The fix of [31.9](31.9-border-tenant-is-not-found.md) takes a growth of 2 ms in any of the first nine hops for a tenant's queue. Its journal names that cost, but the manual did not. By reading, `review_border` never ends a border that rests on growth.
 
 **Script.** tests/open_bugs/fairness_finds/longer-way-out-leaves-a-near-member-late.py.
+
+## State
+**Open. No fix was built.** A link that grows by 10 ms each way draws the same round trips as an outward queue of 20 ms, and the sender takes the explanation that makes nobody early. Only other publishers' copies can tell the two apart. Ending the border once the link is short again was not tried.
+`a_link_that_becomes_longer_leaves_no_tenant_late` is expected to fail. In the network model, 28 ms more each way leaves the tenant 56 ms late.

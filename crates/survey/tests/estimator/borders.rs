@@ -23,6 +23,8 @@ struct Shape {
     is_flooded: bool,
     /// The queue has stood since before the sender's start.
     is_old: bool,
+    /// It is no queue: the link has become that much longer each way.
+    is_length: bool,
 }
 
 /// How far the tenant reads ahead of a member in another city, at first and with the queue.
@@ -34,7 +36,11 @@ fn leads_us(shape: Shape) -> [i64; 2] {
     network.apply(&Change::Behaviour { router: border, behaviour: shape.router });
     let behaviour = Behaviour { drained: shape.is_flooded, ..Behaviour::default() };
     network.apply(&Change::Behaviour { router: parent, behaviour });
-    let queue = |us: i64| Change::Queue { router: border, up_ns: us as u32 * 1000, down_ns: 0 };
+    let queue = |us: i64| Change::Queue {
+        router: border,
+        up_ns: us as u32 * 1000,
+        down_ns: if shape.is_length { us as u32 * 1000 } else { 0 },
+    };
     let first_us = if shape.is_old { QUEUE_US } else { 0 };
     network.apply(&queue(first_us));
     let mut venue = started(network, |network| {
@@ -99,4 +105,11 @@ fn nor_does_it_by_a_queue_from_before_the_senders_start() {
     let shape = Shape { lists_tenant: true, ..Shape::default() };
     let gain_us = leads_us(Shape { is_old: true, ..shape })[1] - leads_us(shape)[0];
     assert!(gain_us < 500, "open bug 31.9: {gain_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 112.3")]
+fn a_link_that_becomes_longer_leaves_no_tenant_late() {
+    let late_us = -gain_us(Shape { lists_tenant: true, is_length: true, ..Shape::default() });
+    assert!(late_us < 500, "open bug 112.3: {late_us} us");
 }
