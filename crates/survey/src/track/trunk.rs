@@ -66,7 +66,7 @@ impl Tracker {
 
     pub(super) fn handle_trunk(&mut self, now: Instant, replies: &[(Query, Option<Heard>)]) {
         let own_link = self.uplink.unproven_link();
-        let mut grown = None;
+        let mut grown: Option<(Border, Micros)> = None;
         for (depth, heard) in replies.iter().filter_map(|it| Some((it.0.ttl, it.1.filter(Heard::expired)?))) {
             let hop = self.uplink.trunk.hops.entry(depth).or_insert((heard.from, heard.rtt));
             *hop = (heard.from, if hop.0 == heard.from { hop.1.min(heard.rtt) } else { heard.rtt });
@@ -76,10 +76,14 @@ impl Tracker {
                 depth: depth - 1,
                 parent: heard.from,
             });
-            // A router that has only turned slow delays no hop after it.
-            grown = grown.or(border).filter(|_| heard.rtt > hop.1 + LEAST_GROWTH);
+            grown = match heard.rtt > hop.1 + LEAST_GROWTH {
+                true => grown.or(border.zip(Some(heard.rtt))),
+                // A host can pose as a hop that has not grown, but cannot answer through a queue sooner than the router
+                // at its end. Only such an answer shows that the router has merely turned slow.
+                false => grown.filter(|&(_, rtt)| heard.rtt + Micros::NOISE >= rtt),
+            };
         }
-        let grown = grown.filter(|_| self.uplink.queue(now) == Micros::ZERO);
+        let grown = grown.map(|it| it.0).filter(|_| self.uplink.queue(now) == Micros::ZERO);
         let earlier = std::mem::replace(&mut self.uplink.trunk.suspected, grown);
         match grown {
             Some(border) if earlier.is_some_and(|it| it.parent == border.parent) => self.try_ways_out(border),
