@@ -96,7 +96,7 @@ def writer(name, standby):
         homes, lease = endpoints(*random.sample(FIRM, 3)), random.choice((1, 5, 30))
         try:
             publisher = evencast.Writer("maker", homes, lease_s=lease, standby=standby, timeout_s=10)
-        except (evencast.EvencastError, TimeoutError):
+        except (evencast.EvencastError, OSError):
             continue
         life, waiting, calls, stop_at = f"{name}.{next(lives)}", [], itertools.count(), time.time() + 30
         while (is_open := not (publisher.ended or quiet.is_set() or time.time() > stop_at)) or waiting:
