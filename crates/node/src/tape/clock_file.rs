@@ -12,7 +12,7 @@ use crate::saved::SavedFile;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const SAVE_EVERY: Duration = Duration::from_secs(10);
-/// An offset that has moved further is saved at once.
+/// An offset or a wall clock that has moved further is saved at once.
 const LEAST_MOVE_NS: u64 = 20_000_000;
 
 pub fn recall(file: &SavedFile, now: Now) -> VenueTime {
@@ -29,16 +29,20 @@ pub fn keep(file: SavedFile, clocks: Clocks) -> std::io::Result<mpsc::Sender<()>
         let mut saved: Option<ClockSetting> = None;
         while end.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
             let Some(setting) = clocks.setting() else { continue };
-            if saved.is_none_or(|it| {
-                setting.read.mono >= it.read.mono + SAVE_EVERY
-                    || setting.offset_ns.abs_diff(it.offset_ns) > LEAST_MOVE_NS
-            }) {
+            if saved.is_none_or(|it| is_outdated(it, setting)) {
                 file.save(&encode(setting));
                 saved = Some(setting);
             }
         }
     };
     std::thread::Builder::new().name("clock-file".into()).spawn(work).map(|_| running)
+}
+
+/// The next start takes any step that the file lacks for one that came during the stop.
+fn is_outdated(saved: ClockSetting, ClockSetting { read, offset_ns }: ClockSetting) -> bool {
+    read.mono >= saved.read.mono + SAVE_EVERY
+        || offset_ns.abs_diff(saved.offset_ns) > LEAST_MOVE_NS
+        || read.wall.nanos_after(saved.read.wall_at(read.mono)).unsigned_abs() > LEAST_MOVE_NS
 }
 
 fn encode(ClockSetting { read, offset_ns }: ClockSetting) -> Vec<u8> {
@@ -50,4 +54,18 @@ fn decode(bytes: &[u8]) -> Option<(ClockSetting, Vec<u8>)> {
     let [mono, wall, offset] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
     let read = Now { mono: Instant::from_nanos(mono), wall: WallTime::from_nanos(wall) };
     Some((ClockSetting { read, offset_ns: offset as i64 }, bytes[24..].to_vec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_wall_clock_is_saved_at_once_though_the_offset_stays() {
+        let read = Now { mono: Instant::ZERO, wall: WallTime::from_nanos(1 << 60) };
+        let later = Now { mono: read.mono + LOOK_EVERY, wall: read.wall + LOOK_EVERY };
+        let setting = |read| ClockSetting { read, offset_ns: 0 };
+        let is_saved = |step_ns| is_outdated(setting(read), setting(later.shifted(step_ns)));
+        assert_eq!([-1_000_000_000, 0, 1_000_000_000].map(is_saved), [true, false, true]);
+    }
 }
