@@ -78,6 +78,8 @@ pub enum Input {
     /// Whether the members' releases take the blocks of [short-handed](evencast_tape::Bench::short_handed) clerks. The
     /// clerk remembers it, since a member that is down cannot say so again.
     MayGoShortHanded(bool),
+    /// Other clerks say that they do. It counts only if this clerk has never known.
+    OthersMayGoShortHanded,
     /// The hold that this clerk asks for.
     Hold {
         us: u32,
@@ -160,6 +162,7 @@ pub struct Status {
     pub live: usize,
     pub quorum: usize,
     pub leader: Option<NodeId>,
+    pub may_go_short_handed: bool,
 }
 
 impl Status {

@@ -50,6 +50,9 @@ pub enum Note<'a> {
         /// The sender takes the blocks of [short-handed](evencast_tape::Bench::short_handed) clerks.
         #[serde(deserialize_with = "or_zero")]
         takes_short_handed: bool,
+        /// When it was last a clerk, it knew that the others do too.
+        #[serde(deserialize_with = "or_zero")]
+        vouches: bool,
     },
     /// From a clerk that signs alone.
     AskSynced,

@@ -169,6 +169,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             live: clerks().filter(|&id| id == self.me || self.links.is_live(id, now)).count(),
             quorum: self.bench.as_ref().map_or(0, Bench::quorum),
             leader: self.leaders(now).first().copied(),
+            may_go_short_handed: self.recall.may_go_short_handed() == Some(true),
         }
     }
 
@@ -209,6 +210,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
             Input::HearsEveryone(is_so) => self.hears_everyone = is_so,
             Input::MayGoShortHanded(is_so) => self.recall.allow_short_handed(is_so),
+            Input::OthersMayGoShortHanded => {
+                self.recall.allow_short_handed(self.recall.may_go_short_handed().unwrap_or(true))
+            }
             Input::Hold { us } => self.hold_us = us,
         }
     }

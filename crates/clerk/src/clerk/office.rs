@@ -63,7 +63,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if let Some(bench) = self.bench.as_ref().filter(|_| now > self.moved + SILENCE)
             && bench.ids().filter(|&id| id == self.me || self.links.is_live(id, now)).count() < bench.quorum()
             && bench.clone().short_handed().quorum() < bench.quorum()
-            && self.recall.may_go_short_handed()
+            && self.recall.may_go_short_handed() == Some(true)
         {
             self.short_handed = Some(bench.committee());
             self.reseat();

@@ -110,12 +110,12 @@ impl Recall {
         self.store.put(FOLDER, b"roster", &encode(&number));
     }
 
-    pub fn may_go_short_handed(&self) -> bool {
-        self.store.get(FOLDER, b"short").and_then(|it| decode(&it)).unwrap_or(false)
+    pub fn may_go_short_handed(&self) -> Option<bool> {
+        self.store.get(FOLDER, b"short").and_then(|it| decode(&it))
     }
 
     pub fn allow_short_handed(&self, is_allowed: bool) {
-        if is_allowed != self.may_go_short_handed() {
+        if Some(is_allowed) != self.may_go_short_handed() {
             self.store.put(FOLDER, b"short", &encode(&is_allowed));
         }
     }

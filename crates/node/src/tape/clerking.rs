@@ -25,6 +25,7 @@ pub(super) struct Clerking {
     /// The tape as far as it is synced, which is all that a clerk may rely on.
     stored: Ledger,
     office: Option<Office>,
+    vouches: bool,
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
     first_tried_at: Instant,
@@ -69,7 +70,13 @@ impl Office {
 
 impl Clerking {
     pub fn new(stored: &Ledger) -> Self {
-        Self { stored: stored.clone(), office: None, failure: None, first_tried_at: Instant::ZERO }
+        Self {
+            stored: stored.clone(),
+            office: None,
+            vouches: false,
+            failure: None,
+            first_tried_at: Instant::ZERO,
+        }
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -240,13 +247,19 @@ impl Clerking {
         &mut self,
         now: Instant,
         reach: impl FnOnce() -> Duration,
-        may_go_short_handed: Option<bool>,
+        may_go_short_handed: Option<ToClerk>,
     ) {
         if let Some(office) = self.office.as_mut().filter(|it| now >= it.asked_hold_at + ASK_HOLD_EVERY) {
             office.asked_hold_at = now;
             office.clerk.tell(ToClerk::Hold { us: reach().as_micros() as u32 });
-            may_go_short_handed.into_iter().for_each(|it| office.clerk.tell(ToClerk::MayGoShortHanded(it)));
+            may_go_short_handed.into_iter().for_each(|it| office.clerk.tell(it));
+            self.vouches = office.clerk.status().may_go_short_handed;
         }
+    }
+
+    /// Whether the clerk may go short-handed, or might when it last ran.
+    pub fn vouches(&self) -> bool {
+        self.vouches
     }
 
     /// The replica has gone on from a checkpoint.

@@ -213,9 +213,9 @@ impl Keeper {
                 self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
             }
             Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
-            Note::Reach { micros, takes_short_handed } => {
+            Note::Reach { micros, takes_short_handed, vouches } => {
                 self.claims.handle_claim(from, Duration::from_micros(micros.into()));
-                self.hearsay.handle_release(from, takes_short_handed);
+                self.hearsay.handle_release(from, takes_short_handed, vouches);
                 if **self.desk.pace.load() == TapePace::Starved {
                     self.desk.send(Voice::Replica, [(from, Note::Starved.encode().into())]);
                 }
@@ -366,8 +366,10 @@ impl Keeper {
         if now >= claimed_at + if is_news { CLAIM_EVERY / 16 } else { CLAIM_EVERY } {
             self.claimed = (own_reach, now, peers.len());
             self.claims.handle_claim(self.setup.me, own_reach);
-            self.hearsay.handle_release(self.setup.me, true);
-            let claim = Note::Reach { micros: own_reach.as_micros() as u32, takes_short_handed: true };
+            let vouches = self.clerking.vouches();
+            self.hearsay.handle_release(self.setup.me, true, vouches);
+            let claim =
+                Note::Reach { micros: own_reach.as_micros() as u32, takes_short_handed: true, vouches };
             self.desk.send(Voice::Replica, terms.clerks.iter().map(|&to| (to, claim.encode().into())));
         }
         let may_go_short_handed = self.hearsay.may_go_short_handed(roster, &terms.bench);

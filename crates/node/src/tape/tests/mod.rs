@@ -24,6 +24,9 @@ use venue::Venue;
 
 use super::Voice;
 
+/// A claim of reach from release 0.4.0.
+const RELEASED_CLAIM: &[u8] = &[6, 1];
+
 fn seeds(usual: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var("TAPE_SEEDS") else { return usual };
     let (from, to) = text.split_once("..").expect("FROM..TO");
@@ -129,8 +132,7 @@ fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
         venue.run(5000);
         (4..6).for_each(|at| venue.hosts[at].process = None);
         for (_, process) in venue.running().filter(|_| has_old_member) {
-            // A claim of reach from release 0.4.0.
-            process.receive(venue.now(), Voice::Replica, NodeId(5), vec![6, 1].into());
+            process.receive(venue.now(), Voice::Replica, NodeId(5), RELEASED_CLAIM.into());
         }
         venue.run(1000);
         (0..4).for_each(|at| venue.start(at));
@@ -141,6 +143,31 @@ fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
         assert_eq!(venue.run_until(10, |it| it.have_all_traded(since)), !has_old_member);
         venue.start(4);
         venue.assert_trades(20);
+    }
+}
+
+#[test]
+fn clerks_that_were_named_while_one_was_down_go_short_handed_if_the_former_ones_might() {
+    for is_upgraded in [true, false] {
+        let mut venue = Venue::found(0, 4, AMPLE);
+        venue.name_clerks(&[0, 1, 2, 3]);
+        venue.run(5000);
+        venue.hosts[3].process = None;
+        venue.run(1000);
+        for (_, process) in venue.running().filter(|_| !is_upgraded) {
+            process.receive(venue.now(), Voice::Replica, NodeId(3), RELEASED_CLAIM.into());
+        }
+        for _ in 0..3 {
+            let joiner = venue.admit();
+            venue.start(joiner);
+        }
+        venue.name_clerks(&[2, 3, 4, 5, 6]);
+        venue.run(10_000);
+        venue.assert_trades(10);
+        venue.revoke(2);
+        venue.run(2000);
+        let since = venue.now().wall;
+        assert_eq!(venue.run_until(10, |it| it.have_all_traded(since)), is_upgraded);
     }
 }
 
