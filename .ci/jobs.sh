@@ -3,6 +3,20 @@ job_logs=$(mktemp -d)
 trap 'rm -rf "$job_logs"' EXIT
 has_failed=0
 
+# Real daemons keep real time, so compilers and simulations stay off their half of the cores.
+# On a small machine every job has all the cores, and the jobs take turns.
+read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
+is_small=$((${#cores[@]} < 8))
+half=$((${#cores[@]} / 2))
+computing=("${cores[@]:0:half}") daemons=("${cores[@]:half}")
+((!is_small)) || computing=("${cores[@]}") daemons=("${cores[@]}")
+
+# Confines the rest of the calling job to the cores given.
+keep_to() {
+    local IFS=,
+    taskset --cpu-list --pid "$*" $BASHPID >/dev/null
+}
+
 # Runs a command. If it fails, so does its job, but only after the job's other steps.
 step() {
     echo "--- $* (at ${SECONDS} s)"
@@ -16,12 +30,13 @@ job() {
         set +e
         (set -e; "${@:2}"; exit $has_failed) >"$log" 2>&1 </dev/null
         local status=$?
-        echo "=== $1 ended with $status (at $SECONDS s)" >>"$log"
+        times >"$log.times"
+        echo "=== $1 ended with $status (at $SECONDS s; user and system time $(tail -1 "$log.times"))" >>"$log"
+        rm "$log.times"
         flock "$job_logs" cat "$log"
         ((status)) || rm "$log"
     } &
-    # On a small machine, jobs would only starve each other's tests.
-    (($(nproc) >= 8)) || wait
+    ((!is_small)) || wait
 }
 
 # Prints each failed step and test of a log, with the first lines of its assertion.
