@@ -26,7 +26,7 @@ With `sender.link_mbit_s = 10` they read 0.2 ms apart, so the calendar was right
 with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
 
 ## Open: a slow link past this host
-A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that with `PAST=1`. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
+A queue in the provider's router shows on no socket of this host, and tests/open_bugs/fairness_finds/slow-link.py shows that with `PAST=1`. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
 Only the peers could tell, and any of them can lie about it.
 
 They do tell, if they run chrony. With it on all three hosts and 25 s of orders, the publisher's polls proved a spread of 6.3 ms behind that shaper, which was the true one, and it said `degraded`.

@@ -70,5 +70,5 @@ A probe could be matched by its checksum until the first wrong guess. A colluder
 
 ## State
 - The slew, a rule by port and the skew of a hash are fixed.
-- For a firewall's mark, no fix is possible through the kernel's routing. The firewall picks the uplink after the node's last act, and may do so at random. Only a packet socket gets past it, and that would overrule the operator's firewall and its address translation. tests/open_bugs/hosts/mark-picks-the-uplink.py shows it.
+- For a firewall's mark, no fix is possible through the kernel's routing. The firewall picks the uplink after the node's last act, and may do so at random. Only a packet socket gets past it, and that would overrule the operator's firewall and its address translation. tests/open_bugs/fairness_finds/mark-picks-the-uplink.py shows it.
 - With rewritten IP ids, a quote of 28 bytes keeps only 16 secret bits of a probe that takes a copy's route. No safe way to match it is known, and none was built.

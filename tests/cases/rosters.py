@@ -2,7 +2,6 @@
 
 import bisect
 import shutil
-import subprocess
 from pathlib import Path
 
 from rig import admit, ec, need, ready, start, status, stop, until
@@ -11,18 +10,14 @@ from stage import draw_up
 END = "# end of venue file\n"
 
 
+def succeeds(*words):
+    return ec("venue", *words, unless="") is not None
+
+
 def sign(signers):
-    for name in signers:
-        ec("venue", "sign", "--key", f"{name}.key", "--provider-asked", "--accept-late")
-    ec("venue", "submit")
-
-
-def succeeds(step):
-    try:
-        step()
-    except subprocess.CalledProcessError:
-        return False
-    return True
+    """Whether each of them could sign, and the roster was then submitted."""
+    signed = (succeeds("sign", "--key", f"{it}.key", "--provider-asked", "--accept-late") for it in signers)
+    return all(signed) and succeeds("submit")
 
 
 def case_full_proposal_cannot_be_signed():
@@ -37,7 +32,7 @@ def case_full_proposal_cannot_be_signed():
         *[ec("keygen", f"{it}.key") for it in "abcde"],
     )
     founder = Path("venue.toml").read_text().replace(END, "")
-    ec("venue", "propose", "founding"), sign("abcde")
+    ec("venue", "propose", "founding"), need(sign("abcde"), "a founding")
     tables = [
         f'[[member]]\nid = {n + 2}\nname = "member-{n}"\nkeys = ["{ec("keygen", f"k{n}")}"]\n'
         f'address = "10.{n // 256}.{n % 256}.7:7400"\n'
@@ -48,13 +43,11 @@ def case_full_proposal_cannot_be_signed():
     def is_refused(count):
         Path("new.toml").write_text(founder + "".join(tables[:count]) + END)
         Path("proposal.toml").unlink(missing_ok=True)
-        return not succeeds(
-            lambda: (ec("venue", "propose", "from", "new.toml"), ec("venue", "review", "--no-probes"))
-        )
+        return not (succeeds("propose", "from", "new.toml") and succeeds("review", "--no-probes"))
 
     too_many = bisect.bisect_left(range(len(tables) + 1), True, lo=1, key=is_refused)
     need(400 < too_many <= len(tables) and not is_refused(too_many - 1), f"a limit, and not {too_many}")
-    assert succeeds(lambda: sign("abc"))
+    assert sign("abc")
 
 
 def case_other_roster_counts_as_agreed():

@@ -10,17 +10,15 @@ import shutil
 import time
 from pathlib import Path
 
-CALLED_FROM = Path.cwd()
-
-import rig  # noqa: E402
-import series_clients as clients  # noqa: E402
-from rig import ec, nodes, status, until  # noqa: E402
-from series_check import judge  # noqa: E402
-from series_clients import FIRM, members, note, spawn  # noqa: E402
+import rig
+import series_clients as clients
+from rig import CALLED_FROM, ec, nodes, status, until
+from series_check import judge
+from series_clients import FIRM, members, note, spawn
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("binary")
-parser.add_argument("out", type=CALLED_FROM.joinpath, help="a new folder for the record and the logs")
+parser.add_argument("out", type=Path(CALLED_FROM).joinpath, help="a new folder for the record and the logs")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--nodes", type=int, default=6, choices=range(4, 13), help="the number of founders")
 parser.add_argument("--seconds", type=int, default=300)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 from rig import (
-    HERE,
+    TESTS,
     delay_links,
     ec,
     is_ready,
@@ -152,5 +152,5 @@ for n in members:
     note.file.close(), (OUT / f"status-{n}.json").write_text(json.dumps(status(n)))
 say("recorded"), kill(*nodes)
 names = ["check_writers.py"] if has_writers else ["check_tape.py", "check.py"]
-judges = [subprocess.Popen([sys.executable, HERE / it, OUT]) for it in names]
+judges = [subprocess.Popen([sys.executable, TESTS / "record" / it, OUT]) for it in names]
 leave(max(abs(it.wait()) for it in judges))

@@ -14,7 +14,8 @@ import threading
 import time
 
 from fleets import CLOCKED, SITES, detour, flow, found, regions, settle, site, start, watch
-from rig import CONTROL, delay, end
+from rig import CONTROL, end
+from routers import delay
 
 EAST = (5, 6, 7)
 FAULT_MS, FAULT_S, CALM_S = (90, 0.3, 0.7) if os.environ.get("QUEUE") else (-1, 1.5, 6.5)

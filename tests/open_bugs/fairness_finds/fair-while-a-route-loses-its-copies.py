@@ -11,7 +11,8 @@ import os
 import time
 
 from fleets import CLOCKED, SITES, flow, found, judge, regions, settle, site, start
-from rig import CONTROL, firewall
+from rig import CONTROL
+from routers import firewall
 
 regions()
 for n in range(1, 9):

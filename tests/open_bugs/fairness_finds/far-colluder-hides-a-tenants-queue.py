@@ -12,7 +12,8 @@ import subprocess
 import sys
 import time
 
-from rig import CONTROL, carry, end, is_fair, lead, run_venue, sh
+from rig import CONTROL, end
+from routers import carry, is_fair, lead, run_venue, sh
 from tenant import tenants_world
 
 # It keeps 20 pings under way to a router past the uplink, which makes a queue of 28 ms.

@@ -15,7 +15,8 @@ import threading
 import time
 from pathlib import Path
 
-from rig import BIN, ask, box, carry, end, link, sh
+from rig import BINARY, end, need
+from routers import ask, box, carry, link, sh
 
 SITES, RUNNING, READS, CLAIMS, CLOCKED = {}, {}, {}, [], {1}
 
@@ -64,7 +65,7 @@ def found(members, clerks="n1 n2 n3 n4"):
     sh(f"$E venue clerks {clerks} && $E venue found")
 
 
-def start(*hosts, binary=BIN):
+def start(*hosts, binary=BINARY):
     for n in hosts:
         kind = "post" if os.path.exists(f"n{n}/post.toml") else "node"
         shim = ["env", "LD_PRELOAD=/run/w/shim.so", f"FAULT_FILE=/run/w/clock{n}"] * (n in CLOCKED)
@@ -163,7 +164,7 @@ def settle(is_ready=lambda: True):
         rows = watch(1)
         if sum(fair for _, fair in rows) > 5 and max(lags(rows).values()) < 4 and is_ready():
             return
-    end(2, f"the venue did not become fair: {lags(rows)}\n{ask(1, 'status')}{ask(1, 'posts')}")
+    need(False, f"the venue did not become fair: {lags(rows)}\n{ask(1, 'status')}{ask(1, 'posts')}")
 
 
 def judge(peers, seconds):
@@ -196,7 +197,7 @@ def until(holds, what):
     stop_at = time.time() + 60
     while not holds():
         if time.time() > stop_at:
-            end(2, f"waited in vain for {what}\n{ask(1, 'status')}{ask(1, 'posts')}")
+            need(False, f"waited in vain for {what}\n{ask(1, 'status')}{ask(1, 'posts')}")
         time.sleep(0.2)
 
 

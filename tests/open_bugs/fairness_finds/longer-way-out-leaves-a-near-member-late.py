@@ -9,7 +9,8 @@ Not in CI: its control can fail on a very busy machine.
 
 import time
 
-from rig import CONTROL, carry, delay, end, is_fair, lead, run_venue
+from rig import CONTROL, end
+from routers import carry, delay, is_fair, lead, run_venue
 from tenant import tenants_world
 
 tenants_world()

@@ -9,7 +9,8 @@ Not in CI: on a very busy machine the lenders are seldom `fair`, so the control 
 import time
 
 from fleets import CLOCKED, SITES, add_post, detour, flow, found, posts, regions, settle, site, start, watch
-from rig import CONTROL, ask, delay, end
+from rig import CONTROL, end
+from routers import ask, delay
 
 regions()
 for n in (*range(1, 8), 12, 13, 14):

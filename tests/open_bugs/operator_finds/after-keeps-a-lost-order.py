@@ -9,7 +9,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from stage import CONTROL, api, end, open_venue, rig
+import rig
+from rig import CONTROL, end
+from stage import api, open_venue
 
 # isort: split
 import evencast

@@ -7,7 +7,9 @@ Not in CI: it missed the bug in one run of five. With `CONTROL=1` the clock is r
 import subprocess
 import time
 
-from stage import CONTROL, api, end, open_venue, rig
+import rig
+from rig import CONTROL, end
+from stage import api, open_venue
 
 # isort: split
 import evencast

@@ -1,15 +1,12 @@
-"""Shared by the scripts here: a venue of four, and archives, on the rig of tests/record."""
+"""Shared by the scripts here: a venue of four, and archives."""
 
 import os
 import subprocess
-import sys
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "record"))
-import rig  # noqa: E402
+import rig
 
-ALL, CONTROL = [1, 2, 3, 4], os.environ.get("CONTROL") == "1"
+ALL = [1, 2, 3, 4]
 
 
 def api(*some):
@@ -45,7 +42,3 @@ def run(*words, binary=rig.BINARY):
 def says_it_is_well(name):
     answer = rig.dial(name, b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n").makefile("rb").read()
     return answer.startswith(b"HTTP/1.1 200") or run("status", "--api", api(name)).returncode == 0
-
-
-def end(is_faulty, text):
-    rig.say("FAULT:" if is_faulty else "ok:", text), rig.leave(int(bool(is_faulty)))

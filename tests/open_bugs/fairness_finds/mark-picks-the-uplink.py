@@ -7,12 +7,13 @@ Nodes 2 and 3 share an address, and a mark puts their ports on uplinks that diff
 
 import time
 
-from rig import CONTROL, box, judge, link, publish, sh, site, start, venue, wait_for_orders, world
+from rig import CONTROL
+from routers import box, carry, judge, link, publish, sh, site, start, venue, wait_for_orders, world
 
 world()
 box("h1")
-site(2, 5)
-site(3, 15)
+site(2, 5, block=10)
+site(3, 15, block=10)
 for name, third, ms in (("quick", 0, 2), ("slow", 8, 12)):
     box(name)
     link("core", name, f"10.12.{third}", ms)
@@ -28,6 +29,7 @@ sh(
 if not CONTROL:
     chain = "add chain ip rig out { type route hook output priority mangle; }"
     sh(f"nft 'add table ip rig; {chain}; add rule ip rig out udp dport 7401 meta mark set 1'", "h1")
+carry()
 venue("10.8.0.2:7400", "10.16.0.2:7400", "10.16.0.2:7401", "10.24.0.2:7400")
 for n, host in enumerate(("h1", "h2", "h2", "h3"), 1):
     start(n, host)

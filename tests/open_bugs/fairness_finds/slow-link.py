@@ -9,9 +9,11 @@ Not in CI: it times real daemons, so it needs cores to spare.
 
 import os
 
-from rig import CONTROL, judge, publish, sh, start, venue, wait_for_orders, world
+from rig import CONTROL
+from routers import carry, judge, publish, sh, start, venue, wait_for_orders, world
 
-world(2, 5, 6)
+world(2, 5, 6, block=10)
+carry()
 venue("10.8.0.2:7400", "10.16.0.2:7400", "10.24.0.2:7400")
 for n in (1, 2, 3):
     sh(f"$E venue vouch 10.{8 * n}.0.0/24 --last-link-us 0")
