@@ -11,7 +11,7 @@ use evencast_types::{Instant, NodeId};
 use super::cost;
 use super::tape_room::TapeRoom;
 use crate::status::Counters;
-use crate::wire::Field;
+pub use crate::wire::Ration;
 
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
 /// times as long as most, so a longer one would leave orders stale. See journal/capacity.md.
@@ -39,23 +39,6 @@ const KEPT_AT_ONSET: f32 = 0.2;
 const FEWEST_BATCHES: f32 = 25.0;
 /// Junk that takes more than this part of the time that batches do may be why they wait.
 const MOST_JUNK: f32 = 0.1;
-
-/// Microseconds of a receiver's work in each second, as [`cost::of_batch`] counts them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ration(pub u32);
-
-impl Ration {
-    pub const UNLIMITED: Self = Self(u32::MAX);
-}
-
-impl Field<'_> for Ration {
-    fn put(&self, out: &mut Vec<u8>) {
-        self.0.put(out);
-    }
-    fn get(bytes: &mut &[u8]) -> Option<Self> {
-        u32::get(bytes).map(Self)
-    }
-}
 
 #[derive(Clone, Copy, Default)]
 struct Flow {

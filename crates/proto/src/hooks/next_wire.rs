@@ -25,10 +25,3 @@ pub(crate) fn read(frame: Frame<'_>, from: NodeId, release: Release) -> Option<F
         _ => Some(frame),
     }
 }
-
-impl Release {
-    /// The stand-in for the release that comes so many wires after this one.
-    pub const fn later(wires: u8) -> Self {
-        Self { wire: Self::THIS.wire.saturating_add(wires), ..Self::THIS }
-    }
-}

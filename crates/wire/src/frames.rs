@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use evencast_types::{NodeId, Sequence};
 
-use crate::admission::ration::Ration;
-use crate::wire::batch::Receipt;
-use crate::wire::fork::Fork;
-use crate::wire::notice::Notice;
-use crate::wire::records::*;
-use crate::wire::{Field, MAX_FRAMES_BYTES};
+use crate::batch::Receipt;
+use crate::fork::Fork;
+use crate::notice::Notice;
+use crate::records::*;
+use crate::{Field, MAX_FRAMES_BYTES};
 
 /// In place of a frame's tag: the rest of the datagram is filler.
 const PADDING: u8 = 0;
@@ -152,8 +151,8 @@ impl Frame<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::TAG_BYTES;
-    use crate::wire::{DIGEST_HEADS, MAX_GROUP, PAGE_HEADS, PIECE_BYTES};
+    use crate::{DIGEST_HEADS, MAX_GROUP, PAGE_HEADS, PIECE_BYTES};
+    use evencast_batch::crypto::TAG_BYTES;
 
     #[test]
     fn the_largest_frames_fit_and_signs_of_life_are_as_large() {

@@ -2,6 +2,7 @@
 
 pub mod body;
 pub mod hello;
+pub mod seal;
 
 mod frames;
 mod records;
@@ -10,8 +11,8 @@ mod release;
 use bytes::BufMut;
 use evencast_types::NodeId;
 
-use crate::crypto::TAG_BYTES;
-use crate::wire::hello::{HELLO_KIND, Hello};
+use crate::hello::{HELLO_KIND, Hello};
+use evencast_batch::crypto::TAG_BYTES;
 
 pub use evencast_batch::{Field, MAX_DATAGRAM_BYTES, WIRE_VERSION, batch, fork, notice};
 pub use frames::Frame;
@@ -38,7 +39,7 @@ pub enum Lane {
     Share = 4,
 }
 
-pub(crate) const LANES: usize = 4;
+pub const LANES: usize = 4;
 
 /// The clear header of a sealed datagram. It is authenticated with the frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use bytes::BufMut;
 use evencast_types::{NodeId, PublicKey, WallTime};
 
-use crate::crypto::{NoiseMessage, TAG_BYTES};
-use crate::wire::batch::take;
-use crate::wire::{Field, Release, WIRE_VERSION};
+use crate::batch::take;
+use crate::{Field, Release, WIRE_VERSION};
+use evencast_batch::crypto::{NoiseMessage, TAG_BYTES};
 
 pub(super) const HELLO_KIND: u8 = 0;
 /// A hello without its tag, and without the padding that fills its datagram.
@@ -81,7 +81,7 @@ impl Hello {
     }
 
     /// The hello in `datagram`, and its tag.
-    pub(crate) fn split(datagram: &[u8]) -> Option<(&[u8], &[u8])> {
+    pub fn split(datagram: &[u8]) -> Option<(&[u8], &[u8])> {
         Some(datagram.get(..HELLO_BYTES + TAG_BYTES)?.split_at(HELLO_BYTES))
     }
 }

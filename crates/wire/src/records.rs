@@ -2,8 +2,8 @@
 
 use evencast_types::{NodeId, Sequence};
 
-use crate::wire::batch::MAX_BATCH_BYTES;
-use crate::wire::{Field, PIECE_BYTES};
+use crate::batch::MAX_BATCH_BYTES;
+use crate::{Field, PIECE_BYTES};
 
 /// Declares a struct whose encoding is its fields, in order.
 macro_rules! record {
@@ -29,7 +29,7 @@ record! {
 }
 
 impl<'a> Piece<'a> {
-    pub fn cut(batch: &'a crate::wire::batch::Batch) -> impl Iterator<Item = Self> {
+    pub fn cut(batch: &'a crate::batch::Batch) -> impl Iterator<Item = Self> {
         let (header, bytes) = (batch.header(), batch.bytes());
         bytes.chunks(PIECE_BYTES).zip(0..).map(|(part, index)| Self {
             publisher: header.publisher,
@@ -187,4 +187,21 @@ record! {
 record! {
     /// One lender's part of the key to one of `publisher`'s bodies.
     Share { publisher: NodeId, share: u128 }
+}
+
+/// Microseconds of a receiver's work in each second, as the core's `cost::of_batch` counts them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ration(pub u32);
+
+impl Ration {
+    pub const UNLIMITED: Self = Self(u32::MAX);
+}
+
+impl Field<'_> for Ration {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        u32::get(bytes).map(Self)
+    }
 }

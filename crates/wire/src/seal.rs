@@ -1,13 +1,13 @@
 //! Sealing a datagram under a session's key, and opening it once.
 
-use crate::crypto::{Suite, TAG_BYTES};
-use crate::wire::{ENVELOPE_BYTES, Envelope, MAX_DATAGRAM_BYTES};
+use crate::{ENVELOPE_BYTES, Envelope, MAX_DATAGRAM_BYTES};
+use evencast_batch::crypto::{Suite, TAG_BYTES};
 
-pub(crate) fn first_word(hash: &blake3::Hash) -> u64 {
+pub fn first_word(hash: &blake3::Hash) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
 }
 
-pub(crate) const fn sealed_bytes(frames_bytes: usize) -> usize {
+pub const fn sealed_bytes(frames_bytes: usize) -> usize {
     ENVELOPE_BYTES + frames_bytes + TAG_BYTES
 }
 
@@ -21,7 +21,7 @@ pub fn seal<S: Suite>(
     seal_parts::<S>(cipher, envelope, [&[], frames], out)
 }
 
-pub(crate) fn seal_parts<S: Suite>(
+pub fn seal_parts<S: Suite>(
     cipher: &S::Cipher,
     envelope: Envelope,
     [first, second]: [&[u8]; 2],
@@ -47,13 +47,13 @@ pub fn open<'a, S: Suite>(
     S::open(cipher, header, &header, &mut datagram[ENVELOPE_BYTES..]).then(|| opened_frames(datagram))
 }
 
-pub(crate) fn opened_frames(datagram: &[u8]) -> &[u8] {
+pub fn opened_frames(datagram: &[u8]) -> &[u8] {
     &datagram[ENVELOPE_BYTES..datagram.len() - TAG_BYTES]
 }
 
 /// Which of the last 128 counters of a lane have been seen. Anything older counts as seen.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ReplayWindow {
+pub struct ReplayWindow {
     highest: u64,
     /// A `u128`, kept as bytes so that millions of windows need no padding.
     seen: [u8; 16],

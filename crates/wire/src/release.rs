@@ -8,8 +8,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::Field;
-use crate::wire::batch::take;
+use crate::Field;
+use crate::batch::take;
 
 const NEWEST_WIRE: u8 = 4;
 
@@ -31,6 +31,12 @@ impl Release {
         ],
         wire: NEWEST_WIRE,
     };
+
+    /// The stand-in for the release that comes so many wires after this one.
+    #[cfg(feature = "testbed")]
+    pub const fn later(wires: u8) -> Self {
+        Self { wire: Self::THIS.wire.saturating_add(wires), ..Self::THIS }
+    }
 
     /// A release speaks its own wire and the one before.
     pub fn speaks(self, wire: u8) -> bool {

@@ -2,10 +2,10 @@
 
 mod code;
 
-use crate::crypto::{Suite, TAG_BYTES};
-use crate::session::seal::first_word;
-use crate::wire::BodyKey;
-use crate::wire::batch::MAX_BATCH_BYTES;
+use crate::BodyKey;
+use crate::batch::MAX_BATCH_BYTES;
+use crate::seal::first_word;
+use evencast_batch::crypto::{Suite, TAG_BYTES};
 
 /// What is left of a `Spare` frame for its shard and its prints.
 const SPARE_ROOM_BYTES: usize = 924;
@@ -13,11 +13,11 @@ const MAX_NEEDED: usize = needed_for(MAX_BATCH_BYTES);
 const SMALL_GROUP: usize = 24;
 const HONEST_PARTS: usize = 3;
 /// An index is one byte, and an element of the code's field.
-pub(crate) const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
+pub const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
 /// What is left of a `Shard` frame for its shard.
 const PLAIN_ROOM_BYTES: usize = 1194;
 /// The index of the first plain shard. An index is also a nonce, so no relayed shard may have it.
-pub(crate) const FIRST_PLAIN: u8 = 192;
+pub const FIRST_PLAIN: u8 = 192;
 const _: () = assert!(MAX_TOTAL <= FIRST_PLAIN as usize);
 const _: () = assert!(FIRST_PLAIN as usize + MAX_BATCH_BYTES.div_ceil(PLAIN_ROOM_BYTES) < 256);
 
@@ -63,7 +63,7 @@ impl Shape {
     }
 
     /// For a peer that has no relays. Its datagrams carry no group and no prints, so a third fewer will do.
-    pub(crate) fn plain(batch_bytes: usize) -> Self {
+    pub fn plain(batch_bytes: usize) -> Self {
         let needed = batch_bytes.div_ceil(PLAIN_ROOM_BYTES);
         Self { needed, total: needed, shard_bytes: batch_bytes.div_ceil(needed), first_index: FIRST_PLAIN }
     }
@@ -123,7 +123,7 @@ pub fn seal_shards<S: Suite>(batch: &[u8], shape: Shape, key: u128) -> Vec<Vec<u
 }
 
 /// A body whose key is known. A relay that altered its shard fails the seal, and costs only that shard.
-pub(crate) struct Decoder<S: Suite> {
+pub struct Decoder<S: Suite> {
     cipher: S::Cipher,
     pub key: BodyKey,
     relayed: Opened,
@@ -191,8 +191,8 @@ mod tests {
     use evencast_types::{NodeId, Sequence};
 
     use super::*;
-    use crate::crypto::Production;
-    use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_GROUP, Shard, Watch};
+    use crate::{Frame, MAX_FRAMES_BYTES, MAX_GROUP, Shard, Watch};
+    use evencast_batch::crypto::Production;
 
     fn shape(needed: usize) -> Shape {
         Shape { needed, total: enough_of_most(needed), shard_bytes: 1, first_index: 0 }
