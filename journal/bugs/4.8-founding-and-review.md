@@ -23,7 +23,7 @@ that way, and had lost its disk, would run a file from which the signers had bee
 - In such a venue, the documented `venue revoke NAME KEY` replaces a lost key, so it can bear no signature of the old one. A keeper who steals a member's seat runs the same command, and writes the
   same file. So a node cannot take the one and refuse the other.
 
-Probes also still cannot prove a fact, as [the admission's limits](../../crates/survey/ADMISSION.md) say.
+Probes also still cannot prove a fact, as [the admission's limits](../../crates/review/README.md) say.
 
 **Tests.** `facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about` in `tests/operate/proposals.rs`, and
 `a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing` in `testbed/world/tests/admission.rs`.

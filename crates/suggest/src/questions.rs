@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use evencast_distance::Cause;
-use evencast_survey::admission;
 use evencast_types::{Date, NodeId, PrefixNote, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -80,8 +79,9 @@ impl Question {
         let hosts = addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
         let note = roster.note_on(members[0]);
 
-        let listed =
-            note.map(|note| admission::questions(&addresses, note, roster).join(" ")).unwrap_or_default();
+        let listed = note
+            .map(|note| evencast_review::questions(&addresses, note, roster).join(" "))
+            .unwrap_or_default();
         let prefix = note
             .filter(|note| note.pinned || fact != Fact::Subnet)
             .map_or("PREFIX".into(), |note| note.prefix.to_string());

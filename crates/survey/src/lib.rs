@@ -5,7 +5,6 @@
 //! there, the member's *anchor*, and `credit` turns what it has measured into a delay. `surveyed` does all
 //! of this for a node. [`Distances`], the production estimator, runs it beside the one for listed sites.
 
-pub mod admission;
 mod credit;
 mod defence;
 mod distances;

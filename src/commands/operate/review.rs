@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, ensure};
 use evencast_config::{NodeConfig, read_posts};
+use evencast_review::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
 use evencast_roster::{Amendment, Chain, Change};
-use evencast_survey::admission::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
 use evencast_types::{Anchor, PrefixNote, Roster};
 use ipnet::Ipv4Net;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use clap::Parser;
 use evencast_colluders::{Applicants, cast};
 use evencast_measure::Variant;
-use evencast_survey::admission::Fact;
+use evencast_review::Fact;
 use evencast_types::PrefixNote;
 use evencast_world::signers::review_from;
 use evencast_world::{RunOptions, Vouch};

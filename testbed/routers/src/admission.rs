@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use evencast_config::generate_key;
-use evencast_survey::admission::{Review, admitted};
+use evencast_review::{Review, admitted};
 use evencast_types::PrefixNote;
 use ipnet::Ipv4Net;
 use serde::Deserialize;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::net::Ipv4Addr;
 
 use evencast_netmodel::{Fate, HostId, Network, Providers, RouterId, RouterState, packet};
-use evencast_survey::admission::{Admission, Application, Review, Step, admitted};
+use evencast_review::{Admission, Application, Review, Step, admitted};
 use evencast_types::Instant;
 
 use crate::derive;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_netmodel::{Behaviour, Change, HostId, RouterId, packet};
-use evencast_survey::admission::{Fact, Outcome};
+use evencast_review::{Fact, Outcome};
 use evencast_types::{Instant, NodeId};
 use evencast_world::signers::{Hosts, Sent, review_from};
 use evencast_world::{ProfileName, RunOptions, Venue, Vouch};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_survey::admission::Step;
+use evencast_review::Step;
 use evencast_types::{Anchor, PrefixNote};
 
 use crate::plan::{MachineId, Plan, Segment, SegmentId};
