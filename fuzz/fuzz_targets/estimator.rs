@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use evencast_distance::{Estimator, MAX_NOTE_BYTES, Output};
-use evencast_survey::Distances;
+use evencast_estimator::Distances;
 use evencast_types::{Instant, Member, NodeId, PublicKey, Roster, Rules};
 
 #[derive(Arbitrary, Debug)]

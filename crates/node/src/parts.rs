@@ -5,8 +5,8 @@ use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
+use evencast_estimator::Distances;
 use evencast_proto::{Burst, Production, RoutePolicy, WireCosts};
-use evencast_survey::Distances;
 use evencast_sys::host::checks::subnet_of;
 use evencast_types::{Instant, NodeId, Roster};
 

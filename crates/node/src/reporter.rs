@@ -151,7 +151,7 @@ impl Reporter {
             members_surveyed: roster
                 .ids()
                 .iter()
-                .filter(|&&id| evencast_survey::is_surveyed(roster, id))
+                .filter(|&&id| evencast_estimator::is_surveyed(roster, id))
                 .count(),
             // A removed node's sessions are dead, though no echo has yet shown that.
             peers_up: peers()

@@ -9,7 +9,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use evencast_distance::{Estimator, FixedDelays};
-use evencast_survey::{Defence, Distances};
+use evencast_estimator::Distances;
+use evencast_survey::Defence;
 use evencast_types::{Instant, NodeId, Roster};
 use serde::{Deserialize, Serialize};
 

@@ -17,9 +17,9 @@ use anyhow::Context;
 use evencast_api::{Access, Query};
 use evencast_config::PostConfig;
 use evencast_distance::Estimator;
+use evencast_estimator::Distances;
 use evencast_proto::post::{ClockState, Post, PostSetup};
 use evencast_roster::Letters;
-use evencast_survey::Distances;
 use evencast_sys::host::{Signals, clock};
 use evencast_types::{Instant, PublicKey, Roster};
 

@@ -34,7 +34,7 @@ enum Purpose {
 
 /// Credits each peer with half the round trip to its anchor: the deepest router on the way to it that is
 /// proven not to be its last. No member can see or slow a probe that adds to a credit.
-pub(crate) struct Surveyed {
+pub struct Surveyed {
     source: SocketAddrV4,
     roster: Arc<Roster>,
     prober: Prober<Purpose>,

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
+use evencast_estimator::Distances;
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
-use evencast_survey::{Defence, Distances};
+use evencast_survey::Defence;
 use evencast_types::NodeId;
 
 use crate::harness::{self, Venue};

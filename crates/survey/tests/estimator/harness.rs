@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Estimator, Output, Readiness};
+use evencast_estimator::Distances;
 use evencast_netmodel::{Fate, HostId, Map, Network, Profile, RouterState, Visit, packet};
-use evencast_survey::Distances;
 use evencast_survey::note::Note;
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 

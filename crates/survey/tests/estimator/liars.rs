@@ -79,7 +79,9 @@ fn a_routed_block_earns_nothing_by_its_own_a_borrowed_or_a_rented_address() {
 }
 
 /// Three members of every twenty tell node 0 that the nearest peer sits behind the farthest one's gateway.
-fn error_under_false_votes(adapt: impl Fn(evencast_survey::Distances) -> evencast_survey::Distances) -> i64 {
+fn error_under_false_votes(
+    adapt: impl Fn(evencast_estimator::Distances) -> evencast_estimator::Distances,
+) -> i64 {
     let network = harness::network(Profile::CLEAN, 40, 1);
     let distance = |host: &HostId| network.one_way_ns(PROBER, *host);
     let others =

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
+use evencast_estimator::is_surveyed;
 use evencast_netmodel::{Behaviour, Change, HostId, Network, Profile};
-use evencast_survey::is_surveyed;
 use evencast_types::{NodeId, PrefixNote, Roster, Rules};
 
 use crate::harness::{self, Venue};

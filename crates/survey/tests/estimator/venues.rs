@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Readiness};
+use evencast_estimator::Distances;
 use evencast_netmodel::{Behaviour, Change, HostId, Network, Profile};
-use evencast_survey::{Defence, Distances};
+use evencast_survey::Defence;
 use evencast_types::{Instant, Member, NodeId, PrefixNote, Roster, Rules};
 
 use crate::harness::{self, Venue, quantile};

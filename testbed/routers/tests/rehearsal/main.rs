@@ -24,11 +24,12 @@ use std::time::Duration;
 
 use evencast_distance::packet::parse_reply;
 use evencast_distance::{Cause, Estimator, Output, Readiness};
+use evencast_estimator::Distances;
 use evencast_review::{Admission, Application, admitted};
 use evencast_routers::{
     Layout, MachineId, PORT, Plan, Reading, Recipe, World, asymmetry, path, signers, stated_link,
 };
-use evencast_survey::{Defence, Distances};
+use evencast_survey::Defence;
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use ipnet::Ipv4Net;
 use network::{Fortune, Network};

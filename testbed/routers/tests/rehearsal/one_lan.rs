@@ -5,9 +5,9 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_distance::{Estimator, Output, Probe, Readiness};
+use evencast_estimator::Distances;
 use evencast_netmodel::packet::host_reply;
 use evencast_routers::{Block, Member, World, path};
-use evencast_survey::Distances;
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
 

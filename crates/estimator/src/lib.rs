@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Listed, NOTICEABLE, Output, ProbeId, Readiness, Verdict};
+use evencast_survey::Surveyed;
 use evencast_types::{Instant, NodeId, Roster};
 use ipnet::Ipv4Net;
-
-use crate::surveyed::Surveyed;
 
 /// Whether the member's credit rests on a survey: the roster lists no site for it, and does not deny it credit.
 pub fn is_surveyed(roster: &Roster, id: NodeId) -> bool {
@@ -69,7 +68,7 @@ impl Distances {
 
     /// For tests of attacks. It weakens only the survey that is running.
     #[cfg(feature = "testbed")]
-    pub fn without(mut self, defence: crate::Defence) -> Self {
+    pub fn without(mut self, defence: evencast_survey::Defence) -> Self {
         self.surveyed.iter_mut().for_each(|surveyed| surveyed.remove(defence));
         self
     }
