@@ -294,3 +294,108 @@ fn a_signed_venue_of_the_third_release_goes_on_from_its_files() {
     assert_eq!(read_posts(&venue.path("posts/borrowing.toml")).unwrap().lenders, ["fra", "nyc", "lon"]);
     assert_eq!(PostConfig::read(&venue.path("posts/post.toml")).unwrap().owners, ["ams"]);
 }
+
+/// The releases that kept a tape, and the whole and brief cursors that each has saved at one place.
+fn goes_on_from_its_tape(release: &str, cursors: &[&str]) {
+    const NAMES: [&str; 4] = ["ams", "fra", "nyc", "lon"];
+    let mut venue = left_by(&format!("{release}/signed"));
+    venue.shell("tar --extract --no-same-owner --file data.tar.xz && chmod 600 *.token *.credential");
+    let read = |venue: &Venue, file: &str| fs::read_to_string(venue.path(file)).unwrap();
+    let lines =
+        |text: &str| Vec::from_iter(text.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
+    let (tape, before) = (lines(&read(&venue, "tape.jsonl")), orders(&read(&venue, "events.jsonl")));
+    let assert_whole = |venue: &Venue, name: &str| {
+        let last = &tape.last().unwrap()["number"];
+        let printed = venue.ok(&format!("tape --api unix:{name}.sock --json --from 0 --to {last}"));
+        assert_eq!(printed.lines().count(), tape.len(), "{name}");
+        for (now, then) in lines(&printed).iter().zip(&tape) {
+            assert!(holds(now, then), "{name}\n{now}\n{then}");
+        }
+    };
+
+    // Each runs alone first, so that no peer can make up for what it fails to read.
+    for name in ["archive", "ams", "lon"] {
+        let daemon = if name == "archive" { name } else { "node" };
+        venue.start_with(name, venue.command(&format!("{daemon} --config {name}.toml")));
+        wait_until(|| !venue.status(name).is_null());
+        assert_whole(&venue, name);
+        venue.stop(name, "TERM");
+    }
+
+    venue.start_with("archive", venue.command("archive --config archive.toml"));
+    NAMES.iter().for_each(|name| venue.start(name));
+    NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
+    NAMES.iter().for_each(|name| assert_whole(&venue, name));
+    let replay = "subscribe --api unix:ams.sock --json --until-live";
+    let assert_same = |printed: &str, expected: &[Value], what: &str| {
+        let told = orders(printed);
+        assert_eq!(told.len(), expected.len(), "{what}\n{printed}");
+        assert!(told.iter().zip(expected).all(|(now, then)| holds(now, then)), "{what}\n{printed}");
+    };
+    assert_same(&venue.ok(&format!("{replay} --from beginning")), &before, "the replay");
+    let resumed = orders(&read(&venue, "resumed.jsonl"));
+    assert!(resumed.len() >= 3 && before.len() > resumed.len() + 8);
+    venue.shell(r#"echo "{\"version\":1,\"cursor\":$(cat positions.json)}" >bare.json"#);
+    for cursor in
+        cursors.iter().chain(&["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"])
+    {
+        assert_same(&venue.ok(&format!("{replay} --cursor {cursor}")), &resumed, cursor);
+    }
+    let written = orders(&read(&venue, "output.jsonl"));
+    venue.ok(&format!("{replay} --cursor output-cursor.json --output output.jsonl"));
+    assert_same(&read(&venue, "output.jsonl"), &[written, resumed].concat(), "the output");
+    for proof in ["order.proof", "block.proof"] {
+        venue.ok(&format!("verify {proof} --venue founding.toml"));
+    }
+
+    venue.stop("ams", "TERM");
+    venue.start_with("ams", venue.command("node --config tokens.toml"));
+    let with = |token: &str| format!("--api unix:ams.sock --credential-file {token}");
+    wait_until(|| venue.run(&format!("status {}", with("tokens.credential"))).status.success());
+    venue.fails(&format!("publish {} forbidden", with("viewer.token")));
+    assert_same(
+        &venue.ok(&format!("{replay} --credential-file viewer.token --from beginning")),
+        &before,
+        "a token",
+    );
+    venue.ok(&format!("publish {} --timeout 60 upgraded", with("desk.token")));
+    // The archive has no token.
+    venue.stop("ams", "TERM");
+    venue.start("ams");
+
+    ["sign --key s2.key", "sign --key s3.key", "submit"]
+        .iter()
+        .for_each(|it| _ = venue.ok(&format!("venue {it}")));
+    wait_until(|| venue.status("fra")["roster_number"] == 4);
+    venue.ok("publish --api unix:fra.sock --timeout 60 --writer maker amended");
+    let (from, to) = (tape.len(), venue.status("fra")["tape"]["next"].clone());
+    for name in ["archive", "lon"] {
+        let printed = venue.ok(&format!("tape --api unix:{name}.sock --from {from} --to {to}"));
+        let texts =
+            printed.lines().filter(|it| !it.contains(" lapsed ")).filter_map(|it| it.split(' ').next_back());
+        assert_eq!(texts.collect::<Vec<_>>(), ["upgraded", "amended"], "{name}");
+    }
+}
+
+/// Whether `now` has all that `then` had. A later release may print more fields.
+fn holds(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(now), Value::Object(then)) => {
+            then.iter().all(|(key, then)| now.get(key).is_some_and(|now| holds(now, then)))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| holds(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+#[test]
+fn a_venue_of_the_fourth_release_goes_on_from_its_files() {
+    goes_on_from_its_tape("0.4.0", &[]);
+}
+
+#[test]
+fn a_venue_of_475c4788_goes_on_from_its_files() {
+    goes_on_from_its_tape("475c4788", &["rust-cursor.json", "rust-brief.json"]);
+}

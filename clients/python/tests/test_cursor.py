@@ -133,6 +133,14 @@ def test_the_cursors_of_the_third_release_open_whole(name: str) -> None:
     assert Cursor(saved := json.loads(path.read_text())).save() == saved
 
 
+@pytest.mark.parametrize(
+    "name", ["cursor", "unconfirmed-cursor", "python-cursor", "python-brief", "rust-cursor", "rust-brief"]
+)
+def test_the_cursors_of_475c4788_open_whole(name: str) -> None:
+    path = Path(__file__).parents[3] / f"tests/fixtures/release-475c4788/signed/{name}.json"
+    assert Cursor(saved := json.loads(path.read_text())).save() == saved
+
+
 @pytest.mark.parametrize(("event", "is_kept"), [(Abandoned(7, 10, 11), False), (Restart(7, 50), True)])
 def test_a_position_names_its_last_order_while_that_stands(event: Abandoned | Restart, is_kept: bool) -> None:
     cursor = Cursor({})
