@@ -20,7 +20,10 @@ const FALSE_SHARE: f64 = 0.15;
 /// Finality is taken at so many members.
 const SAMPLED: usize = 100;
 const WARM_UP_MS: u64 = 4000;
+/// By then nearly every chain has had its opening. Charges and the figures of a leader begin there.
+const SETTLED_MS: u64 = 2000;
 const OUTAGE_MS: u64 = 5000;
+const BURST_MS: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -37,6 +40,8 @@ pub enum Scenario {
     QuorumReturns,
     /// Every clerk loses power for 5 s
     PowerCut,
+    /// Five times the rate for 2 s, a third of the way in
+    Burst,
     /// A cheat beside every clerk skips its hold, and races an honest member once for each of `--seconds`
     SkipHold,
 }
@@ -68,6 +73,26 @@ pub struct Options {
     /// Sign with Ed25519, which takes longer, and report the processor time
     #[arg(long)]
     pub real_signatures: bool,
+    /// Hold each clerk up for this many times its real processor time. 2 is half a core. Runs then do not repeat
+    #[arg(long, value_name = "TIMES", default_value_t = 0.0, requires = "real_signatures", value_parser = times)]
+    pub charge: f64,
+    /// What each clerk's link has left for its notes, each way [default: no limit]
+    #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
+    pub link_mbit_s: Option<u32>,
+}
+
+fn times(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=10_000.0).contains(it)).ok_or("give a number from 0 to 10000")
+}
+
+/// What one clerk does in a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub bytes_sent: f64,
+    pub notes_sent: f64,
+    pub bytes_received: f64,
+    pub notes_received: f64,
+    pub cores: f64,
 }
 
 pub struct Figures {
@@ -79,11 +104,17 @@ pub struct Figures {
     pub races: (usize, usize),
     /// Of answers to an order, and to news from outside the venue.
     pub skipped_holds: Option<[Races; 2]>,
-    /// From the return of the quorum until every order that had landed by then was final.
+    /// From the return of the quorum, or the end of the burst, until every order that had landed by then was final.
     pub recovery_ms: Option<u64>,
     pub epochs: u64,
     /// Each second, at the mean honest clerk: bytes and notes sent, syncs, and bytes written.
     pub clerk: [f64; 4],
+    /// The most of each at any clerk in any second.
+    pub leader: Load,
+    /// How far the tape was behind when the orders ended.
+    pub lag: Duration,
+    /// How fast the tape advanced, as a share of real time.
+    pub pace: f64,
     pub largest_log: usize,
     pub member_bytes_per_s: f64,
     /// A clerk's and a member's.
@@ -163,9 +194,16 @@ pub fn run(options: &Options) -> Figures {
         venue.start(at);
     }
     venue.run(WARM_UP_MS);
+    let least_lag = |venue: &Venue| (0..clerks).map(|at| venue.lag(at)).min().unwrap_or_default();
+    let (mut first_lag, mut last_loads, mut busiest) = (Duration::ZERO, Vec::new(), [0.0; 5]);
+    let settled = SETTLED_MS.min(ms - 1000);
     let (before, epoch) = (usage(&venue), venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch);
     let (mut largest_log, mut returned, mut recovery_ms, mut down) = (0, None, None, Vec::new());
     for elapsed in (0..ms).step_by(10) {
+        if elapsed == settled {
+            (venue.charge, venue.link_mbit_s) = (options.charge, options.link_mbit_s);
+            (first_lag, last_loads) = (least_lag(&venue), loads(&venue));
+        }
         if elapsed == ms / 30 * 10 {
             down = match options.scenario {
                 Scenario::LeaderDies => {
@@ -183,11 +221,16 @@ pub fn run(options: &Options) -> Figures {
             down.iter().for_each(|&at| venue.start(at));
             returned = Some(venue.now).filter(|_| options.scenario != Scenario::LeaderDies);
         }
+        let burst = ms / 30 * 10..ms / 30 * 10 + BURST_MS;
+        if options.scenario == Scenario::Burst && elapsed == burst.end {
+            returned = Some(venue.now);
+        }
         if elapsed % 100 == 0 && recovery_ms.is_none() {
             recovery_ms = returned.filter(|&it| venue.untaped(it) == 0).map(|it| venue.now - it);
         }
         // As in the other runs, bursts of five times the rate last 10 ms, and take a twentieth of the time.
         let pace = match options.flow {
+            _ if options.scenario == Scenario::Burst && burst.contains(&elapsed) => 5.0,
             Flow::Even => 1.0,
             Flow::Uneven => {
                 if rng.random_bool(0.05) {
@@ -200,7 +243,15 @@ pub fn run(options: &Options) -> Figures {
         venue.orders_per_s = f64::from(options.rate) * pace;
         venue.run(10);
         largest_log = venue.hosts.iter().map(|it| it.disk.size()).fold(largest_log, usize::max);
+        if elapsed > settled && (elapsed + 10) % 1000 == 0 {
+            for (last, now) in std::mem::replace(&mut last_loads, loads(&venue)).iter().zip(&last_loads) {
+                busiest = std::array::from_fn(|at| f64::max(busiest[at], now[at] - last[at]));
+            }
+        }
     }
+    let lag = least_lag(&venue);
+    let pace = 1.0 - lag.saturating_sub(first_lag).as_secs_f64() * 1e3 / (ms - settled) as f64;
+    let [bytes_sent, notes_sent, bytes_received, notes_received, cores] = busiest;
     let after = usage(&venue);
     let [bytes, notes, syncs, written, cpu] =
         std::array::from_fn(|at| (after[at] - before[at]) / options.seconds as f64);
@@ -219,6 +270,9 @@ pub fn run(options: &Options) -> Figures {
         recovery_ms,
         epochs: venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch - epoch,
         clerk: [bytes, notes, syncs, written],
+        leader: Load { bytes_sent, notes_sent, bytes_received, notes_received, cores },
+        lag,
+        pace,
         largest_log,
         member_bytes_per_s: member_bytes as f64 / options.seconds as f64,
         cores: options.real_signatures.then(|| (cpu, member_cpu.as_secs_f64() / options.seconds as f64)),
@@ -229,6 +283,15 @@ pub fn run(options: &Options) -> Figures {
         [News::Order, News::Outside].map(|news| venue.race(news, racers, options.seconds as u32))
     });
     Figures { skipped_holds, ..figures }
+}
+
+fn loads(venue: &Venue) -> Vec<[f64; 5]> {
+    let each = venue.hosts.iter().map(|it| {
+        let [sent, notes_sent, received, notes_received] =
+            [it.bytes_sent, it.notes_sent, it.bytes_received, it.notes_received].map(|it| it as f64);
+        [sent, notes_sent, received, notes_received, it.cpu.as_secs_f64()]
+    });
+    each.collect()
 }
 
 /// So far, at the mean honest clerk that has run.
@@ -306,10 +369,18 @@ fn follow(venue: &Venue, at: usize) -> (usize, Duration) {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let ([p50, p99, most], [bytes, notes, syncs, written]) = (self.finality, self.clerk);
-        writeln!(f, "final at a member  p50 {p50} ms, p99 {p99} ms, at most {most} ms")?;
-        writeln!(f, "honest orders      {}, of which {} late", self.orders, self.late)?;
-        writeln!(f, "batches not taped  {}", self.missing_batches)?;
         writeln!(f, "new epochs         {}", self.epochs)?;
+        writeln!(f, "a clerk sends      {:.0} KB/s in {notes:.0} notes/s", bytes / 1e3)?;
+        let (written, log) = (written / 1e3, self.largest_log as f64 / 1e6);
+        writeln!(
+            f,
+            "a clerk writes     {written:.0} KB/s in {syncs:.0} syncs/s, to a log of at most {log:.1} MB"
+        )?;
+        writeln!(f, "a member needs     {:.1} KB/s", self.member_bytes_per_s / 1e3)?;
+        let Load { bytes_sent, notes_sent, bytes_received, notes_received, cores } = self.leader;
+        if let Some((clerk, member)) = self.cores {
+            writeln!(f, "cores              {clerk:.3} a clerk, {member:.3} a member, {cores:.3} a leader")?;
+        }
         if self.races.1 > 0 {
             writeln!(f, "backdaters first   {} of {}", self.races.0, self.races.1)?;
         }
@@ -317,18 +388,15 @@ impl fmt::Display for Figures {
             writeln!(f, "answers to orders  {to_order}")?;
             writeln!(f, "to outside news    {to_outside}")?;
         }
+        writeln!(f, "a leader sends     {:.0} KB/s in {notes_sent:.0} notes/s", bytes_sent / 1e3)?;
+        writeln!(f, "a leader receives  {:.0} KB/s in {notes_received:.0} notes/s", bytes_received / 1e3)?;
         if let Some(ms) = self.recovery_ms {
             writeln!(f, "live again after   {ms} ms")?;
         }
-        writeln!(f, "a clerk sends      {:.0} KB/s in {notes:.0} notes/s", bytes / 1e3)?;
-        let (written, log) = (written / 1e3, self.largest_log as f64 / 1e6);
-        writeln!(
-            f,
-            "a clerk writes     {written:.0} KB/s in {syncs:.0} syncs/s, to a log of at most {log:.1} MB"
-        )?;
-        write!(f, "a member needs     {:.1} KB/s", self.member_bytes_per_s / 1e3)?;
-        self.cores
-            .iter()
-            .try_for_each(|it| write!(f, "\ncores              {:.3} a clerk, {:.3} a member", it.0, it.1))
+        let (lag, pace) = (self.lag.as_millis(), 100.0 * self.pace);
+        writeln!(f, "the tape advanced  at {pace:.0}% of real time, and ended {lag} ms behind")?;
+        writeln!(f, "honest orders      {}, of which {} late", self.orders, self.late)?;
+        writeln!(f, "batches not taped  {}", self.missing_batches)?;
+        write!(f, "final at a member  p50 {p50} ms, p99 {p99} ms, at most {most} ms")
     }
 }

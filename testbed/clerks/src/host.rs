@@ -14,6 +14,10 @@ use crate::suite::Switched;
 /// The venue's time when a run begins.
 pub const BEGINNING: WallTime = WallTime::from_nanos(1_800_000_000_000_000_000);
 
+/// A note's frame, envelope and tag, and the headers of UDP, IP and Ethernet.
+const NOTE_OVERHEAD_BYTES: usize = 97;
+const LINK_QUEUE_MS: u64 = 50;
+
 /// Every hostile clerk also denies that honest batches were on time, and says that backdated ones were.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -28,8 +32,16 @@ pub enum Conduct {
     Garbling,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Out,
+    In,
+}
+
 pub enum Event {
     Input(Input),
+    /// A note at the near end of the host's link.
+    Knocking(NodeId, bytes::Bytes),
     /// That publisher's batch with that place in its chain.
     Batch(NodeId, usize),
     Fed(Arc<Certified>),
@@ -70,6 +82,12 @@ pub struct Host {
     pub cpu: Duration,
     pub notes_sent: u64,
     pub bytes_sent: u64,
+    pub notes_received: u64,
+    pub bytes_received: u64,
+    /// Work of under a millisecond that has yet to hold it up.
+    pub(crate) owed: Duration,
+    /// In us of the run: when its link is free to send, and to receive.
+    pub(crate) link_free_us: [u64; 2],
 }
 
 impl Host {
@@ -98,7 +116,28 @@ impl Host {
             cpu: Duration::ZERO,
             notes_sent: 0,
             bytes_sent: 0,
+            notes_received: 0,
+            bytes_received: 0,
+            owed: Duration::ZERO,
+            link_free_us: [0; 2],
         }
+    }
+
+    /// When a note that reaches its link at `ms` begins to cross it. None if the link's queue has no room.
+    pub(crate) fn cross(
+        &mut self,
+        direction: Direction,
+        ms: u64,
+        bytes: usize,
+        mbit_s: Option<u32>,
+    ) -> Option<u64> {
+        let Some(mbit_s) = mbit_s else { return Some(ms) };
+        let free_us = &mut self.link_free_us[direction as usize];
+        let begins_us = (*free_us).max(ms * 1000);
+        (begins_us <= (ms + LINK_QUEUE_MS) * 1000).then(|| {
+            *free_us = begins_us + ((bytes + NOTE_OVERHEAD_BYTES) as u64 * 8).div_ceil(mbit_s.into());
+            begins_us / 1000
+        })
     }
 
     pub fn is_up(&self) -> bool {

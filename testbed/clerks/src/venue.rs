@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::flow::{Publisher, Sent};
-use crate::host::{BEGINNING, Event};
+use crate::host::{BEGINNING, Direction, Event};
 use crate::suite::{CHECKS, IS_REAL, Switched};
 use crate::{Conduct, Host, Record, Signers, SimDisk};
 
@@ -63,6 +63,10 @@ pub struct Venue {
     pub tape_sync_ms: u64,
     /// How long a clerk takes to check a signature. Each input and output takes half of that.
     pub check_us: u64,
+    /// Each clerk is held up for so many times the processor time that it really takes. Runs then do not repeat.
+    pub charge: f64,
+    /// What each clerk's link has left for its notes, each way.
+    pub link_mbit_s: Option<u32>,
     pub spare_bytes: u64,
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
@@ -95,6 +99,8 @@ impl Venue {
             publishers_skew: Duration::ZERO,
             tape_sync_ms: 0,
             check_us: 0,
+            charge: 0.0,
+            link_mbit_s: None,
             spare_bytes: u64::MAX,
             owed: 0.0,
             backdaters: Vec::new(),
@@ -401,10 +407,14 @@ impl Venue {
             handled.set(handled.get() + 1);
             outputs.extend((!disk.is_off()).then(|| (synced_at(), output)))
         });
-        host.cpu += began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
+        let cpu = began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
+        (host.cpu, host.owed) = (host.cpu + cpu, host.owed + cpu.mul_f64(self.charge));
+        let charged_ms = host.owed.as_millis() as u64;
+        host.owed -= Duration::from_millis(charged_ms);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
-        host.busy_until = synced_at().max(if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 });
-        outputs.into_iter().for_each(|(when, output)| self.carry(at, when, output));
+        let rested = if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 };
+        host.busy_until = rested.max(synced_at() + charged_ms);
+        outputs.into_iter().for_each(|(when, output)| self.carry(at, when + charged_ms, output));
         if disk.is_off() {
             self.cut_power(at);
         }
@@ -415,10 +425,20 @@ impl Venue {
         match event {
             Event::Input(Input::Roster(roster)) if roster.number() < host.roster.number() => {}
             Event::Input(input) => {
-                if let Input::Roster(roster) = &input {
-                    host.roster = roster.clone();
+                match &input {
+                    Input::Roster(roster) => host.roster = roster.clone(),
+                    Input::Note { bytes, .. } => {
+                        host.notes_received += 1;
+                        host.bytes_received += bytes.len() as u64;
+                    }
+                    _ => {}
                 }
                 inputs.push(input);
+            }
+            Event::Knocking(from, bytes) => {
+                if let Some(when) = host.cross(Direction::In, when, bytes.len(), self.link_mbit_s) {
+                    self.post(at, when, Event::Input(Input::Note { from, bytes }));
+                }
             }
             Event::Batch(..) if host.is_deaf => {}
             Event::Batch(id, index) => {
@@ -485,6 +505,7 @@ impl Venue {
     fn transmit(&mut self, at: usize, when: u64, to: NodeId, bytes: Bytes) {
         let host = &mut self.hosts[at];
         (host.notes_sent, host.bytes_sent) = (host.notes_sent + 1, host.bytes_sent + bytes.len() as u64);
+        let Some(when) = host.cross(Direction::Out, when, bytes.len(), self.link_mbit_s) else { return };
         let (from, mut notes) = (host.id, vec![bytes.clone()]);
         let is_long = bytes.len() == evencast_clerk::MOST_NOTE_BYTES;
         match host.conduct {
@@ -510,7 +531,11 @@ impl Venue {
             if target < self.hosts.len() && self.reaches(at, target) && !self.rng.random_bool(self.plan.loss)
             {
                 for bytes in notes.iter().cloned() {
-                    self.post(target, when, Event::Input(Input::Note { from, bytes }));
+                    let event = match self.link_mbit_s {
+                        Some(_) => Event::Knocking(from, bytes),
+                        None => Event::Input(Input::Note { from, bytes }),
+                    };
+                    self.post(target, when, event);
                 }
             }
         }

@@ -5,6 +5,7 @@ mod batches;
 mod calm;
 mod changes;
 mod chaos;
+mod charged;
 mod disks;
 mod hostile;
 mod outages;
