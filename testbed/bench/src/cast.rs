@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use evencast_netmodel::HostId;
+use evencast_proto::batch::Batch;
 use evencast_types::{NodeId, Roster};
 use evencast_world::{RunOptions, Venue};
 use rand::SeedableRng;
@@ -18,8 +20,25 @@ pub const WARM_UP: Duration = Duration::from_secs(2);
 pub const LINK_MBIT_S: u32 = 25_000;
 const COLLUDING_PERCENT: usize = 15;
 
+/// Several real daemons in one venue.
+pub struct Ensemble {
+    pub real: Vec<NodeId>,
+    /// They send their batches to the clerks alone.
+    pub withholders: Vec<NodeId>,
+    /// By id, as the script has signed them.
+    pub chains: RwLock<Vec<Vec<Batch>>>,
+}
+
+impl Ensemble {
+    /// How long after its instant the played members have a batch of this publisher's.
+    pub fn delay_of(&self, publisher: NodeId) -> Duration {
+        Duration::from_millis(if self.withholders.contains(&publisher) { 500 } else { 0 })
+    }
+}
+
 pub struct Cast {
-    pub venue: Venue,
+    pub venue: Arc<Venue>,
+    pub ensemble: Option<Arc<Ensemble>>,
     pub roster: Roster,
     pub subject: NodeId,
     /// From the subject, by id.
@@ -37,11 +56,11 @@ pub struct Cast {
 }
 
 impl Cast {
-    pub fn draw(options: &Options, role: Role) -> anyhow::Result<Self> {
+    pub fn draw(options: &Options, role: Role, rate: u32) -> anyhow::Result<Self> {
         let length = WARM_UP + Duration::from_secs(options.seconds.into());
         let mut venue = Venue::build(&RunOptions {
             nodes: options.nodes.into(),
-            rate: options.rate.into(),
+            rate: rate.into(),
             seconds: length.as_secs_f64(),
             seed: options.seed,
             colluders: 0.0,
@@ -53,6 +72,24 @@ impl Cast {
         let colluders =
             if options.hostile.is_empty() { Vec::new() } else { draw_colluders(&mut venue, subject) };
 
+        let honest = venue.ids().filter(|id| *id != subject && colluders.binary_search(id).is_err());
+        let clerks = match options.clerks {
+            count @ 1.. if role != Role::Clerk => {
+                honest.choose_multiple(&mut ChaCha8Rng::seed_from_u64(venue.seed), count.into())
+            }
+            _ => vec![subject],
+        };
+        let roster = venue.roster().with_clerks(&clerks);
+        Ok(Self { colluders, ..Self::around(venue.into(), roster, subject, length) })
+    }
+
+    /// Only played members are then among the nearest.
+    pub fn among(mut self, ensemble: Arc<Ensemble>) -> Self {
+        self.nearest.retain(|id| !ensemble.real.contains(id));
+        Self { ensemble: Some(ensemble), ..self }
+    }
+
+    pub fn around(venue: Arc<Venue>, roster: Roster, subject: NodeId, length: Duration) -> Self {
         let network = &venue.network;
         let city = |id: NodeId| network.city_of(HostId::from(id)).index();
         let mut by_city: Vec<_> = venue.ids().collect();
@@ -73,10 +110,11 @@ impl Cast {
         nearest.sort_by_key(|id| one_way_ns[id.index()]);
 
         let measured_ns = WARM_UP.as_nanos() as u64..length.as_nanos() as u64;
-        Ok(Self {
-            // Its peers are only played, and keep no tape.
-            roster: venue.roster().with_clerks(&[subject]),
+        let (colluders, ensemble) = (Vec::new(), None);
+        Self {
+            roster,
             venue,
+            ensemble,
             subject,
             one_way_ns,
             locality,
@@ -84,7 +122,7 @@ impl Cast {
             nearest,
             colluders,
             measured_ns,
-        })
+        }
     }
 
     pub fn is_colluder(&self, id: NodeId) -> bool {

@@ -13,8 +13,9 @@ use serde::Serialize;
 use crate::capture::Captured;
 use crate::cast::Cast;
 use crate::feed::Played;
+use crate::floor::Floor;
 use crate::subject::Booking;
-use crate::trader::{Received, Submitted};
+use crate::trader::{Received, Submitted, Taped};
 use crate::usage::Usage;
 use crate::{Hostility, Role};
 
@@ -26,7 +27,7 @@ pub(crate) struct Record {
     pub hostile: Option<(Hostility, u64)>,
     pub received: Received,
     pub submitted: Vec<Submitted>,
-    pub untaped: usize,
+    pub taped: Taped,
     pub status: Status,
 }
 
@@ -44,6 +45,9 @@ impl Record {
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub role: Role,
+    /// Orders a second, over the whole venue.
+    pub rate: u32,
+    pub is_clerk: bool,
     pub hostile: Option<Hostility>,
     pub hostile_datagrams_per_s: u64,
     pub members: usize,
@@ -57,12 +61,17 @@ pub struct Figures {
     pub plain_loop_us: Quantiles,
     /// From the packet that makes an order readable until the subscriber has it.
     pub hand_over_us: Quantiles,
+    /// With `--floor`: the bare forwarder, asleep and then spinning.
+    pub floors: Option<[Floor; 2]>,
     /// With `--hostile`: from an honest neighbour's fetch until the last piece of its answer is on the link.
     pub repair_us: Quantiles,
     /// From submission to the median arrival, less the farthest peer's delay.
     pub added_delay_us: Quantiles,
     pub cores: f64,
     pub cores_by_thread: BTreeMap<String, f64>,
+    pub wake_ups_per_s_by_thread: BTreeMap<String, f64>,
+    pub disk_mb_s: f64,
+    pub packets_per_s_in: f64,
     pub peak_memory_mib: f64,
     pub mbit_s_in: f64,
     pub mbit_s_out: f64,
@@ -100,13 +109,13 @@ pub struct Bursts {
     pub capture_dropped: u64,
 }
 
-fn quantiles(spans_ns: impl IntoIterator<Item = i64>) -> Quantiles {
+pub(crate) fn quantiles(spans_ns: impl IntoIterator<Item = i64>) -> Quantiles {
     let mut spread = Spread::default();
     spans_ns.into_iter().for_each(|span_ns| spread.add(span_ns, 1));
     spread.quantiles()
 }
 
-fn span_ns(earlier: Instant, later: Instant) -> i64 {
+pub(crate) fn span_ns(earlier: Instant, later: Instant) -> i64 {
     if later == Instant::NEVER { i64::MAX } else { later.nanos_after(earlier) }
 }
 
@@ -170,7 +179,7 @@ impl Bursts {
 }
 
 impl Orders {
-    fn new(cast: &Cast, Record { received, submitted, untaped, .. }: &Record) -> Self {
+    fn new(cast: &Cast, Record { received, submitted, taped, .. }: &Record) -> Self {
         let is_refused = |it: &&Submitted| matches!(it.outcome, Err(PublishError::Refused(_)));
         let refused = submitted.iter().filter(is_refused).count();
         let absent = received.at.iter().filter(|&&at| at == Instant::NEVER).count();
@@ -185,15 +194,15 @@ impl Orders {
             refused,
             unconfirmed: submitted.iter().filter(|it| it.outcome.is_err()).count() - refused,
             missing: absent + refused_yet_shown - refused,
-            wrong: received.wrong + refused_yet_shown as u64,
-            untaped: *untaped,
+            wrong: received.wrong + taped.wrong + refused_yet_shown as u64,
+            untaped: taped.lacking,
         }
     }
 }
 
 impl Figures {
     pub(crate) fn new(
-        role: Role,
+        (role, rate): (Role, u32),
         cores_allowed: usize,
         cast: &Cast,
         record: &Record,
@@ -220,8 +229,20 @@ impl Figures {
             let earlier = before.thread_cpu.get(name).copied().unwrap_or_default();
             (name.clone(), used.saturating_sub(earlier).as_secs_f64() / seconds)
         };
+        let wake_ups = |(name, turns): (&String, &u64)| {
+            (
+                name.clone(),
+                turns.saturating_sub(before.thread_turns.get(name).copied().unwrap_or(0)) as f64 / seconds,
+            )
+        };
         Self {
+            wake_ups_per_s_by_thread: after.thread_turns.iter().map(wake_ups).collect(),
+            disk_mb_s: (after.disk_bytes - before.disk_bytes) as f64 / 1e6 / seconds,
+            packets_per_s_in: (after.packets_in - before.packets_in) as f64 / seconds,
             role,
+            rate,
+            is_clerk: cast.roster.clerks().contains(&cast.subject),
+            floors: None,
             hostile: record.hostile.map(|(hostility, _)| hostility),
             hostile_datagrams_per_s: record.hostile.map_or(0, |(_, rate)| rate),
             repair_us: quantiles(repairs),
@@ -243,6 +264,11 @@ impl Figures {
         }
     }
 
+    /// Whether it is correct, and hands 99% of the orders over within 5 ms.
+    pub fn keeps_up(&self) -> bool {
+        self.is_correct() && self.hand_over_us.p99.is_some_and(|us| us <= 5000.0)
+    }
+
     /// Whether every order and copy went where it should, however slowly.
     pub fn is_correct(&self) -> bool {
         let Orders { unconfirmed, missing, wrong, untaped, .. } = self.orders;
@@ -254,17 +280,18 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { role, members, crowd, cores_allowed, orders, bursts, .. } = self;
-        let role = clap::ValueEnum::to_possible_value(role).ok_or(fmt::Error)?;
         writeln!(
             f,
-            "{}: {members} members, {crowd} peers in one metro, {cores_allowed} cores allowed",
-            role.get_name()
+            "{}: {members} members, {} orders/s, {crowd} peers in one metro, {cores_allowed} cores allowed",
+            role.name(),
+            self.rate
         )?;
         writeln!(
             f,
             "  {:<30}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}",
             "microseconds", "p50", "p90", "p99", "p99.9", "max", "count"
         )?;
+        let [asleep, spinning] = self.floors.map(|it| it.map(|it| it.hand_over_us)).unwrap_or_default();
         let rows = [
             ("departure error", &bursts.departure_error_us),
             ("  outside the metro", &bursts.departure_error_elsewhere_us),
@@ -272,10 +299,14 @@ impl fmt::Display for Figures {
             ("one-thread sendmmsg loop", &self.plain_loop_us),
             ("head start from the sender", &bursts.head_start_us),
             ("hand-over", &self.hand_over_us),
+            ("  a forwarder's, asleep", &asleep),
+            ("  a forwarder's, spinning", &spinning),
             ("answer to a fetch", &self.repair_us),
             ("added delay", &self.added_delay_us),
         ];
-        for (name, Quantiles { count, p50, p90, p99, p999, max }) in rows {
+        for (name, Quantiles { count, p50, p90, p99, p999, max }) in
+            rows.into_iter().filter(|it| it.1.count > 0)
+        {
             write!(f, "  {name:<30}")?;
             for us in [p50, p90, p99, p999, max] {
                 write!(f, "{:>9}", us.map_or("-".into(), |us| format!("{us:.0}")))?;
@@ -299,6 +330,8 @@ impl fmt::Display for Figures {
             "  {:.0} Mbit/s in, {:.0} Mbit/s out in {:.0} packets/s",
             self.mbit_s_in, self.mbit_s_out, self.packets_per_s_out
         )?;
+        let wake_ups: f64 = self.wake_ups_per_s_by_thread.values().sum();
+        writeln!(f, "  {wake_ups:.0} wake-ups/s, {:.1} MB/s to disk", self.disk_mb_s)?;
         if let Some(hostility) = self.hostile {
             writeln!(f, "  colluders: {hostility:?}, {} datagrams/s", self.hostile_datagrams_per_s)?;
         }

@@ -6,9 +6,12 @@
 
 mod capture;
 mod cast;
+mod clerks;
 mod feed;
 mod figures;
+mod floor;
 mod greeting;
+mod headlines;
 mod hostile;
 mod peers;
 mod run;
@@ -16,6 +19,7 @@ mod script;
 pub mod subject;
 mod trader;
 mod usage;
+pub mod venue;
 
 use std::path::PathBuf;
 
@@ -23,6 +27,7 @@ use evencast_world::Flow;
 use serde::Serialize;
 
 pub use figures::Figures;
+pub use headlines::Headlines;
 pub use hostile::Hostility;
 pub use run::run;
 
@@ -62,6 +67,18 @@ pub struct Options {
     /// Also write when each order became readable and when it was handed over, to hand-overs-N.csv
     #[arg(long)]
     pub times: bool,
+    /// So many of its peers are the clerks, as for most real nodes. With none, the node is the only clerk
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=31))]
+    pub clerks: u8,
+    /// Then play the same packets to a bare forwarder, asleep and spinning, as the floor of the hand-over
+    #[arg(long)]
+    pub floor: bool,
+    /// Raise the rate of the ordinary roles by 20,000 at a time, until a hand-over takes over 5 ms at p99
+    #[arg(long, conflicts_with = "hostile")]
+    pub climb: bool,
+    /// Another build of this program, to run as the node
+    #[arg(long, value_name = "PATH")]
+    pub program: Option<PathBuf>,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -71,11 +88,19 @@ pub enum Role {
     Ordinary,
     /// Any node of an even flow, where nearly every order has a signature of its own
     OrdinaryEven,
+    /// An ordinary node whose subscriber spins on a Unix socket. The others' sleeps on loopback TCP
+    Spinning,
+    /// An ordinary node that is the only clerk, whatever --clerks says
+    Clerk,
     /// The node with a quarter of an uneven flow
     Busiest,
 }
 
 impl Role {
+    fn name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).expect("none is skipped").get_name().into()
+    }
+
     fn flow(self) -> Flow {
         if self == Self::OrdinaryEven { Flow::Even } else { Flow::Uneven }
     }

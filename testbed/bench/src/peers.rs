@@ -3,19 +3,25 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
+use std::time::Duration;
 
+use evencast_proto::batch::Batch;
 use evencast_proto::seal;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
-use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane};
+use evencast_proto::wire::{
+    Datagram, ENVELOPE_BYTES, Envelope, Fetch, Fetched, Frame, Lane, Piece, RosterPrint,
+};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
 use evencast_replica::Note;
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
+use evencast_tape::Ledger;
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::cast::Cast;
+use crate::clerks::Clerks;
 use crate::greeting::Greeter;
 use crate::subject::Booking;
 
@@ -52,6 +58,8 @@ pub struct Peers<'a> {
     /// The end of the batch in each timed datagram, by its counter. The capture cuts copies short.
     ends: Mutex<FxHashMap<u32, u64>>,
     pub bytes_sent: AtomicU64,
+    pub packets_sent: AtomicU64,
+    pub clerks: Option<Clerks<'a>>,
 }
 
 impl<'a> Peers<'a> {
@@ -73,6 +81,8 @@ impl<'a> Peers<'a> {
             followers: Mutex::default(),
             ends: Mutex::default(),
             bytes_sent: AtomicU64::new(0),
+            packets_sent: AtomicU64::new(0),
+            clerks: Clerks::new(cast),
         })
     }
 
@@ -124,10 +134,32 @@ impl<'a> Peers<'a> {
     /// The packet is in the subject's socket when this returns.
     pub fn send(&self, packet: &[u8]) {
         self.bytes_sent.fetch_add(packet.len() as u64 + FRAMING_BYTES, Ordering::Relaxed);
+        self.packets_sent.fetch_add(1, Ordering::Relaxed);
         self.socket.send([(self.to_subject, packet)], |_| ());
     }
 
-    fn packet(&self, from: NodeId, datagram: &[u8]) -> Vec<u8> {
+    pub fn send_all(&self, packets: &[Vec<u8>]) {
+        let bytes = packets.iter().map(|it| it.len() as u64 + FRAMING_BYTES).sum();
+        self.bytes_sent.fetch_add(bytes, Ordering::Relaxed);
+        self.packets_sent.fetch_add(packets.len() as u64, Ordering::Relaxed);
+        self.socket.send(packets.iter().map(|it| (self.to_subject, &it[..])), |_| ());
+    }
+
+    /// Has the played clerks, if there are any, make blocks until `stop`.
+    pub fn keep_tape(&self, stop: &AtomicBool) {
+        let Some(clerks) = &self.clerks else { return };
+        let mut ledger = Ledger::genesis(&self.cast.roster);
+        while !stop.load(Ordering::Relaxed) {
+            if let Some((feed, frames)) = clerks.step(&mut ledger, clock::wall()) {
+                self.send_all(&Vec::from_iter(
+                    frames.iter().filter_map(|it| self.seal(feed, Lane::Control, it)),
+                ));
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    pub fn packet(&self, from: NodeId, datagram: &[u8]) -> Vec<u8> {
         let [from, to] = [from, self.cast.subject].map(|id| self.sessions[id.index()].address);
         [&packet_header(from, to, datagram.len()), datagram].concat()
     }
@@ -190,14 +222,19 @@ impl<'a> Responder<'a> {
     }
 
     /// The capture cuts datagrams short, so no tag can be checked. The cipher is a stream, and sealing
-    /// a second time gives back the first frame, which is all that a peer answers.
+    /// a second time gives back the frames. Of a cut datagram, a peer answers only the first.
     fn open(&mut self, now: Instant, peer: NodeId, envelope: Envelope, datagram: &[u8]) {
         let Some(cipher) = self.peers.sessions[peer.index()].cipher() else { return };
         let (sealed, mut opened) = (&datagram[ENVELOPE_BYTES..], [0; MAX_DATAGRAM_BYTES]);
         seal::seal::<Production>(&cipher, envelope, sealed, &mut opened);
         let mut frames = &opened[ENVELOPE_BYTES..];
-        if let Some(frame) = Frame::decode(&mut frames) {
+        let past_the_end = frames.len() - sealed.len();
+        while let Some(frame) = Frame::decode(&mut frames) {
             self.handle_frame(now, peer, frame);
+            // Only an ensemble's datagrams are whole. They come here without their tags.
+            if self.peers.cast.ensemble.is_none() || frames.len() <= past_the_end {
+                break;
+            }
         }
     }
 
@@ -216,6 +253,7 @@ impl<'a> Responder<'a> {
                 followers.push_front(peer);
                 followers.truncate(FOLLOWERS);
             }
+            Frame::Fetch { fetch } => _ = self.serve(now, peer, fetch),
             Frame::Ping { ping } => {
                 let locality = self.peers.cast.locality[peer.index()];
                 self.answer(now, peer, &Frame::Pong { ping, locality, heads: Vec::new() });
@@ -224,6 +262,32 @@ impl<'a> Responder<'a> {
                 echo.is_answer = true;
                 self.answer(now, peer, &Frame::Echo { echo });
             }
+            Frame::Offer { piece } => {
+                let batch = Batch::decode(bytes::Bytes::copy_from_slice(piece.bytes));
+                let opening = batch.filter(|it| it.header().count == 0);
+                if let Some((clerks, opening)) = self.peers.clerks.as_ref().zip(opening) {
+                    clerks.see(&opening);
+                }
+            }
+            Frame::Tape { note } if let Some(clerks) = &self.peers.clerks => match Note::decode(note) {
+                Some(Note::Ask { number, form, follow, .. }) => {
+                    let due = now + self.peers.cast.round_trip(peer);
+                    for (frames, place) in clerks.answer(peer, number, form, follow).into_iter().zip(0..) {
+                        self.due.push(Reverse((
+                            due + Duration::from_nanos(place),
+                            peer,
+                            Answer::Frames(frames),
+                        )));
+                    }
+                }
+                Some(Note::AskTime { asked }) => {
+                    let time = clock::now().wall_at(now + self.peers.cast.round_trip(peer) / 2).as_nanos();
+                    let note =
+                        Note::Time { asked, arrived: time, answered: time, offsets: Default::default() };
+                    self.answer(now, peer, &Frame::Tape { note: &note.encode() });
+                }
+                _ => {}
+            },
             // The subject is the only clerk, and begins its tape once its peers say that they have none.
             Frame::Tape { note } if matches!(Note::decode(note), Some(Note::Ask { .. })) => {
                 self.answer(
@@ -248,6 +312,28 @@ impl<'a> Responder<'a> {
             }
             _ => {}
         }
+    }
+
+    /// Only the played members of an ensemble keep batches.
+    fn serve(&mut self, now: Instant, peer: NodeId, fetch: Fetch) -> Option<()> {
+        let (Fetch { publisher, after, until, .. }, cast) = (fetch, self.peers.cast);
+        let ensemble = cast.ensemble.as_ref()?;
+        let (chains, held_until) =
+            (ensemble.chains.read().ok()?, clock::now().wall - ensemble.delay_of(publisher));
+        let chain = chains.get(publisher.index())?;
+        let chain = &chain[..chain.partition_point(|it| it.header().instant <= held_until)];
+        let (head, roster) = (chain.last()?.header().end(), RosterPrint::NONE);
+        let (mut fetched, mut bytes) =
+            (Fetched { publisher, after, sent: after, head, floor: after, roster }, 0);
+        for batch in &chain[chain.partition_point(|it| it.header().end() <= after)..] {
+            if batch.header().previous.end >= until || bytes >= fetch.limit_bytes as usize {
+                break;
+            }
+            Piece::cut(batch).for_each(|piece| self.answer(now, peer, &Frame::Repair { piece }));
+            (fetched.sent, bytes) = (batch.header().end(), bytes + batch.bytes().len());
+        }
+        self.answer(now, peer, &Frame::Fetched { fetched });
+        Some(())
     }
 
     fn answer(&mut self, now: Instant, peer: NodeId, frame: &Frame<'_>) {

@@ -10,6 +10,7 @@ use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use evencast_client::{Endpoint, Target};
 use evencast_config::{NodeConfig, SendPath, write_key, write_venue};
 use evencast_netns::{Fanout, FrameRing, GATEWAY_MAC, HOST_MAC, HostLink, Namespace, Netlink, Spawner};
 use evencast_sys::host::{NextHop, UdpSocket, clock};
@@ -22,12 +23,15 @@ use crate::peers::Peers;
 use crate::script::{self, Script};
 use crate::subject::{Booking, CONFIG_FILE, DISTANCES_FILE};
 use crate::usage::Usage;
-use crate::{Hostility, Options, Role, feed, hostile, trader};
+use crate::{Hostility, Options, Role, feed, floor, hostile, trader};
 
 const RING_SLOTS: usize = 16_384;
 /// Enough for every frame that a peer must answer.
-const RING_SLOT_BYTES: usize = 256;
+const RING_SLOT_BYTES: usize = 384;
 const QUEUED_CUES: usize = 20_000;
+const MOST_SIGNED_PER_S: u32 = 20_000;
+const CLIMBING_STEP: usize = 20_000;
+const MOST_RATE: u32 = 200_000;
 const MOST_SUBJECT_CORES: usize = 20;
 const LONGEST_START: Duration = Duration::from_secs(90);
 /// With the script's prelude, long enough for the subject to tell its peers its locality.
@@ -38,10 +42,10 @@ const PLAIN_LOOPS: usize = 41;
 const PLAIN_BYTES: usize = 360;
 
 /// This process keeps off the subject's cores, if there are enough to go round.
-struct Cores {
-    subject: Vec<usize>,
-    feed: Vec<usize>,
-    subscriber: Vec<usize>,
+pub(crate) struct Cores {
+    pub subject: Vec<usize>,
+    pub feed: Vec<usize>,
+    pub subscriber: Vec<usize>,
     colluders: Vec<usize>,
     rest: Vec<usize>,
 }
@@ -86,14 +90,29 @@ pub fn run(
         options.hostile.iter().copied().map(Some).chain(options.hostile.is_empty().then_some(None));
     let runs =
         options.role.iter().flat_map(|&role| hostilities.clone().map(move |hostility| (role, hostility)));
-    for ((role, hostility), number) in runs.zip(0..) {
-        let dir = scratch.join(format!("{number}"));
-        let mut command = subject_command();
-        command.arg(&dir).env("EVENCAST_LOG", "error").stdout(Stdio::piped());
-        let stage = Stage { options, number, role, hostility, cores: &cores, spawner: &spawner, dir: &dir };
-        all.push(Namespace::create()?.run(|| stage.run(command))??);
-        all.last().into_iter().for_each(&mut report);
-        std::fs::remove_dir_all(dir)?;
+    for (role, hostility) in runs {
+        let climbs = options.climb && matches!(role, Role::Ordinary | Role::OrdinaryEven);
+        for rate in (options.rate..=if climbs { MOST_RATE } else { options.rate }).step_by(CLIMBING_STEP) {
+            let (number, mut command) = (all.len(), subject_command());
+            let (dir, cores, spawner) = (&scratch.join(format!("{number}")), &cores, &spawner);
+            command.arg(dir).env("EVENCAST_LOG", "error").stdout(Stdio::piped());
+            let stage = Stage { options, number, role, rate, hostility, cores, spawner, dir };
+            let figures = Namespace::create()?.run(|| stage.run(command))?;
+            std::fs::remove_dir_all(dir)?;
+            let figures = match figures {
+                Err(error) if rate > options.rate => {
+                    eprintln!("{} failed at {rate} orders/s: {error:#}", role.name());
+                    break;
+                }
+                figures => figures?,
+            };
+            report(&figures);
+            let keeps_up = figures.keeps_up();
+            all.push(figures);
+            if !keeps_up {
+                break;
+            }
+        }
     }
     let json = serde_json::json!({ "version": 1, "options": options, "nodes": all });
     std::fs::write(options.out.join("node.json"), serde_json::to_string_pretty(&json)?)?;
@@ -104,13 +123,14 @@ struct Stage<'a> {
     options: &'a Options,
     number: usize,
     role: Role,
+    rate: u32,
     hostility: Option<Hostility>,
     cores: &'a Cores,
     spawner: &'a Spawner,
     dir: &'a Path,
 }
 
-fn start_on<'scope, T: Send + 'scope>(
+pub(crate) fn start_on<'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
     cores: &'scope [usize],
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'scope,
@@ -121,14 +141,18 @@ fn start_on<'scope, T: Send + 'scope>(
     })
 }
 
-fn join<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+pub(crate) fn join<T>(thread: ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 impl Stage<'_> {
     fn run(&self, command: Command) -> anyhow::Result<Figures> {
-        let cast = Cast::draw(self.options, self.role)?;
-        self.write_files(&cast)?;
+        let cast = Cast::draw(self.options, self.role, self.rate)?;
+        write_files(self.dir, &cast, |config| {
+            config.sender.threads = self.options.threads;
+            config.sender.path = if self.options.udp { SendPath::Udp } else { SendPath::Auto };
+            config.api.listen.extend(self.unix_socket());
+        })?;
         let address = *cast.venue.member(cast.subject).address.ip();
         let link = HostLink { address, prefix_len: 32, gateway: Ipv4Addr::new(192, 0, 2, 1) };
         let (host, hub_end) = evencast_netns::attach_host(
@@ -152,23 +176,35 @@ impl Stage<'_> {
             });
             let captured =
                 scope.spawn(|| capture::watch(&mut rings, &peers, cast.venue.founders, &traffic, &stop));
+            scope.spawn(|| peers.keep_tape(&stop));
             let record = host.run(|| self.load(&cast, &peers, &traffic, &mut subject));
             let _ = subject.kill().and_then(|()| subject.wait());
             stop.store(true, Ordering::Relaxed);
+            if let Some(Endpoint::Unix(path)) = self.unix_socket() {
+                let _ = std::fs::remove_file(path);
+            }
             let (bookings, captured): (Vec<_>, _) = (join(bookings), join(captured));
             let record = record??;
             if self.options.times {
                 self.write_times(&cast, &record)?;
             }
-            Ok(Figures::new(
-                self.role,
+            let figures = Figures::new(
+                (self.role, self.rate),
                 self.cores.subject.len(),
                 &cast,
                 &record,
                 &bookings,
                 &captured,
                 &plain_loops,
-            ))
+            );
+            if !self.options.floor || self.rate > self.options.rate {
+                return Ok(figures);
+            }
+            let [from, to] = record.usage.each_ref().map(|it| it.at);
+            let packets =
+                Vec::from_iter(record.played.packets.iter().filter(|it| (from..to).contains(&it.due)));
+            let floor = |spins| host.run(|| floor::time(&cast, &peers, &packets, self.cores, spins));
+            Ok(Figures { floors: Some([floor(false)??, floor(true)??]), ..figures })
         })
     }
 
@@ -182,17 +218,10 @@ impl Stage<'_> {
         std::fs::write(path, "readable_ns,received_ns\n".to_owned() + &rows)
     }
 
-    fn write_files(&self, cast: &Cast) -> anyhow::Result<()> {
-        std::fs::create_dir(self.dir)?;
-        let mut config =
-            NodeConfig::new(self.dir.join("key"), self.dir.join("venue.toml"), self.dir.join("data"));
-        config.sender.link_mbit_s = LINK_MBIT_S;
-        config.sender.threads = self.options.threads;
-        config.sender.path = if self.options.udp { SendPath::Udp } else { SendPath::Auto };
-        write_key(&config.key_file, &cast.venue.secret(cast.subject))?;
-        write_venue(&config.venue_file, &cast.roster)?;
-        config.write(&self.dir.join(CONFIG_FILE))?;
-        Ok(std::fs::write(self.dir.join(DISTANCES_FILE), serde_json::to_vec(&cast.one_way_ns)?)?)
+    /// Its name is short whatever `--out` is, since a socket's may have only 107 bytes.
+    fn unix_socket(&self) -> Option<Endpoint> {
+        let name = format!("evencast-bench-{}-{}.sock", std::process::id(), self.number);
+        (self.role == Role::Spinning).then(|| Endpoint::Unix(std::env::temp_dir().join(name)))
     }
 
     /// Runs inside the subject's namespace, where its API is.
@@ -204,16 +233,22 @@ impl Stage<'_> {
         subject: &mut Child,
     ) -> anyhow::Result<Record> {
         wait_until_ready(subject)?;
-        let (start, (cue, cues)) = (OnceLock::<Now>::new(), sync_channel(QUEUED_CUES));
+        // One core cannot sign a faster flow as it goes, so that script is signed beforehand.
+        let (signing, queued) = match self.rate > MOST_SIGNED_PER_S {
+            true => (script::signing_time(cast), QUEUED_CUES + 3 * cast.venue.orders.len()),
+            false => (Duration::ZERO, QUEUED_CUES),
+        };
+        let (start, (cue, cues), clerks) =
+            (OnceLock::<Now>::new(), sync_channel(queued), peers.clerks.as_ref());
         let begin = || {
             *start.get_or_init(|| {
                 let now = clock::now();
-                let lead = SCRIPT_LEAD + script::prelude(cast);
+                let lead = SCRIPT_LEAD + signing + script::prelude(cast);
                 Now { mono: now.mono + lead, wall: now.wall + lead }
             })
         };
         std::thread::scope(|scope| {
-            scope.spawn(move || Script::write(cast, begin, &cue));
+            scope.spawn(move || Script::write(cast, clerks, begin, &cue));
             let start = start.wait().mono;
             let [from, to] =
                 [cast.measured_ns.start, cast.measured_ns.end].map(|ns| start + Duration::from_nanos(ns));
@@ -223,7 +258,9 @@ impl Stage<'_> {
                     Ok((hostility, hostile::attack(hostility, cast, peers, start, to)))
                 })
             });
-            let received = start_on(scope, &self.cores.subscriber, move || trader::subscribe(cast, to));
+            let way = (Target::new(self.unix_socket().unwrap_or_default()), self.role == Role::Spinning);
+            let received =
+                start_on(scope, &self.cores.subscriber, move || trader::subscribe(cast, clerks, way, to));
             let submitted = scope.spawn(move || trader::publish(cast, start));
             let [before, after] = [from, to].map(|at| {
                 clock::sleep_until(at);
@@ -234,7 +271,10 @@ impl Stage<'_> {
                 usage: [before?, after?],
                 played: join(played)?,
                 hostile: attack.map(join).transpose()?,
-                untaped: trader::untaped(received.at.iter().filter(|&&at| at != Instant::NEVER).count())?,
+                taped: trader::read_tape(
+                    cast,
+                    received.at.iter().filter(|&&at| at != Instant::NEVER).count(),
+                )?,
                 received,
                 submitted,
                 status: trader::status()?,
@@ -243,7 +283,18 @@ impl Stage<'_> {
     }
 }
 
-fn wait_until_ready(subject: &mut Child) -> anyhow::Result<()> {
+pub(crate) fn write_files(dir: &Path, cast: &Cast, edit: impl FnOnce(&mut NodeConfig)) -> anyhow::Result<()> {
+    std::fs::create_dir(dir)?;
+    let mut config = NodeConfig::new(dir.join("key"), dir.join("venue.toml"), dir.join("data"));
+    config.sender.link_mbit_s = LINK_MBIT_S;
+    edit(&mut config);
+    write_key(&config.key_file, &cast.venue.secret(cast.subject))?;
+    write_venue(&config.venue_file, &cast.roster)?;
+    config.write(&dir.join(CONFIG_FILE))?;
+    Ok(std::fs::write(dir.join(DISTANCES_FILE), serde_json::to_vec(&cast.one_way_ns)?)?)
+}
+
+pub(crate) fn wait_until_ready(subject: &mut Child) -> anyhow::Result<()> {
     let deadline = clock::mono() + LONGEST_START;
     loop {
         std::thread::sleep(Duration::from_millis(100));

@@ -17,6 +17,10 @@ pub struct Usage {
     pub cpu: Duration,
     /// By thread name.
     pub thread_cpu: BTreeMap<String, Duration>,
+    /// How often each has been given a core.
+    pub thread_turns: BTreeMap<String, u64>,
+    pub disk_bytes: u64,
+    pub packets_in: u64,
     pub peak_memory_kib: u64,
     pub bytes_in: u64,
     pub bytes_out: u64,
@@ -25,20 +29,26 @@ pub struct Usage {
 
 impl Usage {
     pub fn read(pid: u32, peers: &Peers<'_>, sent: &Traffic) -> anyhow::Result<Self> {
-        let mut thread_cpu = BTreeMap::new();
+        let (mut thread_cpu, mut thread_turns) = (BTreeMap::new(), BTreeMap::new());
         for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
             let thread = thread?.path();
             let read = |name| fs::read_to_string(thread.join(name)).ok();
             // A short-lived thread may end between the listing and the reading.
-            if let (Some(name), Some(ns)) =
-                (read("comm"), read("schedstat").as_deref().and_then(first_number))
+            let numbers = |it: String| it.split_whitespace().filter_map(first_number).collect::<Vec<_>>();
+            if let (Some(name), Some(&[ns, _, turns])) =
+                (read("comm"), read("schedstat").map(numbers).as_deref())
             {
+                *thread_turns.entry(name.trim().to_owned()).or_default() += turns;
                 *thread_cpu.entry(name.trim().to_owned()).or_default() += Duration::from_nanos(ns);
             }
         }
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
         let peak = status.lines().find_map(|line| first_number(line.strip_prefix("VmHWM:")?));
+        let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         Ok(Self {
+            thread_turns,
+            disk_bytes: io.lines().find_map(|it| first_number(it.strip_prefix("write_bytes:")?)).unwrap_or(0),
+            packets_in: peers.packets_sent.load(Ordering::Relaxed),
             at: clock::mono(),
             cpu: evencast_netns::cpu_time(pid)?,
             thread_cpu,
