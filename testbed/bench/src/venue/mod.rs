@@ -94,6 +94,9 @@ fn draw(options: &Options) -> anyhow::Result<(Vec<Cast>, Cast)> {
     ensure!(drawn.len() == count, "the venue has too few members");
     let withholders = drawn.split_off(real);
     venue.orders.retain(|it| !drawn.contains(&it.publisher));
+    for (order, index) in venue.orders.iter_mut().zip(0..) {
+        order.index = index;
+    }
     let (roster, chains) = (venue.roster().with_clerks(&drawn[..clerks]), Default::default());
     let (venue, ensemble) =
         (Arc::new(venue), Arc::new(Ensemble { real: drawn.clone(), withholders, chains }));
