@@ -4,7 +4,7 @@ The manual says that a lease is renewed even if your own code hangs. But one bui
 
 ## The choice
 
-Each writer starts a second process, and shares a board with it in memory. The board holds each turn that the tape has yet to show, with its bytes. When the writer's thread has not run for a beat, and `/proc` says that its process is not stopped, the understudy takes over. It runs the writer's own `Turns` on those, so refusals, timeouts and changes of node have one set of rules.
+Each writer starts a second process, and shares a board with it in memory. The board holds each turn that the tape has yet to show, with its bytes. When the writer's thread has not run for a beat, and there is [evidence that its process lives](bugs/122.1-understudy-outlives-a-crash.md), the understudy takes over. It runs the writer's own `Turns` on those, so refusals, timeouts and changes of node have one set of rules.
 
 The only turns that it adds are renewals. The two must never give one number to both an order and a renewal, and the writer can stick at any line. So the writer puts its turn on the board, and the understudy decides which came first. The writer waits only if the understudy is deciding that very number, and ends it if that takes a second.
 
@@ -29,4 +29,4 @@ In a draft of the second design, a writer that woke took any later renewal to me
 
 On a busy machine, an understudy took 0.2 s of processor time to start, 12 MB of its own memory, and 0.2% of a core while idle. The program has one more child process for each writer.
 
-It needs Linux, and a `sys.executable` that is Python. The board takes up to 8 MB more. A writer with 7 MB of unconfirmed orders sends no further ones until some are confirmed. A long call sends the open turns again, as a new connection does.
+It needs Linux, and a Python interpreter that it can start. The board takes up to 8 MB more. A writer with 7 MB of unconfirmed orders sends no further ones until some are confirmed. A long call sends the open turns again, as a new connection does.

@@ -165,7 +165,7 @@ def test_an_understudy_fills_the_turns_of_stale_orders(desk, take_over):
 
 
 @pytest.mark.parametrize("stuck_at", range(7))
-def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, take_over, stuck_at):
+def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, memory, take_over, stuck_at):
     understudy, theirs, steps = take_over(), [], itertools.count()
 
     class Sticking(nullcontext):
@@ -179,6 +179,10 @@ def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, take_over, stuc
     ours = desk.sent_after(0) + desk.sent_after(0)
     assert theirs and [it.data for it in ours].count(b"buy") == 1
     assert theirs == ours[: len(theirs)] and take_over().sent_after(0)[:-1] == ours
+
+    successor = Desk(desk.monkeypatch, UnderstudysSide(memory, desk.board.hand_on()), desk.now)
+    successor.turns.resume(*successor.board.take_over())
+    assert successor.sent_after(0)[: len(ours)] == ours
 
 
 def test_orders_wait_for_room_on_the_board_and_renewals_go_on(desk, take_over):
@@ -195,8 +199,8 @@ def test_orders_wait_for_room_on_the_board_and_renewals_go_on(desk, take_over):
 
 
 def test_a_forked_worker_does_not_keep_the_understudy_alive():
-    with closing(Understudy()) as understudy:
-        understudy.start(Nodes(Target("unix:unused", None, 1)), 1, Opening(*OPENING))
+    with closing(Understudy(Nodes(Target("unix:unused", None, 1)), 1, Opening(*OPENING))) as understudy:
+        understudy.keep()
         with multiprocessing.get_context("fork").Pool(1):
             # An `exec` does just this.
             understudy._process.stdin.close()

@@ -8,14 +8,15 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from ._pending import RENEWAL, Pending
 
-# The places of the shared numbers. The understudy writes the last three, and the writer the rest.
-_AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL, _WANTED, _RUN, _RENEWED = range(10)
-_NUMBERS_BYTES = 80
+# The places of the shared numbers. The understudy writes the last four, and the writer the rest.
+_AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL = range(7)
+_WANTED, _RUN, _RENEWED, _UNDERSTUDY_AWAKE_NS = range(7, 11)
+_NUMBERS_BYTES = 88
 # The writer's turns lie in a ring, from `_HEAD` to `_TAIL`. Its last eighth is kept for renewals.
 _RING_BYTES = 8 << 20
 BOARD_BYTES = _NUMBERS_BYTES + _RING_BYTES
@@ -54,6 +55,17 @@ class WritersSide(_Side):
         self._end_understudy = end_understudy
         # The number of each turn in the ring, and where it ends.
         self._ends: deque[tuple[int, int]] = deque()
+        # Those of its claims in the ring that failed.
+        self._lost: set[int] = set()
+
+    def understudy_idle_s(self) -> float:
+        return (time.monotonic_ns() - self._get(_UNDERSTUDY_AWAKE_NS)) / 1e9
+
+    def hand_on(self) -> list[int]:
+        """Readies it for a new understudy, and returns the open turns that earlier ones took for renewals."""
+        self._set(_WANTED, 0)
+        own = {number for number, _ in self._ends} - self._lost
+        return [it for it in range(self._get(_SETTLED) + 1, self._get(_RENEWED) + 1) if it not in own]
 
     def note_endpoint(self, place: int) -> None:
         self._set(_ENDPOINT, place)
@@ -62,7 +74,9 @@ class WritersSide(_Side):
         """With no number, the writer has no lease to renew."""
         self._set(_SETTLED, settled)
         while self._ends and self._ends[0][0] <= settled:
-            self._set(_HEAD, self._ends.popleft()[1])
+            turn, end = self._ends.popleft()
+            self._lost.discard(turn)
+            self._set(_HEAD, end)
         self._set(_NEXT_BLOCK, next_block)
         self._set(_AWAKE_NS, time.monotonic_ns())
         self._set(_NUMBER, 0 if number is None else number + 1)
@@ -93,16 +107,21 @@ class WritersSide(_Side):
                 self._end_understudy()
                 break
         # Its latest renewals are `_RUN` to `_RENEWED`. It may have sent this turn, and gone on after it.
-        return self._get(_RENEWED) < number or number < self._get(_RUN)
+        if not (is_won := self._get(_RENEWED) < number or number < self._get(_RUN)):
+            self._lost.add(number)
+        return is_won
 
 
 class UnderstudysSide(_Side):
-    def __init__(self, memory: mmap.mmap) -> None:
+    def __init__(self, memory: mmap.mmap, renewed: Iterable[int] = ()) -> None:
         super().__init__(memory)
         # The ring may hold the writer's failed claim to one of these.
-        self._renewed: set[int] = set()
+        self._renewed = set(renewed)
         self._unread = 0
         self._read: dict[int, OpenTurn] = {}
+
+    def note_awake(self) -> None:
+        self._set(_UNDERSTUDY_AWAKE_NS, time.monotonic_ns())
 
     def idle_s(self) -> float:
         """How long a writer that has a lease has not run."""

@@ -56,8 +56,8 @@ class Writer(Publisher):
         opening = Opening(name, 0, round(lease_s * 1000), standby)
         self._mark = int.from_bytes(os.urandom(3)) or 1
         connection, node = nodes.connect(lambda it: it.welcome.node)
-        self._understudy = Understudy()
-        self._board = board = self._understudy.start(nodes, self.firm, opening)
+        self._understudy = Understudy(nodes, self.firm, opening)
+        self._board = board = self._understudy.board
         self._turns = Turns(self.firm, opening, board, has_other_nodes=nodes.has_others, new_id=self._new_id)
         self._turns.opens_by = deadline
         self._turns.follow(node)
@@ -87,6 +87,7 @@ class Writer(Publisher):
         super()._take_turn()
         self._board.note_endpoint(self._nodes.place())
         self._board.note_awake(*self._turns.progress())
+        self._understudy.keep()
         # Only now, since the program's very next call may be a long one.
         self._number = self._turns.number
         if self._turns.ended:
