@@ -1,4 +1,4 @@
-# 2.2 A node with a new disk opened on the founding roster (open)
+# 2.2 A node with a new disk opened on the founding roster
 
 **Found by** the storage tester, a model.
 
@@ -54,6 +54,10 @@ Another model read this as a sceptic. The two runs are alike only if the founder
 
 The table above misses one option. `join` could leave a mark in `data_dir` as it makes the key, and only a founder with that mark would sign block 0. A lost host would then fail safe. But founders whose configs were written by hand or by `evencast config` have no mark, and must start. So must those that copy their key to the host that will run it. It is the flag for the first start in another form, and was not built.
 
-## State
+## What was argued before the permit
 
 It is fixed for founders that lose their data directories. For founders that are all restored from files as old as the founding, and hear nobody, no fix is possible, by the two runs above.
+
+## State
+
+It is fixed by [a permit](../founding-permit.md). The argument above holds only while the operator gives no input.

@@ -1,4 +1,4 @@
-# 4.1 A cut venue file passed as whole (open)
+# 4.1 A cut venue file passed as whole
 
 **Found by** the tester of the operator's tools, a model.
 
@@ -39,9 +39,13 @@ Now that [every change is a signed roster](../signed-history.md), a node refuses
 
 A certificate means nothing without a roster, and this node's roster makes it the only clerk. So the tape cannot tell it from a new venue of one either. `a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it` and `a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members`, in `crates/proto/tests/venue/old_rosters.rs`, bound it.
 
-## State
+## What was argued before the permit
 
 Another model read this as a sceptic, and found two parts.
 
 - A sole founder whose file dated from the day when it was alone is fixed, unless that file is put back by hand. [The node now keeps its file up to date](2.2-founding-roster.md#a-second-reading).
 - For a file that was cut after a misplaced last line, or restored from such a day, no fix is possible. The key, the config, the file, the empty disk and the silence are each those of a new venue of one, which must confirm orders.
+
+## State
+
+It is fixed by [a permit](../founding-permit.md). The argument above holds only while the operator gives no input.

@@ -1,4 +1,4 @@
-# 4.6 The roster could fork, and raise no alarm (open)
+# 4.6 The roster could fork, and raise no alarm (a limit)
 
 **Found by** a reviewer of the code and two testers, all models.
 
@@ -29,7 +29,7 @@ Nodes raise `roster_alarm` when the two sides meet. Such a venue can name a four
 `a_key_signs_one_roster_of_a_number_by_whatever_name_and_however_many_at_once` in `tests/operate/proposals.rs`.
 `nor_can_one_where_two_of_three_are_enough` in forks.rs shows what is left.
 
-## State
+## What was argued before the permit
 
 Another model checked the argument, and no fix is possible for either part.
 
@@ -37,3 +37,7 @@ Another model checked the argument, and no fix is possible for either part.
 - **Three of three.** Any rule that lets two signers replace a lost third key is a threshold of two, since no node can tell a lost key from a silent one.
 
 Mending a split [can no longer stop the tape](82.1-mended-split-stops-the-tape.md).
+
+## State
+
+No command names such signers any longer, as [the permit's entry](../founding-permit.md) describes. A venue that named 2 of 3 under an earlier release keeps that limit until it names more.

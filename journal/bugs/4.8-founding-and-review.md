@@ -1,4 +1,4 @@
-# 4.8 Nobody signed the founding, and `review` skipped a link set by a rule (open)
+# 4.8 Nobody signed the founding, and `review` skipped a link set by a rule
 
 **Found by** a reviewer and the tester of the operator's tools, a model.
 
@@ -39,6 +39,10 @@ That signer can then replace a key, so [it stays a known issue](../tests-second-
 
 The one rule left is that the members' own keys must countersign the first signers. But a node on a new disk has only the file to tell it who the members are, so the file's writer would still own it. The rule would also refuse the foundings that release 0.3.0 documents. `a_venue_that_has_run_names_signers_only_with_the_members_that_ran` in `crates/config/tests/in_force.rs` bounds it.
 
-## State
+## What was argued before the permit
 
 No fix is possible. Another model checked the part that the argument above leaves out, which is a node that still has its disk. Its venue names nobody who may choose signers, except by writing that file. An honest keeper who runs `evencast venue found` writes a founding under a key that the node has never seen. A thief runs the same command, so the node cannot take the one and refuse the other. It could only ask its operator to say the same thing in a second file, or ask for keys that may be the lost ones which the founding is meant to replace.
+
+## State
+
+It is fixed by [a permit](../founding-permit.md), which is the second file that the argument above dismissed.

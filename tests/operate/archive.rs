@@ -218,6 +218,7 @@ fn beside_a_false_archive(edit: impl FnOnce(&mut Venue)) -> Venue {
     edit(&mut venue);
     ["a", "false"].iter().for_each(|name| venue.stop(name, "TERM"));
     venue.shell("rm -rf a venue.toml.key.signed; cp founding.toml venue.toml");
+    venue.permit(&["a"]);
     venue.start_archive("false", &["nobody"]);
     venue.start("a");
     venue.wait_until_healthy("a");

@@ -14,6 +14,7 @@ mod hosts;
 mod keys;
 mod lenders;
 mod manual;
+mod permits;
 mod post_clocks;
 mod posts;
 mod proposals;

@@ -120,7 +120,7 @@ fn a_file_does_not_bring_back_a_signer_an_anchor_or_a_site_that_the_proposal_has
     let exported = fs::read_to_string(venue.path("next.toml")).unwrap();
     let keys = ["pubkey s1.key", "pubkey s2.key", "keygen s9.key"].map(|it| venue.ok(it)).join(" ");
     for (change, [old, new]) in [
-        (format!("signers --threshold 2 {keys}"), ["threshold = 2", "threshold = 3"]),
+        (format!("signers --threshold 3 {keys}"), ["threshold = 2", "threshold = 3"]),
         (format!("unvouch {site} --anchor 203.0.113.2"), ["= 2600", "= 2500"]),
         (format!("unvouch {site} --anchor 203.0.113.2"), ["= 9000", "= 8000"]),
         (format!("unvouch {site}"), ["= 2600", "= 2500"]),

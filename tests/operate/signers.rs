@@ -3,18 +3,27 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use evencast_config::{read_key, read_venue_file, write_chain};
 use serde_json::Value;
 
 use crate::venue::{Venue, wait_until};
 
 const MEMBERS: [&str; 3] = ["a", "b", "c"];
 
+/// Any two of its three signers can sign. Only earlier releases founded such venues, so no command here can.
 pub fn founded() -> Venue {
     let venue = Venue::new(&MEMBERS);
     let signers = ["s1", "s2", "s3"].map(|name| venue.ok(&format!("keygen {name}.key"))).join(" ");
     assert!(venue.fails(&format!("venue signers --threshold 1 {signers}")).contains("two halves"));
-    venue.ok(&format!("venue signers --threshold 2 --pinned-only false {signers}"));
-    found(&venue, &["s1", "s2", "s3"]);
+    venue.ok(&format!("venue signers --threshold 3 --pinned-only false {signers}"));
+    venue.shell("sed -i 's/threshold = 3/threshold = 2/' venue.toml");
+    let mut chain = read_venue_file(&venue.path("venue.toml")).unwrap().chain.unwrap();
+    let mut founding = chain.propose(Vec::new()).unwrap();
+    for signer in ["s1.key", "s2.key", "s3.key"] {
+        founding.sign(&read_key(&venue.path(signer)).unwrap());
+    }
+    chain.enact(&founding).unwrap();
+    write_chain(&venue.path("venue.toml"), &chain).unwrap();
     venue
 }
 
@@ -28,6 +37,7 @@ pub fn found(venue: &Venue, signers: &[&str]) {
 
 pub fn own_file(venue: &Venue, name: &str) {
     fs::copy(venue.path("venue.toml"), venue.path(format!("{name}-venue.toml"))).unwrap();
+    venue.shell(&format!("! test -e venue.toml.permit || cp venue.toml.permit {name}-venue.toml.permit"));
     let config = fs::read_to_string(venue.path(format!("{name}.toml"))).unwrap();
     fs::write(
         venue.path(format!("{name}.toml")),
@@ -254,7 +264,7 @@ fn a_roster_that_names_a_key_which_nobody_holds_is_not_taken() {
     let venue = founded();
     let [s1, held, lost] =
         ["pubkey s1", "keygen held", "keygen lost"].map(|it| venue.ok(&format!("{it}.key")));
-    venue.ok(&format!("venue propose signers --threshold 2 {s1} {held} {lost}"));
+    venue.ok(&format!("venue propose signers --threshold 3 {s1} {held} {lost}"));
     ["s1", "s2", "held"].iter().for_each(|name| drop(venue.ok(&format!("venue sign --key {name}.key"))));
     assert!(venue.fails("venue submit").contains(&format!("the new signer {lost} must sign")));
     venue.ok("venue sign --key lost.key");

@@ -45,6 +45,7 @@ fn a_file_that_was_written_by_hand_founds_a_venue_and_no_edit_by_hand_changes_it
         format!("version = 1\nname = 'hand'\nseed = '{:064}'\n{}{}", 7, member(1, "ams"), member(2, "fra"));
     fs::remove_file(venue.path("venue.toml.key")).unwrap();
     fs::write(venue.path("venue.toml"), format!("# Mine.\n{text}")).unwrap();
+    venue.permit(&["ams", "fra"]);
     let venue = has_run(venue);
 
     fs::write(venue.path("venue.toml"), text.replace("7002", "7009")).unwrap();
@@ -55,7 +56,7 @@ fn a_file_that_was_written_by_hand_founds_a_venue_and_no_edit_by_hand_changes_it
 
     venue.shell("cp ams/rosters.toml venue.toml");
     assert!(venue.fails("venue move fra 127.0.0.1:7009").contains("`evencast venue found`"));
-    venue.ok("venue found");
+    venue.ok("venue found --config ams.toml");
     venue.ok("venue move fra 127.0.0.1:7009");
     wait_until(|| venue.status("ams")["roster_number"] == 2 && venue.status("ams")["roster_error"].is_null());
 }
@@ -70,6 +71,7 @@ fn a_node_that_is_not_given_the_signed_founding_says_so() {
         venue.status("fra")["roster_error"].as_str().is_some_and(|it| it.contains("signed rosters"))
     });
     venue.shell("cp venue.toml new.toml && mv new.toml old.toml");
+    venue.permit(&["fra"]);
     venue.ok("venue reseed");
     wait_until(|| venue.status("fra")["roster_number"] == 2 && venue.status("fra")["roster_error"].is_null());
 }

@@ -195,6 +195,7 @@ fn clerks_that_have_never_run_begin_no_tape_without_the_old_orders() {
         });
     }
     venue.ok("venue found");
+    venue.permit(&[&NAMES[..], &NEW].concat());
     venue.ok("venue clerks 1 2 3");
     wait_until(|| venue.status("ams")["roster_number"] == 2);
     venue.restart_tape("ams");
@@ -221,6 +222,7 @@ fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change()
             .for_each(|it| drop(venue.ok(&format!("venue sign --key {it}.key --provider-asked"))));
         venue.ok("venue submit");
     }
+    venue.permit(&NAMES);
     NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 2));
     assert!(!venue.path("ams/members").exists());
 

@@ -60,6 +60,12 @@ impl Venue {
         ));
     }
 
+    pub fn permit(&self, names: &[&str]) {
+        for name in names {
+            self.ok(&format!("venue permit --config {name}.toml"));
+        }
+    }
+
     /// Runs one step of a member's change of key, and signs its request with the key beside the venue file.
     pub fn rekey(&self, name: &str, options: &str, request: &str) {
         self.ok(&format!("venue rekey --config {name}.toml {options}"));

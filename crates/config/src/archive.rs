@@ -9,8 +9,9 @@ use toml::Spanned;
 
 use crate::api::{ApiConfig, WrittenApi, read_credential};
 use crate::file::{self, FileError, Source};
-use crate::in_force::read_newest_venue;
+use crate::in_force::read_permitted_venue;
 use crate::node::log_dir_in;
+use crate::permit::Permit;
 use crate::venue::Venue;
 
 /// Not a node's, since both may run on one host.
@@ -93,7 +94,8 @@ impl ArchiveConfig {
 
     /// The venue file, with the later rosters that the archive has kept.
     pub fn read_venue(&self) -> Result<Venue, FileError> {
-        let venue = read_newest_venue(&self.venue_file, &self.data_dir)?;
+        // An archive has no say in the venue, and takes its first signers on its venue file's word.
+        let venue = read_permitted_venue(&Permit::new(&self.venue_file, &self.data_dir).given(true))?;
         venue.check_in_force(&self.venue_file, false).map(|()| venue)
     }
 }

@@ -10,6 +10,7 @@ use evencast_types::Roster;
 use crate::file::{self, FileError, beside};
 use crate::node::log_dir_in;
 use crate::old_members;
+use crate::permit::Permit;
 use crate::signed::write_bare_chain;
 use crate::tape_rosters;
 use crate::venue::{Venue, check_first_sight, fingerprint, parse_file, read_venue_file, write_venue};
@@ -60,18 +61,20 @@ fn read_kept(path: &Path) -> Result<Option<Venue>, FileError> {
 
 /// The one change that a venue with no signers can make once it has run on `ran`. Its signers then answer for the sites
 /// and the rules, but the members must be those that ran, or the venue's history would have a hole.
-pub fn check_only_names_signers(ran: &Roster, offered: &Venue, path: &Path) -> Result<(), FileError> {
+pub fn check_only_names_signers(ran: &Roster, offered: &Venue, permit: &Permit) -> Result<(), FileError> {
     let founding = offered.chain.as_ref().map(Chain::founding);
     let first = founding.map_or_else(|| offered.roster.clone(), |it| it.roster());
     let is_signed = founding.is_some_and(|it| it.founding() == Founding::Signed);
     let terms = || differing_terms(ran, &first).filter(|_| !is_signed || ran.digest() != first.digest());
-    let Some(difference) = differing_member(ran, &first).or_else(terms) else { return Ok(()) };
+    let Some(difference) = differing_member(ran, &first).or_else(terms) else {
+        return offered.chain.iter().try_for_each(|it| permit.check_first_signers(it));
+    };
     let cause = format!(
         "it is cut short, out of date or edited: {difference} from the venue that this node has run, which only a \
          signed roster can change. Put back the rosters.toml in the node's data_dir, and make the change with `evencast \
          venue`. Delete that copy only if it is the wrong one, as another member's fingerprint shows"
     );
-    Err(FileError::new(path, cause))
+    Err(FileError::new(permit.venue_file(), cause))
 }
 
 /// What `offered` adds to `chain`. An error if it is of another founding.
@@ -87,8 +90,9 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 
 /// The venue as a node would find it at its start. The inner error says why the node would pass over its venue
 /// file, and run on the signed rosters that it has kept.
-pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
-    let (venue, passed_over) = read_with_kept(path, data_dir)?;
+pub fn read_venue_at_start(permit: &Permit) -> Result<(Venue, Option<FileError>), FileError> {
+    let (path, data_dir) = (permit.venue_file(), permit.data_dir());
+    let (venue, passed_over) = read_with_kept(permit)?;
     let Some(mut chain) = tape_rosters::lacked_by(data_dir, &venue) else {
         return Ok((venue, passed_over));
     };
@@ -96,7 +100,8 @@ pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Optio
     Ok((chain.into(), merged.err().or(passed_over)))
 }
 
-fn read_with_kept(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
+fn read_with_kept(permit: &Permit) -> Result<(Venue, Option<FileError>), FileError> {
+    let (path, data_dir) = (permit.venue_file(), permit.data_dir());
     let offered = read_venue_file(path)?;
     let kept_file = kept_venue_file(data_dir);
     let Some(kept) = read_kept(&kept_file)? else {
@@ -108,7 +113,7 @@ fn read_with_kept(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileErr
     };
     check_same_venue(&kept, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;
     let Some(mut chain) = kept.chain else {
-        return check_only_names_signers(&kept.roster, &offered, path).map(|()| (offered, None));
+        return check_only_names_signers(&kept.roster, &offered, permit).map(|()| (offered, None));
     };
     let merged = history_for(&chain, &offered, path).and_then(|history| take_in(&mut chain, &history, path));
     Ok((chain.into(), merged.err()))
@@ -116,7 +121,11 @@ fn read_with_kept(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileErr
 
 /// As `read_venue_at_start`, for a command, which fails on a venue file that the node would pass over.
 pub fn read_newest_venue(path: &Path, data_dir: &Path) -> Result<Venue, FileError> {
-    let (venue, passed_over) = read_venue_at_start(path, data_dir)?;
+    read_permitted_venue(&Permit::new(path, data_dir))
+}
+
+pub(crate) fn read_permitted_venue(permit: &Permit) -> Result<Venue, FileError> {
+    let (venue, passed_over) = read_venue_at_start(permit)?;
     passed_over.map_or(Ok(venue), Err)
 }
 

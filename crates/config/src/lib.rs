@@ -11,6 +11,7 @@ mod key;
 mod lock;
 mod node;
 mod old_members;
+mod permit;
 mod post;
 mod posts;
 mod request;
@@ -35,6 +36,7 @@ pub use in_force::{
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
 pub use node::{LogConfig, NodeConfig, SendPath, SenderConfig};
+pub use permit::{Permit, permit_node, permit_trial, trial_key_file};
 pub use post::PostConfig;
 pub use posts::{
     add_posts, day_of, lend_posts, read_posts, renew_posts, revoke_post, revoked_posts, set_lenders,

@@ -41,12 +41,20 @@ impl Node {
     fn start(&self, text: &str) -> Result<Venue, String> {
         let (path, data_dir) = (self.path("venue.toml"), self.0.path());
         fs::write(&path, text).unwrap();
-        let (venue, _) = read_venue_at_start(&path, data_dir).map_err(|error| error.to_string())?;
+        let (venue, _) =
+            read_venue_at_start(&Permit::new(&path, data_dir)).map_err(|error| error.to_string())?;
         match &venue.chain {
             Some(chain) => keep_chain(data_dir, chain).unwrap(),
             None => keep_founding(data_dir, &venue.roster).unwrap(),
         }
+        Permit::new(&path, data_dir).remember_trial_signer().unwrap();
         Ok(venue)
+    }
+
+    fn permit(&self, text: &str) {
+        let config = NodeConfig::new(self.path("key"), self.path("venue.toml"), self.0.path().to_owned());
+        fs::write(&config.venue_file, text).unwrap();
+        permit_node(&config, &read_venue_file(&config.venue_file).unwrap()).unwrap();
     }
 
     #[track_caller]
@@ -92,7 +100,11 @@ fn a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_l
 }
 
 fn founded(text: &str, founding: Founding) -> String {
-    let (node, signer) = (Node::new(), SecretKey::from_bytes([9; 32]));
+    founded_by(9, text, founding)
+}
+
+fn founded_by(key: u8, text: &str, founding: Founding) -> String {
+    let (node, signer) = (Node::new(), SecretKey::from_bytes([key; 32]));
     let signers = Signers { threshold: 1, keys: vec![signer.public().into()] };
     let mut chain = Chain::found(Terms::new(&node.start(text).unwrap().roster, signers, founding));
     let mut amendment = chain.propose(Vec::new()).unwrap();
@@ -113,17 +125,58 @@ fn a_venue_that_has_run_names_signers_only_with_the_members_that_ran() {
     }
     let slower = ran.replace("max_delay_ms = 175", "max_delay_ms = 200");
     node.refuses(&founded(&slower, Founding::Unsigned), "a site, a rule, a clerk or the seed differs");
+    node.permit(&founded(&slower, Founding::Signed));
     assert_eq!(node.start(&founded(&slower, Founding::Signed)).unwrap().roster.number(), 1);
     assert_eq!(node.start(&ran).unwrap().roster.number(), 1);
 }
 
 #[test]
-#[should_panic(expected = "open bug 4.8")]
 fn whoever_writes_the_file_of_a_venue_with_no_signers_cannot_make_itself_the_signer() {
     let node = Node::new();
     let ran = format!("{}{}{}{ENDING}", node.heading(), member(1, "a", 1), member(2, "b", 2));
     node.start(&ran).unwrap();
-    assert!(node.start(&founded(&ran, Founding::Signed)).is_err(), "open bug 4.8");
+    let theirs = [Founding::Signed, Founding::Unsigned].map(|it| founded_by(8, &ran, it));
+    let (ours, named) = (founded(&ran, Founding::Signed), theirs[1].split("[[amendment]]").next().unwrap());
+    let named = format!("{named}{ENDING}");
+    write_key(&trial_key_file(&node.path("venue.toml")), &SecretKey::from_bytes([8; 32])).unwrap();
+    for permitted in [&ran, &ours] {
+        node.permit(permitted);
+        node.start(&ran).unwrap();
+        for thiefs in [&theirs[0], &theirs[1], &named] {
+            node.refuses(thiefs, "run `evencast venue permit`");
+        }
+    }
+    assert_eq!(node.start(&ours).unwrap().roster.number(), 1);
+}
+
+#[test]
+fn a_trial_takes_only_the_signer_whose_key_lay_beside_its_file_when_it_first_ran() {
+    let node = Node::new();
+    let ran = format!("{}{}{}{ENDING}", node.heading(), member(1, "a", 1), member(2, "b", 2));
+    write_key(&trial_key_file(&node.path("venue.toml")), &SecretKey::from_bytes([9; 32])).unwrap();
+    node.start(&ran).unwrap();
+    node.refuses(&founded_by(8, &ran, Founding::Signed), "run `evencast venue permit`");
+    assert_eq!(node.start(&founded_by(9, &ran, Founding::Signed)).unwrap().roster.number(), 1);
+}
+
+#[test]
+fn a_permit_allows_the_first_block_of_its_own_venue_until_it_is_spent() {
+    let (node, other) = (Node::new(), Node::new());
+    let text = |node: &Node| format!("{}{}{}{ENDING}", node.heading(), member(1, "a", 1), member(2, "b", 2));
+    let (ours, theirs) = (founded(&text(&node), Founding::Signed), text(&other));
+    let (roster, permit) =
+        (node.start(&ours).unwrap().roster, Permit::new(&node.path("venue.toml"), node.0.path()));
+    node.permit(&theirs);
+    permit_trial(permit.venue_file(), "another").unwrap();
+    assert!(!permit.allows_first_block(&roster));
+    let grants: [&dyn Fn(); 2] =
+        [&|| node.permit(&ours), &|| permit_trial(permit.venue_file(), "test").unwrap()];
+    for grant in grants {
+        grant();
+        assert!(permit.allows_first_block(&roster));
+        permit.spend().unwrap();
+        assert!(!permit.allows_first_block(&roster));
+    }
 }
 
 #[test]
@@ -175,7 +228,7 @@ fn no_flipped_bit_in_the_kept_rosters_changes_the_venue() {
         let mut flipped = kept.clone();
         flipped[place] ^= 1;
         fs::write(node.path("rosters.toml"), flipped).unwrap();
-        match read_venue_at_start(&node.path("venue.toml"), node.0.path()) {
+        match read_venue_at_start(&Permit::new(&node.path("venue.toml"), node.0.path())) {
             Ok((venue, _)) => assert_eq!(venue.fingerprint(), fingerprint),
             Err(error) => assert_eq!(error.path, node.path("rosters.toml")),
         }

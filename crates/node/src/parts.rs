@@ -21,8 +21,10 @@ pub struct EstimatorSetup {
     pub now: Instant,
 }
 
-/// What the testbed may swap in a daemon. No config or option reaches any of it.
+/// What the testbed may swap in a daemon. No config or option reaches any of it but `founds`.
 pub struct Parts {
+    /// Stands for a permit to make the first block, and to take the first signers.
+    pub founds: bool,
     pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
     #[cfg(feature = "testbed")]
     pub conduct: Option<Box<dyn evencast_proto::Conduct<Production>>>,
@@ -63,6 +65,7 @@ impl Parts {
     pub fn with_estimator(make: impl FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send + 'static) -> Self {
         let (route, costs, spin, wall_step_ns, clock_error) = Default::default();
         Self {
+            founds: false,
             estimator: Box::new(make),
             #[cfg(feature = "testbed")]
             conduct: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_api::TapeView;
-use evencast_config::NodeConfig;
+use evencast_config::{NodeConfig, Permit, permit_node, read_venue_at_start};
 use evencast_proto::{Core, Setup};
 use evencast_roster::Letters;
 use evencast_store::{Log, OpenError};
@@ -41,7 +41,8 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let config = &NodeConfig::read(config_file)?;
     let secret = config.secret()?;
     let config_watch = ConfigWatch::open(config_file, Reading::of_node)?;
-    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
+    let permit = Permit::new(&config.venue_file, &config.data_dir).given(parts.founds);
+    let mut venue = VenueWatch::open(&permit, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
@@ -59,7 +60,13 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let shared = Arc::new(Shared::new(wire)?);
     let dispatch =
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
+    permit_old_log(config, &permit, roster.name(), me);
     let log = open_log(config, roster.name(), me, &dispatch, &signals)?;
+    if permit.is_given() && !log.reader().tail().0.is_empty() {
+        tracing::warn!(
+            "--found is only for a venue's first start; if the clerks lost their disks, it could split the venue"
+        );
+    }
     venue.remember();
     venue.update_file();
     let clocks = Clocks::new(parts.wall_step_ns);
@@ -101,6 +108,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         roster: Arc::clone(&roster),
         dir: tape_dir,
         clerk_dir: config.data_dir.join("clerk"),
+        permit,
         clock_file: SavedFile::clock(&config.data_dir),
         retention_bytes: config.log.retention_bytes() / TAPE_SHARE,
         reader: tape_reader,
@@ -147,6 +155,15 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let checkers = Checkers::new(tuning::checkers(&plan));
     let pieces = Pieces { me, checkers, core, clocks, link, tape, dispatch, probing, time_source, shared };
     Ok((Driver::new(pieces), chores))
+}
+
+/// A venue that ran before there was a tape has yet to make its first block. Opening its log hides that age.
+fn permit_old_log(config: &NodeConfig, permit: &Permit, venue: &str, node: NodeId) {
+    if evencast_store::predates_the_tape(&config.log_dir(), venue, node)
+        && let Err(error) = read_venue_at_start(permit).and_then(|(venue, _)| permit_node(config, &venue))
+    {
+        tracing::warn!("cannot save {error}");
+    }
 }
 
 fn open_log(

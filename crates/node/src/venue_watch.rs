@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_config::{
-    FileError, check_only_names_signers, keep_founding, mark_as_run, read_venue_at_start, read_venue_file,
-    try_lock_directory_of, write_chain,
+    FileError, Permit, check_only_names_signers, keep_founding, mark_as_run, read_venue_at_start,
+    read_venue_file, try_lock_directory_of, write_chain,
 };
 use evencast_roster::Chain;
 use evencast_sys::host::clock;
@@ -24,31 +24,36 @@ fn stamp(path: &Path) -> Stamp {
     path.metadata().ok().map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
 }
 
+fn stamps(permit: &Permit) -> [Stamp; 2] {
+    [stamp(permit.venue_file()), stamp(&permit.file())]
+}
+
 pub struct VenueWatch {
     path: PathBuf,
-    data_dir: PathBuf,
+    permit: Permit,
     roster: Arc<Roster>,
     /// Present if the venue names signers.
     pub succession: Option<Succession>,
-    read: Stamp,
-    seen: Stamp,
+    /// Of the venue file and the permit, since a new permit can make a refused file good.
+    read: Option<[Stamp; 2]>,
+    seen: [Stamp; 2],
     /// The last roster that the file is known to have had.
     filed: u32,
     file_again_at: Instant,
 }
 
 impl VenueWatch {
-    pub fn open(path: &Path, data_dir: &Path, signed_only: bool) -> anyhow::Result<Self> {
-        let seen = stamp(path);
-        let (venue, passed_over) = read_venue_at_start(path, data_dir)?;
+    pub fn open(permit: &Permit, signed_only: bool) -> anyhow::Result<Self> {
+        let (path, data_dir, seen) = (permit.venue_file(), permit.data_dir(), stamps(permit));
+        let (venue, passed_over) = read_venue_at_start(permit)?;
         venue.check_in_force(path, signed_only)?;
         Ok(Self {
             path: path.to_owned(),
-            data_dir: data_dir.to_owned(),
+            permit: permit.clone(),
             roster: Arc::new(venue.roster),
             succession: venue.chain.map(|chain| Succession::new(clock::mono(), chain, data_dir)),
             // A file that was passed over is read again, which reports why.
-            read: seen.filter(|_| passed_over.is_none()),
+            read: passed_over.is_none().then_some(seen),
             seen,
             filed: 0,
             file_again_at: Instant::ZERO,
@@ -60,7 +65,8 @@ impl VenueWatch {
         if self.succession.is_none() {
             // The shipped unit may not write there. Commands then learn it from the config beside the file.
             drop(mark_as_run(&self.path, &self.roster));
-            if let Err(error) = keep_founding(&self.data_dir, &self.roster) {
+            let kept = keep_founding(self.permit.data_dir(), &self.roster);
+            if let Err(error) = kept.and_then(|()| self.permit.remember_trial_signer()) {
                 tracing::warn!("cannot save {error}");
             }
         }
@@ -101,20 +107,22 @@ impl VenueWatch {
 
     /// True once the file has changed and then stayed the same between two calls.
     pub fn has_settled_change(&mut self) -> bool {
-        let earlier = std::mem::replace(&mut self.seen, stamp(&self.path));
-        self.seen == earlier && self.seen != self.read
+        let earlier = std::mem::replace(&mut self.seen, stamps(&self.permit));
+        self.seen == earlier && Some(self.seen) != self.read
     }
 
     /// Says whether the roster is now different. After an error it is the one from before.
     pub fn reload(&mut self) -> anyhow::Result<bool> {
         // A file that cannot be opened is tried again, since the cause may lie in this process.
-        self.read = stamp(&self.path).filter(|_| std::fs::File::open(&self.path).is_ok());
+        let (seen, opens) = (stamps(&self.permit), std::fs::File::open(&self.path).is_ok());
+        self.read = (opens || seen[0].is_none()).then_some(seen);
         let venue = read_venue_file(&self.path)?;
         if self.succession.is_none() {
             venue.check_in_force(&self.path, false)?;
-            check_only_names_signers(&self.roster, &venue, &self.path)?;
+            check_only_names_signers(&self.roster, &venue, &self.permit)?;
             let founding = venue.chain.as_ref().map(|it| Chain::found(it.founding().clone()));
-            self.succession = founding.map(|chain| Succession::new(clock::mono(), chain, &self.data_dir));
+            self.succession =
+                founding.map(|chain| Succession::new(clock::mono(), chain, self.permit.data_dir()));
         }
         let Some(succession) = &mut self.succession else { return Ok(false) };
         succession.offer(&venue, &self.path).map(|()| self.follow_chain())
@@ -164,7 +172,7 @@ mod tests {
         let path = dir.path().join("venue.toml");
         for data_dir in [dir.path(), &dir.path().join("missing")] {
             write_venue(&path, &roster("venue", 2)).unwrap();
-            let mut watch = VenueWatch::open(&path, data_dir, false).unwrap();
+            let mut watch = VenueWatch::open(&Permit::new(&path, data_dir).given(true), false).unwrap();
             watch.remember();
             assert!(!watch.has_settled_change());
             for unsigned in [roster("venue", 1), roster("venue", 3), roster("another", 2)] {
@@ -191,10 +199,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("venue.toml");
         write_venue(&path, &roster("venue", 3)).unwrap();
-        VenueWatch::open(&path, dir.path(), false).unwrap().remember();
+        let permit = Permit::new(&path, dir.path());
+        VenueWatch::open(&permit, false).unwrap().remember();
         let whole = std::fs::read_to_string(&path).unwrap();
         std::fs::write(&path, &whole[whole.find("version").unwrap()..whole.rfind("[[member]]").unwrap()])
             .unwrap();
-        assert!(VenueWatch::open(&path, dir.path(), false).err().unwrap().to_string().contains("cut short"));
+        assert!(VenueWatch::open(&permit, false).err().unwrap().to_string().contains("cut short"));
     }
 }

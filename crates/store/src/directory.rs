@@ -297,6 +297,11 @@ pub fn check_owner(dir: &Path, venue: &str, node: NodeId) -> Result<(), OpenErro
     }
 }
 
+/// Whether the log in `dir` was last opened by a release that had no tape.
+pub fn predates_the_tape(dir: &Path, venue: &str, node: NodeId) -> bool {
+    matches!(read_identity(dir, venue, node), Ok(Some((_, "1" | "2"))))
+}
+
 /// The salt and the version. None if there is no identity file.
 fn read_identity(dir: &Path, venue: &str, node: NodeId) -> Result<Option<(Salt, &'static str)>, OpenError> {
     match fs::read(dir.join(IDENTITY)) {

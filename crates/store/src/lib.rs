@@ -31,7 +31,7 @@ mod tail;
 mod tests;
 mod writer;
 
-pub use directory::{OpenError, check_owner};
+pub use directory::{OpenError, check_owner, predates_the_tape};
 pub use log::{Log, Options};
 pub use reader::{Reader, Stats};
 pub use retention::allowed_bytes;

@@ -1,6 +1,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use evencast_node::Parts;
+
 const NODE_HELP: &str = "\
 Example:
   evencast node --config /etc/evencast/node.toml
@@ -31,6 +33,10 @@ pub enum Command {
         /// The node's config
         #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml")]
         config: PathBuf,
+        /// For a venue's first start, in place of `evencast venue permit`. Never leave it in a unit file: founders that
+        /// had lost their disks would begin a second tape
+        #[arg(long, env = "EVENCAST_FOUND", value_parser = clap::builder::BoolishValueParser::new())]
+        found: bool,
     },
     /// Keep the whole tape in files, and serve it to clients
     #[command(after_help = ARCHIVE_HELP)]
@@ -45,7 +51,9 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         evencast_node::init_logging()?;
         let outcome = match self {
-            Self::Node { config } => evencast_node::run(&config, crate::commands::dice::parts()),
+            Self::Node { config, found } => {
+                evencast_node::run(&config, Parts { founds: found, ..crate::commands::dice::parts() })
+            }
             Self::Archive { config } => evencast_node::archive::run(&config),
         };
         if let Err(error) = outcome {

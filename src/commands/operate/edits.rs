@@ -120,7 +120,7 @@ pub enum Edit {
     },
     /// Name the signers. Each must then sign, and from then on every change needs enough of their signatures
     Signers {
-        /// How many must sign: more than half
+        /// How many must sign: all of up to 3, then 3 of 4, 4 of 5 or 6, and so on
         #[arg(long, value_name = "COUNT")]
         threshold: u8,
         /// Their public keys, as `evencast keygen` printed them
@@ -255,8 +255,9 @@ impl Edit {
                 format!("named {}", counted(ids.len(), "lender"))
             }
             Self::Signers { threshold, keys, pinned_only } => {
-                let keys = keys.into_iter().map(Into::into).collect();
-                edit.set_signers(&Signers { threshold, keys }, pinned_only)?;
+                let signers = Signers { threshold, keys: keys.into_iter().map(Into::into).collect() };
+                signers.check().and_then(|()| signers.check_cannot_split()).map_err(anyhow::Error::msg)?;
+                edit.set_signers(&signers, pinned_only)?;
                 "named the signers; once the file is complete, run `evencast venue propose founding`"
                     .to_owned()
             }

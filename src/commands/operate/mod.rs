@@ -7,6 +7,7 @@ pub mod files;
 pub mod join;
 mod list;
 mod peers;
+mod permit;
 mod proposing;
 mod rekey;
 mod review;

@@ -274,6 +274,7 @@ impl Open {
 
     fn write(self, file: &Path) -> anyhow::Result<()> {
         let (amendment, terms) = Self::checked(&self.chain, self.changes)?;
+        super::signing::check_threshold(&self.chain, &terms)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
         Proposal::new(&self.chain, amendment).write(file)?;
         let next = format!("wrote {}; each signer runs `evencast venue review`, then `sign`", file.display());

@@ -82,6 +82,7 @@ impl VenueFiles {
             chain.number(),
             key.display()
         );
+        check_threshold(&chain, &terms)?;
         let late = chain.made_late(&proposal.amendment);
         ensure!(
             *accept_late || late.is_empty(),
@@ -131,7 +132,8 @@ impl VenueFiles {
         }
         Ok(if is_founding {
             format!(
-                "founded the venue in {path}; every member needs that file, and should see the same fingerprint"
+                "founded the venue in {path}; every member needs that file, and should see the same fingerprint\n{}",
+                self.permit_reader()
             )
         } else {
             format!("added roster {number} to {path}; a node that reads this file passes it on")
@@ -155,6 +157,12 @@ pub struct Signing {
     /// Sign although this key has signed another roster of this number, which has been given up
     #[arg(long)]
     instead: bool,
+}
+
+/// Refuses to name signers of whom one could split the venue. A venue that has such signers can still make other changes.
+pub fn check_threshold(chain: &Chain, terms: &Terms) -> anyhow::Result<()> {
+    let is_named = chain.is_draft() || terms.signers() != chain.terms().signers();
+    if is_named { terms.signers().check_cannot_split().map_err(anyhow::Error::msg) } else { Ok(()) }
 }
 
 fn check_drafted_from(draft: &Chain, proposal: &Path, unsigned: &Roster, venue: &Path) -> anyhow::Result<()> {

@@ -1,12 +1,12 @@
 //! A venue that one party keeps, such as a trial. Its file is edited until it has run. From then on each edit is a
 //! roster, which one key beside the file signs.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use evencast_config::{
-    VenueEdit, beside, generate_key, has_run, is_marked_as_run, lock_directory_of, read_key, read_venue_file,
-    write_chain, write_key,
+    VenueEdit, generate_key, has_run, is_marked_as_run, lock_directory_of, read_key, read_venue_file,
+    trial_key_file, write_chain, write_key,
 };
 use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Change, Founding, Signers, Terms};
@@ -22,13 +22,9 @@ const NAME_SIGNERS: &str = "it names no signers, and only they can revoke a key 
 const MAY_HAVE_RUN: &str = "this changed the founding, so a node that has run will refuse the file; if one has, put its \
     rosters.toml in the file's place, run `evencast venue found`, and make the change again";
 
-fn key_file(venue_file: &Path) -> PathBuf {
-    beside(venue_file, "key")
-}
-
 /// Keeps a key that is there.
 pub fn make_key(venue_file: &Path) -> anyhow::Result<()> {
-    let file = key_file(venue_file);
+    let file = trial_key_file(venue_file);
     Ok(if file.exists() { Ok(()) } else { write_key(&file, &generate_key()) }?)
 }
 
@@ -56,7 +52,7 @@ impl VenueFiles {
         let may_have_run = match edit {
             Edit::Signers { .. } => false,
             Edit::Remove { .. } | Edit::Move { .. } => true,
-            _ => !key_file(&self.venue).exists(),
+            _ => !trial_key_file(&self.venue).exists(),
         };
         let done = edit.apply(&self.venue, VenueEdit::open)?;
         if may_have_run && venue.chain.is_none() {
@@ -70,7 +66,7 @@ impl VenueFiles {
         ensure!(venue.chain.is_none(), "{path} names signers already");
         ensure!(!venue.roster.ids().is_empty(), "{path} has no members yet; add the founders first");
         make_key(&self.venue)?;
-        let key = key_file(&self.venue);
+        let key = trial_key_file(&self.venue);
         self.sign_alone(|_| Ok((Vec::new(), format!("whoever holds {} can change the venue", key.display()))))
     }
 
@@ -80,7 +76,7 @@ impl VenueFiles {
         make: impl FnOnce(&Chain) -> anyhow::Result<(Vec<Change>, String)>,
     ) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&self.venue)?;
-        let (venue, file, path) = (self.newest()?, key_file(&self.venue), self.venue.display());
+        let (venue, file, path) = (self.newest()?, trial_key_file(&self.venue), self.venue.display());
         let is_founding = venue.chain.is_none();
         let may_sign = |key: &SecretKey| venue.chain.iter().all(|it| *it.terms().signers() == only(key));
         let Some(secret) = file.exists().then(|| read_key(&file)).transpose()?.filter(may_sign) else {
@@ -122,9 +118,12 @@ impl VenueFiles {
         })?;
         strands(&before, &chain.terms().roster()).inspect(|it| eprintln!("note: {it}"));
         let next = if is_founding {
-            "give this file once to every node and post that does not read it"
+            format!(
+                "give this file once to every node and post that does not read it\n{}",
+                self.permit_reader()
+            )
         } else {
-            "a node that reads this file passes it on"
+            "a node that reads this file passes it on".to_owned()
         };
         Ok(format!("{done}\nsigned roster {} with {}; {next}", chain.number(), file.display()))
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use evencast_config::{
-    VenueEdit, lock_directory_of, read_venue_file, write_chain, write_editable, write_venue,
+    VenueEdit, lock_directory_of, permit_trial, read_venue_file, write_chain, write_editable, write_venue,
 };
 
 use super::edits::Edit;
@@ -35,7 +35,7 @@ A venue that one party keeps, such as a trial, is edited directly:
   evencast venue add amsterdam 192.0.2.7:7400 $(evencast pubkey node.key) --subnet 192.0.2.0/25
 
 Once a node has run on the file, each such edit is a roster that the key beside it signs. If the nodes run on copies
-of the file, run `evencast venue found` before you hand it out.
+of the file, run `evencast venue found` before you hand it out, and then `evencast venue permit` at each node.
 
 Comments in the file are kept. A running node takes up a signed roster by itself, and passes it on.";
 
@@ -57,6 +57,10 @@ enum Action {
     },
     /// Make a key beside the venue file its only signer, so that each later edit is a signed roster
     Found,
+    /// Let this node make a new venue's first block, or take the first signers of a venue that has run with none
+    ///
+    /// Never run it for a node that has lost its disk. If a quorum of the clerks did, they could begin a second tape.
+    Permit,
     #[command(flatten)]
     Edit(Edit),
     /// Print the members, every fact about their sites, the rules and the signers, and say what is missing
@@ -136,9 +140,11 @@ impl Args {
             Action::New { name } => {
                 VenueEdit::create(path, &name)?;
                 trial::make_key(path)?;
+                permit_trial(path, read_venue_file(path)?.roster.name())?;
                 changed(format!("wrote {}", path.display()), false)?
             }
             Action::Found => changed(files.found_alone()?, false)?,
+            Action::Permit => changed(files.permit()?, false)?,
             Action::Edit(mut edit) => {
                 if let Edit::Signers { pinned_only, .. } = &mut edit {
                     pinned_only.get_or_insert(true);

@@ -22,6 +22,7 @@ pub fn run(dir: &Path) -> anyhow::Result<()> {
     let delays = FixedDelays::ByPeer(one_way_ns.into_iter().map(Duration::from_nanos).collect());
     let mut telling = Telling(None);
     let parts = Parts {
+        founds: true,
         on_burst: Some(Box::new(move |burst| telling.tell(burst))),
         ..Parts::with_estimator(|_| Box::new(delays))
     };

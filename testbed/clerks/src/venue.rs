@@ -179,6 +179,7 @@ impl Venue {
         host.inbox.clear();
         host.clerk = Some(Clerk::new(setup, host.disk.clone(), host.clocks(now)));
         self.post(at, now + 1, Event::Input(Input::MayGoShortHanded(true)));
+        self.post(at, now + 1, Event::Input(Input::MayFound));
         self.post(at, now + 2 * self.plan.hold_ms + 100, Event::Input(Input::CaughtUp(true)));
     }
 

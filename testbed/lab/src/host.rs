@@ -92,6 +92,6 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
     });
     let prepares_keys =
         script.options.nodes.pow(2) / usize::from(script.options.districts) <= MOST_KEY_TABLES;
-    let parts = Parts { estimator, conduct, is_tapped: true, prepares_keys, ..kept };
+    let parts = Parts { estimator, conduct, is_tapped: true, prepares_keys, founds: true, ..kept };
     evencast_node::run(&files.config(node), parts)
 }

@@ -68,6 +68,7 @@ impl Daemons {
         let mut node = self.command(id, &["node", "--config"]);
         node.arg(self.file(id, "toml"))
             .env("EVENCAST_LOG", log_level)
+            .env("EVENCAST_FOUND", "1")
             .stderr(File::create(self.file(id, "stderr"))?);
         let node = self.spawner.spawn(&self.hosts[id], node);
         self.running.push(node.with_context(|| format!("cannot run {}", self.program.display()))?);

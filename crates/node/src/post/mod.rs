@@ -50,7 +50,9 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     let secret = evencast_config::read_key(&config.key_file)?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
+    // A post remembers no venue that lacks signers, so it has only its file's word for those anyway.
+    let permit = evencast_config::Permit::new(&config.venue_file, &config.data_dir).given(true);
+    let venue = VenueWatch::open(&permit, false)?;
     let roster = Arc::clone(venue.roster());
     // An owner that has left may be admitted again, and only a post that runs can hear of that.
     let may_return = roster.has_signers() && !roster.retired_ids().is_empty();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_clerk::{Input as ToClerk, Standing};
+use evencast_config::Permit;
 use evencast_proto::Production;
 use evencast_replica::{Form, Note, Replica};
 use evencast_store::Halt;
@@ -28,6 +29,7 @@ pub(super) struct Clerking {
     /// Why the clerk has not started, and when it is tried again.
     failure: Option<(String, Instant)>,
     first_tried_at: Instant,
+    has_spent_permit: bool,
 }
 
 struct Office {
@@ -69,7 +71,13 @@ impl Office {
 
 impl Clerking {
     pub fn new(stored: &Ledger) -> Self {
-        Self { stored: stored.clone(), office: None, failure: None, first_tried_at: Instant::ZERO }
+        Self {
+            stored: stored.clone(),
+            office: None,
+            failure: None,
+            first_tried_at: Instant::ZERO,
+            has_spent_permit: false,
+        }
     }
 
     /// A clerk that does not vote follows the tape by what has been synced.
@@ -184,6 +192,22 @@ impl Clerking {
         if !office.is_caught_up && office.caught_up_at.is_some_and(|it| it <= self.stored.blocks()) {
             office.is_caught_up = true;
             office.clerk.tell(ToClerk::CaughtUp(true));
+        }
+    }
+
+    /// Tells a clerk that waits for a permit once there is one, and spends it once the tape has begun.
+    pub fn keep_permit(&mut self, permit: &Permit) {
+        if self.stored.blocks() > 0 {
+            if !std::mem::replace(&mut self.has_spent_permit, true)
+                && let Err(error) = permit.spend()
+            {
+                tracing::warn!("the tape has begun, so delete the permit {error}");
+            }
+        } else if let Some(office) = &self.office
+            && office.clerk.status().standing == Standing::AwaitingPermit
+            && permit.allows_first_block(&office.roster)
+        {
+            office.clerk.tell(ToClerk::MayFound);
         }
     }
 

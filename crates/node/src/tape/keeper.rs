@@ -43,6 +43,7 @@ pub struct Setup {
     pub roster: Arc<Roster>,
     pub dir: PathBuf,
     pub clerk_dir: PathBuf,
+    pub permit: evencast_config::Permit,
     pub clock_file: SavedFile,
     pub retention_bytes: u64,
     pub reader: Reader,
@@ -384,6 +385,7 @@ impl Keeper {
 
     fn keep_clerk(&mut self, now: Instant) {
         let Self { clerking, setup, desk, outlook, replica, .. } = self;
+        clerking.keep_permit(&setup.permit);
         if !self.terms.clerks.contains(&setup.me) {
             return clerking.stop(desk);
         }

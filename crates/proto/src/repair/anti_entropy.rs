@@ -65,8 +65,7 @@ pub(crate) struct AntiEntropy {
 }
 
 impl AntiEntropy {
-    /// The node's log `is_blank` if it holds no batch and no word.
-    pub fn new(now: Instant, context: &mut Context, is_blank: bool) -> Self {
+    pub fn new(now: Instant, context: &mut Context) -> Self {
         Self {
             next_ping: now + PING_EVERY.mul_f32(context.rng.random()),
             page: context.rng.random_range(0..pages(context)),
@@ -76,7 +75,7 @@ impl AntiEntropy {
             greets_until: now + greeting(context),
             sweeps_until: None,
             sweep: vec![Swept::default(); pages(context).into()],
-            rosters: RosterCheck::new(now, is_blank),
+            rosters: RosterCheck::new(now),
         }
     }
 
@@ -189,7 +188,7 @@ impl AntiEntropy {
             context.patience.handle_answer(peer, round_trip.saturating_sub(context.rtt(peer)));
         }
         if page != NO_PAGE {
-            self.rosters.handle_pong(context, peer, roster);
+            self.rosters.handle_pong(peer, roster);
         }
         if let Some(swept) = self.sweep.get_mut(usize::from(page)).filter(|it| !it.answered.contains(&peer))
             && roster.members == context.roster_print.members

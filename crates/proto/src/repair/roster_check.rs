@@ -26,9 +26,6 @@ struct Answer {
 pub(crate) struct RosterCheck {
     /// Of the last peers to answer.
     answers: VecDeque<Answer>,
-    /// Founders that have all lost their disks agree on the founding roster. So a node with an empty log first listens
-    /// for members that joined later, unless a peer that is sure of the roster agrees with it.
-    is_blank: bool,
     listens_until: Instant,
     /// When a datagram last named a sender that was never a member. It may be forged, so it is seldom heeded.
     stranger_at: Option<Instant>,
@@ -39,10 +36,9 @@ pub(crate) struct RosterCheck {
 }
 
 impl RosterCheck {
-    pub fn new(now: Instant, is_blank: bool) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             answers: VecDeque::new(),
-            is_blank,
             listens_until: now + LISTEN,
             stranger_at: None,
             signed: 0,
@@ -63,11 +59,10 @@ impl RosterCheck {
         asked.into_iter().for_each(|answer| _ = answer.unanswered_since.get_or_insert(now));
     }
 
-    pub fn handle_pong(&mut self, context: &Context, peer: NodeId, print: RosterPrint) {
+    pub fn handle_pong(&mut self, peer: NodeId, print: RosterPrint) {
         self.answers.retain(|answer| answer.peer != peer);
         self.answers.truncate(COMPARED - 1);
         self.answers.push_front(Answer { peer, print, unanswered_since: None });
-        self.is_blank &= !(print.is_sure && print.members == context.roster_print.members);
     }
 
     pub fn handle_sender(&mut self, now: Instant, context: &Context, from: NodeId) {
@@ -84,21 +79,16 @@ impl RosterCheck {
         self.others = self.answers.iter().filter(|it| it.print.terms != context.roster_print.terms).count();
     }
 
-    /// A member that is alone has nobody to ask, so it listens. A venue with no signers has had only one roster, which is
-    /// doubted only if it lists no peer and the log is empty, since the file may then be cut short.
+    /// A member that is alone has nobody to ask whether its disk is an old copy, so it listens for members that joined
+    /// later. A venue with no signers has had only one roster.
     fn listens(&self, context: &Context) -> bool {
-        let is_alone = context.peer_count() == 0;
-        if context.roster.has_signers() {
-            is_alone || self.is_blank && !context.roster_print.is_sure
-        } else {
-            is_alone && self.is_blank
-        }
+        context.peer_count() == 0 && context.roster.has_signers()
     }
 
-    /// Anybody can forge a stranger. So once a node that has signers has started, it takes their signatures to stop it.
+    /// Anybody can forge a stranger. So once a node has started, it takes the signers' signatures to stop it.
     pub fn hears_strangers(&self, context: &Context) -> bool {
-        let needs_proof = context.roster.has_signers() && context.roster_print.is_sure;
-        (self.signed > context.roster.number() || self.stranger_at.is_some() && !needs_proof)
+        let is_starting = !context.roster_print.is_sure;
+        (self.signed > context.roster.number() || self.stranger_at.is_some() && is_starting)
             && self.listens(context)
     }
 

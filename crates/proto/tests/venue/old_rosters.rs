@@ -48,7 +48,10 @@ fn founders_that_all_have_new_disks_wait_while_later_members_call_them() {
             net.run(ms(100));
             assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
         }
-        assert!(!net.core(0).health().roster_agreed);
+        assert!(
+            founders > 1 || !net.core(0).health().roster_agreed,
+            "only a lone member listens for strangers"
+        );
         net.set_roster(signed(1, 7));
         net.wait_until_open();
         orders.extend(net.publish(0, 1, 10, ms(2000)));
@@ -70,21 +73,6 @@ fn a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it() 
     net.wait_until_open();
     orders.extend(net.publish(0, 1, 10, ms(2000)));
     net.assert_everyone_has(0, &orders);
-}
-
-#[test]
-#[should_panic(expected = "open bug 4.1")]
-fn a_new_disk_whose_file_lists_it_alone_takes_no_order_while_it_is_cut_off() {
-    let mut net = Net::new(4, 7).started();
-    net.roster = roster(vec![member(0)], Rules::default());
-    split(&mut net, &[&[1, 2, 3]]);
-    net.run(ms(200));
-    // The ideal tape has one history, so the nodes that are cut off get one of their own.
-    (0..4).for_each(|node| net.kill(node));
-    (net.tape, net.newest_roster) = (None, None);
-    replace_disk(&mut net, 0);
-    net.run(ms(10_000));
-    assert!(net.submit(0, 1, b"order").is_err(), "open bug 4.1");
 }
 
 #[test]

@@ -2,12 +2,11 @@
 
 use evencast_proto::batch::Header;
 use evencast_proto::{Record, Store};
-use evencast_types::{Arrival, Refusal, Rules, Sequence};
+use evencast_types::{Arrival, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
-use crate::old_rosters::{grown_to_seven, signed};
 use crate::strays::{accept_past_a_stray, confirm_past_a_stray};
 use crate::withdrawals::{batch, head};
 
@@ -149,20 +148,4 @@ fn a_publisher_that_was_cut_off_as_it_started_confirms_though_two_peers_of_nine_
     (8..10).for_each(|node| net.kill(node));
     net.set_roster(roster((0..8).map(member).collect(), Rules::default()));
     assert!(confirms_once_healed(&mut net));
-}
-
-#[test]
-#[should_panic(expected = "open bug 2.2")]
-fn founders_with_new_disks_that_hear_no_later_member_take_no_order() {
-    let mut net = grown_to_seven(1);
-    net.publish(0, 1, 10, ms(500));
-    split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
-    net.run(ms(500));
-    net.roster = signed(0, 2);
-    // The ideal tape has one history, so the nodes that are cut off get one of their own.
-    (0..7).for_each(|node| net.kill(node));
-    (net.tape, net.newest_roster) = (None, None);
-    (0..2).for_each(|node| replace_disk(&mut net, node));
-    net.run(ms(30_000));
-    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp), "open bug 2.2");
 }

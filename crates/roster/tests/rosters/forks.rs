@@ -57,14 +57,14 @@ fn by_default_one_of_three_signers_cannot_fork_the_roster() {
     assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])));
 }
 
-/// Release 0.2.0 founded such venues, and founders can still ask for one.
+/// Earlier releases founded such venues, whose chains must still open.
 #[test]
-#[should_panic(expected = "open bug 4.6")]
+#[should_panic(expected = "limit 4.6")]
 fn nor_can_one_where_two_of_three_are_enough() {
     let is_enacted = |id, honest| {
         let mut chain = founded(2);
         assert!(chain.terms().signers().weakness().is_some_and(|it| it.contains("can split the venue")));
         chain.amend(&next(&chain, vec![admit(id)], &[SIGNERS[0], honest])).is_ok()
     };
-    assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])), "open bug 4.6");
+    assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])), "limit 4.6");
 }

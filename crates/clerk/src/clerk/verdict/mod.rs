@@ -45,6 +45,8 @@ pub struct Case {
     /// Each of the clerks that the roster names, or each member, has said that it has no more blocks.
     pub hears_named: bool,
     pub hears_members: bool,
+    /// The tape has no block, and nobody has said that the venue is new.
+    pub lacks_permit: bool,
 }
 
 impl Case {
@@ -60,6 +62,8 @@ impl Case {
             self.stage == Stage::NoBlock && !(is_everyone && self.hears_named),
             Standing::AwaitingFounders,
         )?;
+        // So may a member that this roster does not list, if the roster is an old copy too.
+        wait_if(self.lacks_permit, Standing::AwaitingPermit)?;
         if self.health == Health::Forgetful {
             wait_if(self.witnesses >= self.quorum, Standing::AwaitingEpoch)?;
             wait_if(!is_everyone, Standing::AwaitingEveryone)?;

@@ -108,6 +108,7 @@ impl World {
                 is_stuck: true,
                 hears_named: here.len() == self.staying(),
                 hears_members: here.len() == self.staying() && !self.misses_member,
+                lacks_permit: false,
             };
             here[at].1 = here[at].1.clone().or(case.verdict());
         }

@@ -109,6 +109,7 @@ impl Process {
             roster,
             dir: dir.join("tape"),
             clerk_dir: clerk_dir.clone(),
+            permit: evencast_config::Permit::new(&dir.join("venue.toml"), dir).given(true),
             clock_file: SavedFile::clock(dir),
             retention_bytes,
             reader: reader.clone(),
