@@ -1,6 +1,5 @@
 //! A node's status in Prometheus's text format. No text of a user's goes into it.
 
-use std::fmt::{Display, Write};
 use std::ops::Range;
 
 use evencast_distance::Readiness;
@@ -8,6 +7,9 @@ use evencast_proto::fairness::Claim;
 use evencast_proto::fairness::Summary;
 use evencast_proto::wire::WIRE_VERSION;
 use evencast_types::WallTime;
+use num_traits::AsPrimitive;
+use prometheus::TextEncoder;
+use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use serde::Serialize;
 
 use crate::status::{LATENESS_BOUNDS_US, Lateness, Status, TimeToFinal};
@@ -134,49 +136,73 @@ pub fn render(status: &Status) -> String {
     page.counter("log_damaged_reads", totals.log.damaged_reads);
     page.lateness(&totals.lateness);
     page.fleet(&status.fleet, status.posts_error.is_some());
-    page.0
+    page.finish()
+}
+
+/// A gauge's value under these labels.
+pub fn sample(labels: &[(&str, &dyn ToString)], value: impl AsPrimitive<f64>) -> Metric {
+    let mut gauge = Gauge::default();
+    gauge.set_value(value.as_());
+    let mut metric = Metric::from_gauge(gauge);
+    let pairs = labels.iter().map(|(name, value)| {
+        let mut pair = LabelPair::default();
+        pair.set_name((*name).into());
+        pair.set_value(value.to_string());
+        pair
+    });
+    metric.set_label(pairs.collect());
+    metric
 }
 
 #[derive(Default)]
-pub struct Page(pub String);
+pub struct Page(Vec<MetricFamily>);
 
 impl Page {
-    pub fn describe(&mut self, name: &str, kind: &str, help: &str) {
-        let _ = writeln!(self.0, "# HELP evencast_{name} {help}.\n# TYPE evencast_{name} {kind}");
+    pub fn finish(self) -> String {
+        TextEncoder.encode_to_string(&self.0).expect("each family has a name and a sample")
     }
 
-    pub fn sample(&mut self, name: &str, value: impl Display) {
-        let _ = writeln!(self.0, "evencast_{name} {value}");
+    fn add(&mut self, name: &str, kind: MetricType, help: &str, samples: Vec<Metric>) {
+        if samples.is_empty() {
+            return;
+        }
+        let family = self.0.push_mut(MetricFamily::default());
+        family.set_name(format!("evencast_{name}"));
+        family.set_help(format!("{help}."));
+        family.set_field_type(kind);
+        family.set_metric(samples);
     }
 
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.describe(name, "gauge", help);
-        self.sample(name, value);
+    /// One gauge, with a [`sample`] for each set of labels.
+    pub fn table(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = Metric>) {
+        self.add(name, MetricType::GAUGE, help, samples.into_iter().collect());
     }
 
-    pub fn counter(&mut self, name: &str, value: impl Display) {
-        let total = format!("{name}_total");
-        self.describe(&total, "counter", &format!("Since the start: {}", name.replace('_', " ")));
-        self.sample(&total, value);
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
+        self.table(name, help, [sample(&[], value)]);
+    }
+
+    pub fn counter(&mut self, name: &str, value: impl AsPrimitive<f64>) {
+        let (mut counter, mut metric) = (Counter::default(), Metric::default());
+        counter.set_value(value.as_());
+        metric.set_counter(counter);
+        let help = format!("Since the start: {}", name.replace('_', " "));
+        self.add(&format!("{name}_total"), MetricType::COUNTER, &help, vec![metric]);
     }
 
     /// One counter for each field.
     pub fn counters(&mut self, prefix: &str, fields: &impl Serialize) {
         let fields = serde_json::to_value(fields).expect("counters are plain numbers");
         for (name, value) in fields.as_object().into_iter().flatten() {
-            self.counter(&format!("{prefix}{name}"), value);
+            self.counter(&format!("{prefix}{name}"), value.as_f64().unwrap_or(f64::NAN));
         }
     }
 
     pub fn build(&mut self, uptime_s: u64) {
-        self.describe(
+        self.table(
             "build_info",
-            "gauge",
             "Always 1, with the release and its version of the wire as labels",
-        );
-        self.sample(
-            &format!("build_info{{version=\"{}\",wire=\"{WIRE_VERSION}\"}}", env!("CARGO_PKG_VERSION")),
-            1,
+            [sample(&[("version", &env!("CARGO_PKG_VERSION")), ("wire", &WIRE_VERSION)], 1)],
         );
         self.gauge("uptime_seconds", "Since the start", uptime_s);
     }
@@ -216,14 +242,17 @@ impl Page {
         counts: &[u64],
         sum: f64,
     ) {
-        self.describe(name, "histogram", help);
-        let bounds = bounds.into_iter().map(|bound| bound.to_string()).chain(["+Inf".into()]);
-        let mut total = 0;
-        for (bound, count) in bounds.zip(counts) {
-            total += count;
-            self.sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), total);
-        }
-        self.sample(&format!("{name}_sum"), sum);
-        self.sample(&format!("{name}_count"), total);
+        let buckets = bounds.into_iter().enumerate().map(|(place, bound)| {
+            let mut bucket = Bucket::default();
+            bucket.set_upper_bound(bound);
+            bucket.set_cumulative_count(counts.iter().take(place + 1).sum());
+            bucket
+        });
+        let (mut histogram, mut metric) = (Histogram::default(), Metric::default());
+        histogram.set_bucket(buckets.collect());
+        histogram.set_sample_count(counts.iter().sum());
+        histogram.set_sample_sum(sum);
+        metric.set_histogram(histogram);
+        self.add(name, MetricType::HISTOGRAM, help, vec![metric]);
     }
 }

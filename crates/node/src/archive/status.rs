@@ -46,6 +46,6 @@ impl ArchiveStatus {
         page.gauge("disk_ok", "1 while the disk takes blocks and none is missing", u8::from(disk_ok));
         page.gauge("api_connections", "Clients connected", self.connections);
         page.counters("api_", &self.api);
-        page.0
+        page.finish()
     }
 }

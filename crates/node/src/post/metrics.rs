@@ -3,19 +3,13 @@
 use evencast_proto::post::{ClockState, Fitness, FleetStatus, Lending, PostStatus, ServiceStatus};
 
 use super::status::Status;
-use crate::metrics::Page;
+use crate::metrics::{Page, sample};
 
-fn clock_error_s(clock: ClockState) -> String {
-    clock.error_us.map_or("+Inf".into(), |us| (f64::from(us) / 1e6).to_string())
+fn clock_error_s(clock: ClockState) -> f64 {
+    clock.error_us.map_or(f64::INFINITY, |us| f64::from(us) / 1e6)
 }
 
 impl Page {
-    /// One gauge, with a sample for each of `rows`.
-    fn table<T>(&mut self, name: &str, help: &str, rows: &[T], row: impl Fn(&T) -> (String, String)) {
-        self.describe(name, "gauge", help);
-        rows.iter().map(row).for_each(|(label, value)| self.sample(&format!("{name}{{{label}}}"), value));
-    }
-
     pub(crate) fn fleet(&mut self, fleet: &FleetStatus, is_stale: bool) {
         self.gauge("posts", "In the posts file", fleet.posts.len());
         self.gauge("posts_stale", "1 while the posts file on disk cannot be used", u8::from(is_stale));
@@ -42,24 +36,19 @@ impl Page {
             ("far", fleet.late_as_far),
             ("rough", fleet.late_as_rough),
         ];
-        self.table("posts_late_peers", "Peers that the fleet serves late", &late, |(cause, peers)| {
-            (format!("cause=\"{cause}\""), peers.to_string())
-        });
-        let mut each = |name, help, value: fn(&PostStatus) -> String| {
-            self.table(name, help, &fleet.posts, |post| (format!("post=\"{}\"", post.address), value(post)));
+        let late = late.map(|(cause, peers)| sample(&[("cause", &cause)], peers));
+        self.table("posts_late_peers", "Peers that the fleet serves late", late);
+        let mut each = |name, help, value: fn(&PostStatus) -> f64| {
+            self.table(name, help, fleet.posts.iter().map(|it| sample(&[("post", &it.address)], value(it))));
         };
-        each("post_fit", "1 while the post may serve", |it| {
-            u8::from(it.standing == Fitness::Fit).to_string()
-        });
-        each("post_peers", "Peers that the post serves", |it| it.peers.to_string());
+        each("post_fit", "1 while the post may serve", |it| f64::from(it.standing == Fitness::Fit));
+        each("post_peers", "Peers that the post serves", |it| it.peers as f64);
         each("post_clock_error_seconds", "Its time source's bound", |it| clock_error_s(it.clock));
         each("post_clock_moved_seconds", "How far its clock has gained on the fleet's", |it| {
-            (it.clock_moved_us as f64 / 1e6).to_string()
+            it.clock_moved_us as f64 / 1e6
         });
-        each("post_queue_seconds", "The queue in its own link", |it| {
-            (f64::from(it.queue_us) / 1e6).to_string()
-        });
-        each("post_expiry_timestamp_seconds", "When its delegation ends", |it| it.expires_s.to_string());
+        each("post_queue_seconds", "The queue in its own link", |it| f64::from(it.queue_us) / 1e6);
+        each("post_expiry_timestamp_seconds", "When its delegation ends", |it| it.expires_s as f64);
     }
 }
 
@@ -78,9 +67,7 @@ pub fn of_post(status: &Status) -> String {
         u8::from(status.roster_error.is_some()),
     );
     let mut each = |name, help, value: fn(&ServiceStatus) -> usize| {
-        page.table(name, help, &totals.owners, |it| {
-            (format!("owner=\"{}\"", it.owner), value(it).to_string())
-        });
+        page.table(name, help, totals.owners.iter().map(|it| sample(&[("owner", &it.owner)], value(it))));
     };
     each("owner_linked", "1 while the owner is heard", |it| it.linked.into());
     each("owner_peers_served", "Peers that get the owner's copies from here", |it| it.peers_served);
@@ -92,5 +79,5 @@ pub fn of_post(status: &Status) -> String {
     page.counters("sender_", &totals.sender);
     page.counters("socket_", &totals.sockets);
     page.lateness(&totals.lateness);
-    page.0
+    page.finish()
 }
