@@ -22,10 +22,10 @@ const ROOT_OF_MINUS_ONE: Tight =
 /// A point made ready to be added, on two cache lines: y + x, y - x and 2·d·x·y.
 #[derive(Clone, Copy)]
 #[repr(align(128))]
-pub struct Entry(pub [Limbs; 3]);
+pub struct Addend(pub [Limbs; 3]);
 
 pub struct Comb<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> {
-    pub entries: Box<[Entry]>,
+    pub entries: Box<[Addend]>,
 }
 
 impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS, TEETH, COLUMNS> {
@@ -49,7 +49,7 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS,
         let both: Vec<_> = sums.into_iter().flat_map(|sum| [sum, sum + QUARTER_TURN]).collect();
         let entry = |pair: &[CompressedEdwardsY]| {
             let (y, x) = (from_bytes(pair[0].0), product(from_bytes(pair[1].0), ROOT_OF_MINUS_ONE));
-            Entry([carried(plus(y, x)).0, carried(minus(y, x)).0, product(product(x, y), TWICE_D).0])
+            Addend([carried(plus(y, x)).0, carried(minus(y, x)).0, product(product(x, y), TWICE_D).0])
         };
         Self { entries: EdwardsPoint::compress_batch_alloc(&both).chunks(2).map(entry).collect() }
     }
@@ -66,7 +66,7 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS,
 
     /// The entry for one column of a block, and whether it is to be subtracted.
     #[inline(always)]
-    pub fn term(&self, digits: &[u8; 32], block: usize, column: usize) -> (&Entry, bool) {
+    pub fn term(&self, digits: &[u8; 32], block: usize, column: usize) -> (&Addend, bool) {
         let mut signs = 0;
         for tooth in 0..TEETH {
             let place = (block * TEETH + tooth) * COLUMNS + column;

@@ -50,7 +50,7 @@ pub enum Need {
 pub type Found = (Connection, Welcome);
 
 /// What came of dialling one endpoint.
-pub struct Answer(usize, Result<Found, Error>);
+pub struct Dialled(usize, Result<Found, Error>);
 
 /// In the present search.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +69,7 @@ struct Slot {
     let_down: u64,
     /// How often it was left to catch up while it was fit, since one served.
     rests: u32,
-    attempt: Option<Pin<Box<dyn Future<Output = Answer> + Send>>>,
+    attempt: Option<Pin<Box<dyn Future<Output = Dialled> + Send>>>,
     /// When the attempt began, or the next will.
     due: Instant,
     pause: Duration,
@@ -167,7 +167,7 @@ impl Endpoints {
     }
 
     /// Dropping the future loses nothing.
-    pub async fn next_answer(&mut self, least: Fitness) -> Answer {
+    pub async fn next_answer(&mut self, least: Fitness) -> Dialled {
         if !self.is_searching {
             // When the whole tape stops, its nodes do not all notice at once.
             let has_only_stalled = least == Fitness::Fit && self.slots[self.current].let_down == 0;
@@ -186,7 +186,7 @@ impl Endpoints {
                 }
                 let target = slot.target.clone();
                 slot.due = now;
-                slot.attempt = Some(Box::pin(async move { Answer(at, Connection::greet(&target).await) }));
+                slot.attempt = Some(Box::pin(async move { Dialled(at, Connection::greet(&target).await) }));
             }
             let any = poll_fn(|context| {
                 let attempts = self.slots.iter_mut().filter_map(|it| it.attempt.as_mut());
@@ -202,7 +202,7 @@ impl Endpoints {
     /// The connection, if it ends the search. A publisher may be bound to `only` one node.
     pub fn judge(
         &mut self,
-        Answer(at, outcome): Answer,
+        Dialled(at, outcome): Dialled,
         least: Fitness,
         only: Option<NodeId>,
     ) -> Result<Option<Found>, Error> {

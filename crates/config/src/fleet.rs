@@ -19,12 +19,12 @@ use crate::request::{Answers, questions};
 #[serde(deny_unknown_fields)]
 struct Written {
     #[serde(default)]
-    post: Vec<Spanned<Entry>>,
+    post: Vec<Spanned<PostTable>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Entry {
+struct PostTable {
     name: String,
     address: SocketAddrV4,
     key: String,
@@ -47,7 +47,7 @@ pub fn read_fleet(path: &Path) -> Result<NewPosts, FileError> {
     let source = Source { path, text: &file::read_text(path)? };
     let mut fleet = NewPosts::default();
     for entry in source.parse::<Written>()?.post {
-        let (span, Entry { name, address, key, subnet, gateway, provider }) =
+        let (span, PostTable { name, address, key, subnet, gateway, provider }) =
             (entry.span(), entry.into_inner());
         let blame = |cause| source.error(span.clone(), cause);
         let post = checked_post(&name, address, &key, WallTime::NEVER, &fleet.posts).map_err(blame)?;

@@ -18,7 +18,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Answer {
+pub(crate) enum Extent {
     EndsAt(u64),
     BeginsAt(u64),
 }
@@ -26,7 +26,7 @@ pub(crate) enum Answer {
 pub(crate) struct RollCall {
     began: Instant,
     asked_at: Instant,
-    called: BTreeMap<NodeId, (Peer, Option<Answer>)>,
+    called: BTreeMap<NodeId, (Peer, Option<Extent>)>,
 }
 
 impl RollCall {
@@ -49,7 +49,7 @@ impl RollCall {
     }
 
     /// The peer, if this is its first answer.
-    pub fn handle_answer(&mut self, from: NodeId, answer: Answer) -> Option<Peer> {
+    pub fn handle_answer(&mut self, from: NodeId, answer: Extent) -> Option<Peer> {
         let (peer, known) = self.called.get_mut(&from).filter(|(_, known)| known.is_none())?;
         *known = Some(answer);
         Some(*peer)
@@ -67,12 +67,12 @@ impl RollCall {
     }
 
     fn ends_before(&self, id: NodeId, wanted: u64) -> bool {
-        matches!(self.called.get(&id), Some((_, Some(Answer::EndsAt(next)))) if *next <= wanted)
+        matches!(self.called.get(&id), Some((_, Some(Extent::EndsAt(next)))) if *next <= wanted)
     }
 
     /// Whether anybody still has block `wanted`.
     pub fn is_kept(&self, wanted: u64) -> bool {
-        self.called.values().any(|(_, answer)| matches!(answer, Some(Answer::EndsAt(next)) if *next > wanted))
+        self.called.values().any(|(_, answer)| matches!(answer, Some(Extent::EndsAt(next)) if *next > wanted))
     }
 
     pub fn has_most_answers(&self) -> bool {
@@ -89,8 +89,8 @@ impl RollCall {
 
     /// The checkpoints that were offered, the latest first.
     pub fn offers(&self, wanted: u64) -> Vec<(u64, Peer)> {
-        let offer = |(peer, answer): &(Peer, Option<Answer>)| match answer {
-            Some(Answer::BeginsAt(first)) if *first > wanted => Some((*first, *peer)),
+        let offer = |(peer, answer): &(Peer, Option<Extent>)| match answer {
+            Some(Extent::BeginsAt(first)) if *first > wanted => Some((*first, *peer)),
             _ => None,
         };
         let mut offers: Vec<_> = self.called.values().filter_map(offer).collect();

@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const ANSWER_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Answer {
+pub(crate) enum Polled {
     Awaited,
     Entry(Bytes),
     /// With the peer's next block after the wanted one, if it has named that.
@@ -64,7 +64,7 @@ impl Source {
     }
 
     /// Asks for that block if it is time to.
-    pub fn poll(&mut self, now: Instant, wanted: u64, out: &mut Outbox) -> Answer {
+    pub fn poll(&mut self, now: Instant, wanted: u64, out: &mut Outbox) -> Polled {
         let transfer = &mut self.transfer;
         if wanted != self.wanted {
             if !(self.wanted..=transfer.frontier(self.wanted)).contains(&wanted) {
@@ -76,12 +76,12 @@ impl Source {
             (self.useful_at, self.has_answered) = (now, false);
         }
         if let Some((_, bytes)) = transfer.ready(wanted) {
-            return Answer::Entry(bytes);
+            return Polled::Entry(bytes);
         } else if self.lacks_before.is_some() {
-            return Answer::Lack(self.lacks_before.take());
+            return Polled::Lack(self.lacks_before.take());
         } else if now >= self.useful_at + 2 * transfer.round_trip + PATIENCE {
             // A peer that awaits the block itself says only where its tape ends.
-            return if self.has_answered { Answer::Lack(None) } else { Answer::Silence };
+            return if self.has_answered { Polled::Lack(None) } else { Polled::Silence };
         }
         if now >= transfer.asked_at + transfer.round_trip + ANSWER_TIME {
             transfer.forget_before(wanted);
@@ -90,6 +90,6 @@ impl Source {
             transfer.expect_bytes(if has_more { u32::MAX } else { 0 });
         }
         transfer.ask_further(now, false, out);
-        Answer::Awaited
+        Polled::Awaited
     }
 }

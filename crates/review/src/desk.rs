@@ -111,14 +111,14 @@ impl State {
 }
 
 #[derive(Clone)]
-pub struct Desk {
+pub struct ProbeQueue {
     pub source: Ipv4Addr,
     /// The site that its probes are about.
     site: Ipv4Net,
     state: Rc<RefCell<State>>,
 }
 
-impl Desk {
+impl ProbeQueue {
     pub fn new(source: SocketAddrV4, seed: [u8; 32], now: Instant) -> Self {
         let state = State {
             now,
@@ -323,7 +323,7 @@ mod tests {
     /// Times an anchor that answers whenever `answers` says so of the time since the start.
     fn timing(answers: impl Fn(Duration) -> bool) -> Timing {
         let began = Instant::from_nanos(1 << 40);
-        let desk = Desk::new("192.0.2.1:7400".parse().unwrap(), [0; 32], began);
+        let desk = ProbeQueue::new("192.0.2.1:7400".parse().unwrap(), [0; 32], began);
         let mut timing = desk.time_anchor(Ipv4Addr::new(198, 51, 100, 1)).boxed_local();
         loop {
             if let Some(timing) = timing.as_mut().now_or_never() {

@@ -7,8 +7,8 @@ use evencast_distance::{Micros, Ttl};
 use futures_util::future::{join, join_all};
 use ipnet::Ipv4Net;
 
-use super::desk::Desk;
-use super::way::Way;
+use super::desk::ProbeQueue;
+use super::way::RouteToSite;
 
 /// How many other ways into a subnet show whether ECMP spreads them.
 const SAMPLES: usize = 12;
@@ -18,10 +18,10 @@ const ECHOES_TO_A_GATEWAY: u8 = 8;
 const MOST_SEARCHED: usize = 254;
 
 pub struct Entrance<'a> {
-    pub desk: &'a Desk,
+    pub desk: &'a ProbeQueue,
     pub prefix: Ipv4Net,
     /// To the gateway, or to a host if no gateway answers.
-    pub way: Way<'a>,
+    pub way: RouteToSite<'a>,
     pub is_gateways: bool,
     /// Of the last router, if the stated gateway is true.
     pub depth: Ttl,
@@ -30,7 +30,7 @@ pub struct Entrance<'a> {
     /// The last router, as it reports a probe for a host.
     pub router: Option<Heard>,
     /// The way on which it did so, and its depth there.
-    pub through: Option<(Way<'a>, Ttl)>,
+    pub through: Option<(RouteToSite<'a>, Ttl)>,
     /// The least round trip to the last router. A queue or a load can only make it longer.
     pub round_trip: Option<Micros>,
 }
@@ -38,15 +38,16 @@ pub struct Entrance<'a> {
 impl<'a> Entrance<'a> {
     /// `None` if neither the gateway nor a host answers.
     pub async fn find(
-        desk: &'a Desk,
+        desk: &'a ProbeQueue,
         prefix: Ipv4Net,
         gateway: Option<Ipv4Addr>,
         hosts: &[Ipv4Addr],
     ) -> Option<Self> {
-        let gateway = gateway.map(|gateway| Way::to(desk, gateway));
+        let gateway = gateway.map(|gateway| RouteToSite::to(desk, gateway));
         let to_gateway = gateway.into_iter().flat_map(|way| [way, way.on(1)]).map(|way| (way, 0));
         let mut found = None;
-        for (way, past_router) in to_gateway.chain(hosts.iter().map(|&host| (Way::to(desk, host), 1))) {
+        for (way, past_router) in to_gateway.chain(hosts.iter().map(|&host| (RouteToSite::to(desk, host), 1)))
+        {
             if let Some(depth) = way.depth().await {
                 found = Some((way, past_router == 0, (depth - past_router).max(Ttl::FIRST)));
                 break;
@@ -54,7 +55,7 @@ impl<'a> Entrance<'a> {
         }
         let (way, is_gateways, depth) = found?;
         let host = any_host(prefix, way.address(), hosts).filter(|_| !prefix.contains(&desk.source));
-        let to_host = host.map(|host| Way::to(desk, host));
+        let to_host = host.map(|host| RouteToSite::to(desk, host));
         let at_its_depth = async { to_host?.sure_hop(depth).await };
         let (before, _) = join(way.sure_hop(depth - 1), at_its_depth).await;
         let mut entrance = Self {
@@ -82,7 +83,7 @@ impl<'a> Entrance<'a> {
     }
 
     /// The last router's depth on the way to a host.
-    async fn router_on(&self, host: Way<'_>) -> Option<Ttl> {
+    async fn router_on(&self, host: RouteToSite<'_>) -> Option<Ttl> {
         if host.depth().await == Some(self.depth + 1) {
             return Some(self.depth);
         }
@@ -91,10 +92,11 @@ impl<'a> Entrance<'a> {
 
     /// Ways to the addresses beside the one that this way leads to, and on other flows. Some routers hash only
     /// addresses, and a small subnet has few.
-    pub fn samples(&self) -> impl Iterator<Item = Way<'a>> + use<'a> {
+    pub fn samples(&self) -> impl Iterator<Item = RouteToSite<'a>> + use<'a> {
         let (desk, centre) = (self.desk, self.way.address().to_bits());
         let spread = 1 << (32 - self.prefix.prefix_len()).min(4);
-        let way = move |nth: usize| Way::to(desk, Ipv4Addr::from_bits(centre ^ (nth as u32 % spread)));
+        let way =
+            move |nth: usize| RouteToSite::to(desk, Ipv4Addr::from_bits(centre ^ (nth as u32 % spread)));
         (0..SAMPLES).map(move |nth| way(nth).on(nth as u8))
     }
 
@@ -125,17 +127,18 @@ pub fn any_host(prefix: Ipv4Net, gateway: Ipv4Addr, hosts: &[Ipv4Addr]) -> Optio
 }
 
 /// The address that answers at the depth where the subnet's broadcast address stops. No host sees those probes.
-pub async fn find_gateway(desk: &Desk, prefix: Ipv4Net, host: Ipv4Addr) -> Option<Ipv4Addr> {
-    let (blind, mut depth) = (Way::to(desk, prefix.broadcast()), Way::to(desk, host).depth().await? - 1);
+pub async fn find_gateway(desk: &ProbeQueue, prefix: Ipv4Net, host: Ipv4Addr) -> Option<Ipv4Addr> {
+    let (blind, mut depth) =
+        (RouteToSite::to(desk, prefix.broadcast()), RouteToSite::to(desk, host).depth().await? - 1);
     while depth > Ttl::FIRST && blind.hop(depth - 1).await.is_none() {
-        if Way::to(desk, host).hop(depth - 1).await.is_none() {
+        if RouteToSite::to(desk, host).hop(depth - 1).await.is_none() {
             break;
         }
         depth = depth - 1;
     }
     let depth = depth.max(Ttl::FIRST);
     let answers = async |address: Ipv4Addr| {
-        let heard = desk.once(Way::to(desk, address).at(depth)).await;
+        let heard = desk.once(RouteToSite::to(desk, address).at(depth)).await;
         heard.filter(|heard| heard.arrived() && address != host).map(|_| address)
     };
     let ends: Vec<_> = prefix.hosts().next().into_iter().chain(prefix.hosts().next_back()).collect();

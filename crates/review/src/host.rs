@@ -7,11 +7,11 @@ use evencast_distance::probe::Heard;
 use evencast_distance::{Micros, Ttl};
 use futures_util::future::{join, join_all};
 
-use super::desk::Desk;
+use super::desk::ProbeQueue;
 use super::entrance::Entrance;
 use super::finding::Outcome::{Agrees, Contradicted, Suspect, Unsettled};
 use super::finding::{Ruling, one_way};
-use super::way::Way;
+use super::way::RouteToSite;
 
 /// Two ECMP branches differ by less, there and back.
 pub const BRANCHES_APART: Micros = Micros(12_000);
@@ -21,8 +21,8 @@ const FEWEST_WITHOUT: usize = 8;
 const ROOMY: u8 = 28;
 
 /// What can be said of an address with no facts to hold it against.
-pub async fn check_address(desk: &Desk, host: Ipv4Addr) -> Ruling {
-    let way = Way::to(desk, host);
+pub async fn check_address(desk: &ProbeQueue, host: Ipv4Addr) -> Ruling {
+    let way = RouteToSite::to(desk, host);
     let reply = way.greet().await;
     // The last router says the same of a host that is down, but it lets probes expire first.
     if let Some(reply) = reply.filter(Heard::has_no_route)
@@ -40,9 +40,9 @@ pub async fn check_address(desk: &Desk, host: Ipv4Addr) -> Ruling {
 
 impl Entrance<'_> {
     pub async fn check_host(&self, host: Ipv4Addr) -> Ruling {
-        let (way, gateway) = (Way::to(self.desk, host), self.way.address());
+        let (way, gateway) = (RouteToSite::to(self.desk, host), self.way.address());
         let depths: Vec<_> = Ttl::FIRST.to(self.depth - 1).collect();
-        let hops = async |way: Way<'_>| join_all(depths.iter().map(|&depth| way.hop(depth))).await;
+        let hops = async |way: RouteToSite<'_>| join_all(depths.iter().map(|&depth| way.hop(depth))).await;
         let (own, gateways) = join(hops(way), hops(self.way)).await;
         let is_shared = |hop: &Heard| gateways.iter().flatten().any(|it| it.from == hop.from);
         for (&depth, hop) in depths.iter().zip(&own) {

@@ -13,12 +13,12 @@ use evencast_types::Anchor;
 use futures_util::future::{join, join_all};
 use ipnet::Ipv4Net;
 
-use super::desk::{Desk, Timing};
+use super::desk::{ProbeQueue, Timing};
 use super::entrance::Entrance;
 use super::finding::Outcome::{Agrees, Contradicted, Suspect, Unsettled};
 use super::finding::{Ruling, one_way};
 use super::step::Step;
-use super::way::{FLOWS, Way};
+use super::way::{FLOWS, RouteToSite};
 
 /// Routers take a while to answer, and lengths are rounded down.
 pub const SLACK: Micros = Micros(600);
@@ -47,7 +47,7 @@ impl Candidate {
 }
 
 /// What can be said of an anchor without knowing the way to its subnet.
-pub async fn time_anchor(desk: &Desk, prefix: Ipv4Net, anchor: Anchor) -> Candidate {
+pub async fn time_anchor(desk: &ProbeQueue, prefix: Ipv4Net, anchor: Anchor) -> Candidate {
     let address = anchor.address;
     let timing = desk.time_anchor(address).await;
     let (is_sparse, Timing { sent, round_trips }) = (timing.is_sparse(), timing);
@@ -91,7 +91,7 @@ pub fn compare_anchors(candidates: &mut [Candidate]) {
 impl Entrance<'_> {
     /// `limit` is the least round trip to the subnet.
     pub async fn check_anchor(&self, candidate: &mut Candidate, limit: Option<Micros>) {
-        let (address, way) = (candidate.anchor.address, Way::to(self.desk, candidate.anchor.address));
+        let (address, way) = (candidate.anchor.address, RouteToSite::to(self.desk, candidate.anchor.address));
         let Some(depth) = way.depth().await.filter(|_| candidate.ruling.0 < Suspect) else { return };
         if let Some(router) = self.router.filter(|_| depth > self.depth && self.depth > Ttl::FIRST)
             && way.passes(router.from, self.depth).await
@@ -137,7 +137,7 @@ impl Entrance<'_> {
         round_trips: &[Micros],
         limit: Option<Micros>,
     ) -> Option<String> {
-        let (address, way) = (candidate.anchor.address, Way::to(self.desk, candidate.anchor.address));
+        let (address, way) = (candidate.anchor.address, RouteToSite::to(self.desk, candidate.anchor.address));
         let (own, implied) = (candidate.round_trip?, candidate.implied()?);
         let is_past = match self.before {
             _ if depth < self.depth => false,
@@ -194,8 +194,10 @@ impl Entrance<'_> {
 
     /// From inside a site, the way to a true anchor goes up from a fork, and the way to the subnet goes down.
     async fn may_be_below(&self, candidate: &Candidate, depth: Ttl, limit: Option<Micros>) -> bool {
-        let (way, length) =
-            (Way::to(self.desk, candidate.anchor.address), Micros::there_and_back(candidate.anchor.length));
+        let (way, length) = (
+            RouteToSite::to(self.desk, candidate.anchor.address),
+            Micros::there_and_back(candidate.anchor.length),
+        );
         let Some(own) = candidate.round_trip.filter(|&own| own <= TOWN + length) else { return false };
         for depth in Ttl::FIRST.to(depth.min(self.depth) - 1).rev() {
             // The ways may part at a router that is silent.
@@ -312,7 +314,7 @@ impl Entrance<'_> {
     pub async fn step_into(&self, anchors: &[Candidate]) -> Option<Step> {
         let (to, round_trip, hops_back, place) = match anchors.iter().rfind(|it| it.ruling.0 == Agrees) {
             Some(it) => {
-                let reply = Way::to(self.desk, it.anchor.address).greet().await?;
+                let reply = RouteToSite::to(self.desk, it.anchor.address).greet().await?;
                 (it.anchor.address, it.round_trip?, reply.hops_back, it.place?)
             }
             None => self.before.map(|it| (it.from, it.rtt, it.hops_back, self.depth - 1))?,

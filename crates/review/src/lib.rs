@@ -29,7 +29,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use desk::Desk;
+use desk::ProbeQueue;
 pub use finding::{Fact, Finding, Outcome};
 use neighbours::Stated;
 pub use questions::questions;
@@ -100,7 +100,7 @@ pub fn admitted(
 
 /// Reviews many sites at once, from one host.
 pub struct Admission {
-    desk: Desk,
+    desk: ProbeQueue,
     checks: LocalPool,
     reviews: Rc<OnceCell<Vec<Review>>>,
 }
@@ -114,7 +114,7 @@ impl Admission {
         seed: [u8; 32],
         now: Instant,
     ) -> Self {
-        let desk = Desk::new(source, seed, now);
+        let desk = ProbeQueue::new(source, seed, now);
         let mut admission = Self { desk: desk.clone(), checks: LocalPool::new(), reviews: Rc::default() };
         let reviews = admission.reviews.clone();
         let work = review_all(desk, applications, others).map(move |done| drop(reviews.set(done)));
@@ -155,7 +155,11 @@ impl Admission {
     }
 }
 
-async fn review_all(desk: Desk, mut applications: Vec<Application>, others: Vec<Application>) -> Vec<Review> {
+async fn review_all(
+    desk: ProbeQueue,
+    mut applications: Vec<Application>,
+    others: Vec<Application>,
+) -> Vec<Review> {
     let (desk, stated) = (&desk, Stated::in_all(applications.iter().chain(&others)));
     for Application { note, .. } in applications.iter_mut().filter(|it| it.note.gateway.is_some()) {
         note.anchors.retain(|anchor| !stated.is_router_above(anchor.address, note.last_router));

@@ -7,13 +7,13 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::PrefixNote;
 use futures_util::future::{join_all, join3};
 
-use super::desk::Desk;
+use super::desk::ProbeQueue;
 use super::entrance::{Entrance, any_host, find_gateway};
 use super::finding::Outcome::{Agrees, Suspect, Unsettled};
 use super::finding::{Fact, Finding};
 use super::host::{BRANCHES_APART, check_address};
 use super::lengths::{Candidate, compare_anchors, time_anchor};
-use super::way::Way;
+use super::way::RouteToSite;
 use super::{Application, Review};
 
 const MOST_WAYS: usize = 12;
@@ -44,7 +44,7 @@ impl Seen {
     }
 }
 
-pub async fn review(desk: &Desk, Application { hosts, note }: &Application) -> Seen {
+pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application) -> Seen {
     let (prefix, mut seen) = (note.prefix, Seen::default());
     let addresses = join_all(hosts.iter().map(|&host| check_address(desk, host))).await;
     seen.anchors = join_all(note.anchors.iter().map(|&anchor| time_anchor(desk, prefix, anchor))).await;
@@ -94,7 +94,7 @@ pub async fn review(desk: &Desk, Application { hosts, note }: &Application) -> S
     }
 
     // One host that is routed elsewhere must not cost its subnet an anchor, so only the slowest counts.
-    let greetings = join_all(hosts.iter().map(|&host| Way::to(desk, host).greet())).await;
+    let greetings = join_all(hosts.iter().map(|&host| RouteToSite::to(desk, host).greet())).await;
     let slowest = greetings.into_iter().flatten().filter(Heard::arrived).map(|heard| heard.rtt).max();
     let is_doubted = findings.iter().any(|it| it.objects() && matches!(it.fact, Fact::Host(_)));
     let limit = entrance.round_trip.into_iter().chain(slowest.filter(|_| !is_doubted)).min();
@@ -129,13 +129,19 @@ pub async fn review(desk: &Desk, Application { hosts, note }: &Application) -> S
 }
 
 /// The last router of a site that is not under review, if one of `applicants` may be behind it too.
-pub async fn router_of(desk: &Desk, site: &Application, applicants: &[(&Application, &Seen)]) -> Vec<Heard> {
+pub async fn router_of(
+    desk: &ProbeQueue,
+    site: &Application,
+    applicants: &[(&Application, &Seen)],
+) -> Vec<Heard> {
     let Application { hosts, note } = site;
     if applicants.iter().all(|(_, seen)| seen.router.is_empty()) {
         return Vec::new();
     }
-    let gateway = note.gateway.map(|gateway| (Way::to(desk, gateway), 0));
-    for (way, past_router) in gateway.into_iter().chain(hosts.first().map(|&host| (Way::to(desk, host), 1))) {
+    let gateway = note.gateway.map(|gateway| (RouteToSite::to(desk, gateway), 0));
+    for (way, past_router) in
+        gateway.into_iter().chain(hosts.first().map(|&host| (RouteToSite::to(desk, host), 1)))
+    {
         let Some(reply) = way.greet().await.filter(Heard::arrived) else { continue };
         let may_share = |(applicant, seen): &(&Application, &Seen)| {
             seen.router.iter().any(|name| (name.rtt - reply.rtt).abs() < BRANCHES_APART)
@@ -153,13 +159,13 @@ pub async fn router_of(desk: &Desk, site: &Application, applicants: &[(&Applicat
 
 /// A router answers from the interface that a probe came in by, which under ECMP differs by flow and by address.
 /// More ways are tried only while they show that.
-async fn names_of_router(desk: &Desk, note: &PrefixNote, host: Ipv4Addr, depth: Ttl) -> Vec<Heard> {
+async fn names_of_router(desk: &ProbeQueue, note: &PrefixNote, host: Ipv4Addr, depth: Ttl) -> Vec<Heard> {
     let beside = (1..).map(|bits| Ipv4Addr::from_bits(host.to_bits() ^ bits)).take(MOST_WAYS);
     let is_hosts = |&it: &Ipv4Addr| {
         note.prefix.network() < it && it < note.prefix.broadcast() && Some(it) != note.gateway
     };
     let beside = beside.filter(is_hosts).chain(std::iter::repeat(host));
-    let ways = [host].into_iter().chain(beside).zip(0..).map(|(to, flow)| Way::to(desk, to).on(flow));
+    let ways = [host].into_iter().chain(beside).zip(0..).map(|(to, flow)| RouteToSite::to(desk, to).on(flow));
     let (mut names, mut repeats) = (Vec::<Heard>::new(), 0);
     for way in ways.take(MOST_WAYS) {
         match way.hop(depth).await {

@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use super::entrance::Entrance;
 use super::finding::Outcome::{Agrees, Contradicted, Suspect, Unsettled};
 use super::finding::Ruling;
-use super::way::Way;
+use super::way::RouteToSite;
 
 /// No subnet is sought beyond these lengths.
 const WIDEST: u8 = 19;
@@ -26,7 +26,7 @@ fn may_be_filtered(address: Ipv4Addr) -> bool {
 
 impl Entrance<'_> {
     pub async fn check_gateway(&self, hosts: &[Ipv4Addr]) -> Ruling {
-        let (gateway, blind) = (self.way.address(), Way::to(self.desk, self.prefix.broadcast()));
+        let (gateway, blind) = (self.way.address(), RouteToSite::to(self.desk, self.prefix.broadcast()));
         let Some(before) = self.before else {
             return (
                 Unsettled,
@@ -38,7 +38,7 @@ impl Entrance<'_> {
             return (Contradicted, format!("{gateway} lies behind {last}, which is in the same subnet"));
         }
         for &host in hosts {
-            let way = Way::to(self.desk, host);
+            let way = RouteToSite::to(self.desk, host);
             if way.depth().await == Some(self.depth)
                 && way.sure_hop(self.depth - 1).await.is_some_and(|it| it.from == last)
             {
@@ -133,7 +133,7 @@ impl Entrance<'_> {
                 false => (Contradicted, text),
             });
         }
-        if self.desk.ask(Way::to(self.desk, address).at(self.depth - 1)).await.is_some() {
+        if self.desk.ask(RouteToSite::to(self.desk, address).at(self.depth - 1)).await.is_some() {
             return None;
         }
         let router = self.swallower(address, beside).await?;
@@ -155,7 +155,7 @@ impl Entrance<'_> {
     }
 
     async fn expires_at_router(&self, address: Ipv4Addr) -> bool {
-        let (way, Some(router)) = (Way::to(self.desk, address), self.router) else { return false };
+        let (way, Some(router)) = (RouteToSite::to(self.desk, address), self.router) else { return false };
         // Under ECMP it answers from several addresses.
         for way in way.flows() {
             match way.hop(self.depth).await {
@@ -169,7 +169,9 @@ impl Entrance<'_> {
 
     /// Whether the last router gets probes for `address`, and swallows them.
     async fn is_blind(&self, address: Ipv4Addr) -> bool {
-        let (way, Some((control, depth))) = (Way::to(self.desk, address), self.through) else { return false };
+        let (way, Some((control, depth))) = (RouteToSite::to(self.desk, address), self.through) else {
+            return false;
+        };
         if way.hop(self.depth).await.is_some() {
             return false;
         }
@@ -179,12 +181,13 @@ impl Entrance<'_> {
     }
 
     async fn is_surely_blind(&self, address: Ipv4Addr) -> bool {
-        self.is_blind(address).await && Way::to(self.desk, address).sure_hop(self.depth).await.is_none()
+        self.is_blind(address).await
+            && RouteToSite::to(self.desk, address).sure_hop(self.depth).await.is_none()
     }
 
     /// The router before the gateway that swallows probes for `address` and not those for `control`.
     async fn swallower(&self, address: Ipv4Addr, control: Ipv4Addr) -> Option<Ipv4Addr> {
-        let (way, control) = (Way::to(self.desk, address), Way::to(self.desk, control));
+        let (way, control) = (RouteToSite::to(self.desk, address), RouteToSite::to(self.desk, control));
         let depths = (self.depth - MOST_PLAYED - 1).max(Ttl::FIRST).to(self.depth - 1);
         let hops = join_all(depths.map(async |depth| Some((way.hop(depth).await?, depth)))).await;
         let (last, depth) =

@@ -6,20 +6,20 @@ use evencast_distance::Ttl;
 use evencast_distance::probe::{Heard, Query};
 use futures_util::future::join_all;
 
-use super::desk::Desk;
+use super::desk::ProbeQueue;
 
 /// How many flows are tried where ECMP may explain a difference.
 pub const FLOWS: u8 = 6;
 
 #[derive(Clone, Copy)]
-pub struct Way<'a> {
-    desk: &'a Desk,
+pub struct RouteToSite<'a> {
+    desk: &'a ProbeQueue,
     query: Query,
 }
 
-impl<'a> Way<'a> {
+impl<'a> RouteToSite<'a> {
     /// By echo, whose replies no flood of errors stops.
-    pub fn to(desk: &'a Desk, address: Ipv4Addr) -> Self {
+    pub fn to(desk: &'a ProbeQueue, address: Ipv4Addr) -> Self {
         Self { desk, query: Query::echo(address) }
     }
 

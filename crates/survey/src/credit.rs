@@ -20,7 +20,7 @@ pub(crate) struct Evidence {
     pub rise: Micros,
     /// What the branch that the peer's orders take adds to `anchor`.
     pub branch: Micros,
-    pub link: Link,
+    pub link: LastLinkFact,
     /// That link, as the peer's panel has measured it.
     pub seen_link: Option<Micros>,
     /// To the peer's last router.
@@ -35,7 +35,7 @@ pub(crate) struct Evidence {
 
 /// What the venue file says of the link into the peer's last router.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Link {
+pub(crate) enum LastLinkFact {
     #[default]
     Unvouched,
     /// It is at least this long.
@@ -57,16 +57,16 @@ pub(crate) fn credit(evidence: Evidence) -> Credit {
     let Evidence { anchor, doubt, rise, branch, link, seen_link, gateway, own, beyond } = evidence;
     let anchor = beyond.into_iter().fold(anchor - doubt - rise, Micros::min);
     let claimed = match link {
-        Link::Barred => return Credit { round_trip: Micros::ZERO, contradicts_the_file: false },
-        Link::Vouched(link) => anchor + link,
-        Link::Allowed(link) if gateway.is_some() => anchor + link,
-        Link::Allowed(_) | Link::Unvouched => anchor,
+        LastLinkFact::Barred => return Credit { round_trip: Micros::ZERO, contradicts_the_file: false },
+        LastLinkFact::Vouched(link) => anchor + link,
+        LastLinkFact::Allowed(link) if gateway.is_some() => anchor + link,
+        LastLinkFact::Allowed(_) | LastLinkFact::Unvouched => anchor,
     };
     let capped = gateway.into_iter().chain(own).fold(claimed, Micros::min);
     // One sender's anchor may be slow, or answer by a long way round, which is no fault of the file's.
     let excess = match link {
         // Nor is a member's answer by a private line, where its gateway has answered.
-        Link::Vouched(link) => {
+        LastLinkFact::Vouched(link) => {
             (claimed - gateway.unwrap_or(capped)).min(seen_link.map_or(Micros::ZERO, |seen| link - seen))
         }
         _ => Micros::ZERO,
@@ -89,7 +89,7 @@ mod tests {
         fn no_answer_that_a_member_can_slow_adds_credit(
             anchor in micros(), vouched in micros(), slowed in [micros(), micros(), micros()],
         ) {
-            for (link, most) in [(Link::Unvouched, anchor), (Link::Vouched(vouched), anchor + vouched)] {
+            for (link, most) in [(LastLinkFact::Unvouched, anchor), (LastLinkFact::Vouched(vouched), anchor + vouched)] {
                 let [gateway, own, beyond] = slowed.map(Some);
                 let evidence = Evidence { anchor, link, gateway, own, beyond, ..Evidence::default() };
                 prop_assert!(credit(evidence).round_trip <= most);
@@ -101,7 +101,7 @@ mod tests {
     fn a_false_fact_is_capped_and_reported() {
         let evidence = Evidence {
             anchor: Micros(9_000),
-            link: Link::Vouched(Micros(50_000)),
+            link: LastLinkFact::Vouched(Micros(50_000)),
             seen_link: Some(Micros(1000)),
             own: Some(Micros(10_000)),
             ..Evidence::default()

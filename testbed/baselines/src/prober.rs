@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
-use crate::trace::{Answer, Method, Timing, Trace};
+use crate::trace::{Method, Timing, Trace, TraceReply};
 
 /// The probe rates are those that the product is held to: 500 a second at most, and 50 on average.
 const FIRST_ROUND_GAP: Duration = Duration::from_millis(2);
@@ -79,7 +79,7 @@ impl Prober {
         prober
     }
 
-    fn handle_answer(&mut self, now: Instant, id: NodeId, answer: Answer) {
+    fn handle_answer(&mut self, now: Instant, id: NodeId, answer: TraceReply) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.trace.handle_answer(answer);
         if peer.trace.next_ttl().is_some() {
@@ -147,9 +147,9 @@ impl Estimator for Prober {
         let probe = probe.remove();
         let timing = Timing { round_trip: arrived - probe.left, from: reply.from };
         let answer = match reply.kind {
-            ReplyKind::Echo => Answer::Target { timing, ttl_left: reply.ttl },
-            ReplyKind::Expired => Answer::Router(timing),
-            ReplyKind::Unreachable(_) => Answer::Silence,
+            ReplyKind::Echo => TraceReply::Target { timing, ttl_left: reply.ttl },
+            ReplyKind::Expired => TraceReply::Router(timing),
+            ReplyKind::Unreachable(_) => TraceReply::Silence,
         };
         self.handle_answer(arrived, probe.peer, answer);
     }
@@ -163,7 +163,7 @@ impl Estimator for Prober {
     fn handle_timeout(&mut self, now: Instant) {
         while let Some((_, tag)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             if let Some(probe) = self.in_flight.remove(&tag) {
-                self.handle_answer(now, probe.peer, Answer::Silence);
+                self.handle_answer(now, probe.peer, TraceReply::Silence);
             }
         }
         // The first round goes first, so that a large venue becomes ready.

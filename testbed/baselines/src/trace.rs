@@ -25,7 +25,7 @@ pub(crate) struct Timing {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Answer {
+pub(crate) enum TraceReply {
     /// `ttl_left` is the reply's own, which hints at the length of the path.
     Target {
         timing: Timing,
@@ -74,23 +74,23 @@ impl Trace {
         self.best
     }
 
-    pub fn handle_answer(&mut self, answer: Answer) {
+    pub fn handle_answer(&mut self, answer: TraceReply) {
         self.probes += 1;
         match answer {
-            Answer::Target { timing, .. } if self.method == Method::DirectPing => self.sample(timing),
+            TraceReply::Target { timing, .. } if self.method == Method::DirectPing => self.sample(timing),
             // Starting near the end spares the first routers, which every trace would share.
-            Answer::Target { ttl_left, .. } if self.ttl == FULL_TTL => {
+            TraceReply::Target { ttl_left, .. } if self.ttl == FULL_TTL => {
                 let routers = FULL_TTL.saturating_sub(ttl_left);
                 self.move_to((routers + 1).min(FULL_TTL - 1));
             }
-            Answer::Target { .. } => {
+            TraceReply::Target { .. } => {
                 self.reach = self.ttl;
                 self.timing_last_hop = true;
                 self.move_to(self.ttl - 1);
             }
             _ if self.ttl == FULL_TTL => self.misses += 1,
-            Answer::Router(timing) if self.timing_last_hop => self.sample(timing),
-            Answer::Router(_) | Answer::Silence if !self.timing_last_hop => {
+            TraceReply::Router(timing) if self.timing_last_hop => self.sample(timing),
+            TraceReply::Router(_) | TraceReply::Silence if !self.timing_last_hop => {
                 self.timing_last_hop = self.ttl + 1 == self.reach;
                 if !self.timing_last_hop {
                     self.move_to(self.ttl + 1);
@@ -133,9 +133,9 @@ mod tests {
         while let Some(ttl) = trace.next_ttl() {
             let hop = ttl.min(routers + 1);
             trace.handle_answer(match hop {
-                _ if silent.contains(&hop) => Answer::Silence,
-                _ if hop <= routers => Answer::Router(timing(hop)),
-                _ => Answer::Target { timing: timing(hop), ttl_left: FULL_TTL - routers_back },
+                _ if silent.contains(&hop) => TraceReply::Silence,
+                _ if hop <= routers => TraceReply::Router(timing(hop)),
+                _ => TraceReply::Target { timing: timing(hop), ttl_left: FULL_TTL - routers_back },
             });
         }
         trace.best().map(|best| best.round_trip.as_millis())

@@ -44,7 +44,7 @@ impl std::fmt::Display for Ticket {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct TimedFact {
     /// On the recorder's own clock.
     pub at_us: u64,
     pub fact: Fact,
@@ -253,7 +253,7 @@ struct Heading {
 }
 
 /// One JSON object to a line, after a line with the version.
-pub fn write(path: &Path, entries: &[Entry]) -> anyhow::Result<()> {
+pub fn write(path: &Path, entries: &[TimedFact]) -> anyhow::Result<()> {
     let write_all = || -> anyhow::Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
         serde_json::to_writer(&mut file, &Heading { evencast_record: VERSION })?;
@@ -267,9 +267,9 @@ pub fn write(path: &Path, entries: &[Entry]) -> anyhow::Result<()> {
     write_all().with_context(|| format!("writing {}", path.display()))
 }
 
-pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
+pub fn read(path: &Path) -> anyhow::Result<Vec<TimedFact>> {
     let mut file = BufReader::new(File::open(path).with_context(|| format!("opening {}", path.display()))?);
-    let (mut entries, mut line, mut has_heading) = (Vec::<Entry>::new(), String::new(), false);
+    let (mut entries, mut line, mut has_heading) = (Vec::<TimedFact>::new(), String::new(), false);
     for number in 1u64.. {
         let mut read_line = || -> anyhow::Result<bool> {
             line.clear();
@@ -278,7 +278,7 @@ pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
             match line.trim_start_matches('\u{feff}').trim() {
                 "" => ensure!(bytes > 0 || has_heading, "the file is empty"),
                 text if has_heading => {
-                    let entry: Entry = serde_json::from_str(text)?;
+                    let entry: TimedFact = serde_json::from_str(text)?;
                     ensure!(entries.last().is_none_or(|last| last.at_us <= entry.at_us), "time steps back");
                     entries.push(entry);
                 }

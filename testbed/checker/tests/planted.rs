@@ -1,6 +1,6 @@
 //! Each test spoils a good record in one way, and names exactly the promises that this must break.
 
-use evencast_checker::record::{self, Digest, Entry, Fact, Note, Sight, Step, Taped, TapedOrder, Ticket};
+use evencast_checker::record::{self, Digest, Fact, Note, Sight, Step, Taped, TapedOrder, Ticket, TimedFact};
 use evencast_checker::{Promise, judge};
 use evencast_client::Health;
 use evencast_types::{NodeId, OrderId, Refusal, WallTime};
@@ -21,7 +21,7 @@ fn repeat(ticket: Ticket, sequence: u64) -> Sight {
     Sight::Order { ticket, sequence, instant: WallTime::ZERO, repeat: true }
 }
 
-struct Story(Vec<Entry>);
+struct Story(Vec<TimedFact>);
 
 impl Story {
     /// Orders 1 and 2 have been confirmed as 101 and 102, and everyone has them.
@@ -36,7 +36,7 @@ impl Story {
     }
 
     fn add(&mut self, after_ms: u64, fact: Fact) -> &mut Self {
-        self.0.push(Entry { at_us: self.0.last().map_or(0, |last| last.at_us) + after_ms * 1000, fact });
+        self.0.push(TimedFact { at_us: self.0.last().map_or(0, |last| last.at_us) + after_ms * 1000, fact });
         self
     }
 

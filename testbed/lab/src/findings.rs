@@ -18,7 +18,7 @@ use crate::nodes::{self, Costs};
 use crate::reckon::{Reckoning, fates, subject};
 use crate::sheet::{Evidence, Sheet};
 use crate::taps::{Readings, Taps};
-use crate::traders::{Book, Desk, Slip, locked};
+use crate::traders::{Book, Slip, SubscriberView, locked};
 use crate::warm_up::Started;
 
 pub struct Findings {
@@ -127,8 +127,9 @@ impl Ending {
         let evidence = Evidence { venue, hosted, start_ns, readings, handed, losses, detours: &detours };
         let honest = || hosted.nodes().filter(|node| !venue.colludes[node.index()]);
         let desk = |node: NodeId| &book.desks[node.index()];
-        let sum =
-            |count: fn(&Desk) -> &AtomicU64| honest().map(|it| count(desk(it)).load(Ordering::Relaxed)).sum();
+        let sum = |count: fn(&SubscriberView) -> &AtomicU64| {
+            honest().map(|it| count(desk(it)).load(Ordering::Relaxed)).sum()
+        };
         let figures = lab.returned_to.is_none().then(|| {
             let mut meter = Meter::for_venue(Plan::of(venue, Instant::from_nanos(start_ns), false), venue);
             actions.iter().for_each(|(at_ns, action)| meter.apply(action, Instant::from_nanos(*at_ns)));

@@ -50,7 +50,7 @@ pub type Scribe = fn(NodeId, u64, Shown, &mut Vec<u8>);
 
 /// What one node's subscriber has been told.
 #[derive(Default)]
-pub(crate) struct Desk {
+pub(crate) struct SubscriberView {
     health: Mutex<Option<Health>>,
     pub publisher: OnceLock<Publisher>,
     pub handed: AtomicU64,
@@ -60,7 +60,7 @@ pub(crate) struct Desk {
     pub record: Mutex<Vec<u8>>,
 }
 
-impl Desk {
+impl SubscriberView {
     pub fn health(&self) -> Option<Health> {
         *locked(&self.health)
     }
@@ -80,7 +80,7 @@ pub(crate) struct Book {
     pub open: AtomicU64,
     pub confirmed: AtomicU64,
     /// By node. Those of other machines' nodes stay empty.
-    pub desks: Vec<Desk>,
+    pub desks: Vec<SubscriberView>,
     /// When each node's subscriber had each order.
     pub handed: Times,
 }
@@ -128,7 +128,7 @@ impl Traders {
         handed: Times,
         threads: usize,
     ) -> std::io::Result<Self> {
-        let desks = colludes.iter().map(|_| Desk::default()).collect();
+        let desks = colludes.iter().map(|_| SubscriberView::default()).collect();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(threads).thread_name("lab-traders").enable_all().build()?;
         let (slips, open, confirmed) = Default::default();

@@ -26,7 +26,7 @@ pub struct City {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Way {
+pub(crate) struct CityRoute {
     pub one_way_ns: u32,
     pub straight_ns: u32,
     /// The cities on the way, each with the share of the delay that lies before it.
@@ -37,7 +37,7 @@ pub(crate) struct Way {
 pub struct Map {
     name: String,
     cities: Vec<City>,
-    ways: Vec<Way>,
+    ways: Vec<CityRoute>,
     /// With their delays in ns. A matrix has none.
     cables: Vec<(CityId, CityId, f64)>,
 }
@@ -54,7 +54,7 @@ impl Map {
             .map(|(from, to)| {
                 let one_way_ns = one_way_ns(from, to);
                 let straight_ns = (f64::from(one_way_ns) / MATRIX_STRETCH) as u32;
-                Way { one_way_ns, straight_ns, transit: Vec::new() }
+                CityRoute { one_way_ns, straight_ns, transit: Vec::new() }
             })
             .collect();
         let weight = |name: &str| built_in_index(name).map_or(1, |index| CITIES[index].3.max(1));
@@ -139,7 +139,7 @@ impl Map {
         OUTPOSTS.iter().filter_map(|name| self.find(name)).filter(|&city| city != self.home())
     }
 
-    pub(crate) fn way(&self, from: CityId, to: CityId) -> &Way {
+    pub(crate) fn way(&self, from: CityId, to: CityId) -> &CityRoute {
         &self.ways[from.index() * self.cities.len() + to.index()]
     }
 }
@@ -161,7 +161,7 @@ fn straight_ns(from: usize, to: usize) -> f64 {
     2.0 * EARTH_RADIUS_KM * chord.sqrt().asin() * FIBRE_NS_PER_KM
 }
 
-fn quickest_way(graph: &UnGraph<(), f64>, from: usize, to: usize) -> Way {
+fn quickest_way(graph: &UnGraph<(), f64>, from: usize, to: usize) -> CityRoute {
     let (total_ns, path) =
         astar(graph, NodeIndex::new(from), |city| city.index() == to, |cable| *cable.weight(), |_| 0.0)
             .expect("the cables join every city");
@@ -175,5 +175,5 @@ fn quickest_way(graph: &UnGraph<(), f64>, from: usize, to: usize) -> Way {
             (CityId(leg[1].index() as u16), (before_ns / f64::from(one_way_ns)).min(1.0))
         })
         .collect();
-    Way { one_way_ns, straight_ns: straight_ns(from, to) as u32, transit }
+    CityRoute { one_way_ns, straight_ns: straight_ns(from, to) as u32, transit }
 }

@@ -35,7 +35,7 @@ pub use judge::{Figures, Pair, Reading, verdict};
 pub use packets::address_at;
 pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
 pub use posted::{HeadStart, MOST_POSTED_HEAD_START_US, Posted, try_posts};
-pub use recording::{Answer, Journey, Recording};
+pub use recording::{Journey, KernelReply, Recording};
 pub use rig::Rig;
 pub use routing::{Step, asymmetry, path, steps_toward};
 pub use sounding::{Leak, flood_leak};

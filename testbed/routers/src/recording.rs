@@ -28,13 +28,13 @@ const MARKER: [u8; 2] = [0x88, 0xb5];
 #[derive(Clone, Debug, Default)]
 pub struct Journey {
     /// The kernel that answered it, if one did.
-    pub answer: Option<Answer>,
+    pub answer: Option<KernelReply>,
     /// What reached a host in the end, and after how long: the reply, or a datagram for a node.
     pub arrival: Option<(Vec<u8>, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Answer {
+pub struct KernelReply {
     pub by: MachineId,
     pub after: Duration,
     /// The address for which ARP must first fail.
@@ -117,7 +117,7 @@ impl Recording {
         &mut self,
         host: MachineId,
         mut packet: Vec<u8>,
-        answer: &mut Option<Answer>,
+        answer: &mut Option<KernelReply>,
     ) -> Option<(Vec<u8>, Duration)> {
         let mut hop = self.first_hop(host, address_at(&packet, 16))?;
         let (mut after, mut is_reply, mut is_forged) = (Duration::ZERO, false, false);
@@ -150,7 +150,7 @@ impl Recording {
                 }
                 _ if is_reply => return None,
                 Act::Answers(next, with) => {
-                    (*answer, is_reply) = (Some(Answer { by, after, awaits: None }), true);
+                    (*answer, is_reply) = (Some(KernelReply { by, after, awaits: None }), true);
                     (packet, hop) = (reply_to(&packet, with)?, next);
                     after += self.plan[by].icmp_delay;
                     continue;
@@ -158,7 +158,7 @@ impl Recording {
                 Act::HasNoRoute(kind) => (kind, None),
                 Act::HasNoNeighbour => (IcmpError::HostUnreachable, Some(address_at(&packet, 16))),
             };
-            (*answer, is_reply) = (Some(Answer { by, after, awaits }), true);
+            (*answer, is_reply) = (Some(KernelReply { by, after, awaits }), true);
             packet = reply_to(&packet, Some((kind, inbound)))?;
             let Act::Forwards(next) = self.act(hop.to, &packet) else { return None };
             (hop, after) = (next, after + self.plan[by].icmp_delay);

@@ -26,7 +26,7 @@ use evencast_types::{NodeId, OrderId, Refusal, WallTime};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
-use crate::endpoints::{Answer, Endpoints, Fitness, Need};
+use crate::endpoints::{Dialled, Endpoints, Fitness, Need};
 use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target};
 use entry::{Entry, Waiter};
@@ -322,7 +322,7 @@ impl<A: Account> Submitter<A> {
         Ok(())
     }
 
-    fn handle_answer(&mut self, answer: Answer, least: Fitness) {
+    fn handle_answer(&mut self, answer: Dialled, least: Fitness) {
         match self.endpoints.judge(answer, least, self.ledger.bound_to()) {
             Ok(Some((connection, welcome))) => {
                 self.disconnect();

@@ -44,7 +44,7 @@ pub struct Wire {
 pub struct Queue(pub Mutex<Option<XdpSocket>>);
 
 #[derive(Clone, Copy)]
-enum Way {
+enum Egress {
     /// The bytes are an IPv4 packet.
     Link(NextHop, SocketAddrV4),
     /// The same, from another source port, for the kernel to route.
@@ -60,17 +60,17 @@ enum Way {
 pub struct Packets {
     bytes: Vec<u8>,
     /// Each one's way, and its start and end in `bytes`.
-    places: Vec<(Way, u16, u16)>,
+    places: Vec<(Egress, u16, u16)>,
 }
 
 impl Packets {
-    fn push(&mut self, way: Way, parts: [&[u8]; 2]) {
+    fn push(&mut self, way: Egress, parts: [&[u8]; 2]) {
         let start = self.bytes.len() as u16;
         parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
         self.places.push((way, start, self.bytes.len() as u16));
     }
 
-    fn iter(&self) -> impl Iterator<Item = (Way, &[u8])> {
+    fn iter(&self) -> impl Iterator<Item = (Egress, &[u8])> {
         self.places.iter().map(|&(way, start, end)| (way, &self.bytes[start.into()..end.into()]))
     }
 
@@ -128,13 +128,13 @@ impl Outlet {
                 self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
             let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
             let way = match (hop, steering) {
-                (Some((_, hop)), _) => Some(Way::Link(hop, to)),
-                (None, Some((_, uplink))) => Some(Way::Steered(uplink, to)),
-                (None, None) => other_source.map(|_| Way::Raw(to)),
+                (Some((_, hop)), _) => Some(Egress::Link(hop, to)),
+                (None, Some((_, uplink))) => Some(Egress::Steered(uplink, to)),
+                (None, None) => other_source.map(|_| Egress::Raw(to)),
             };
             match way.zip(other_source.or(links.from)) {
                 Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
-                None => self.ready.push(Way::Udp(to), [&[], datagram]),
+                None => self.ready.push(Egress::Udp(to), [&[], datagram]),
             }
         }
     }
@@ -171,9 +171,11 @@ impl Outlet {
         let mut fates = [Fate::Refused; GROUP];
         for ((way, packet), fate) in self.ready.iter().zip(&mut fates) {
             *fate = match way {
-                Way::Link(hop, _) if queue.as_mut().is_some_and(|it| it.push(hop, packet)) => Fate::ByQueue,
-                Way::Link(..) if self.link.is_some() => Fate::ByLink,
-                Way::Raw(_) | Way::Steered(..) => Fate::ByRaw,
+                Egress::Link(hop, _) if queue.as_mut().is_some_and(|it| it.push(hop, packet)) => {
+                    Fate::ByQueue
+                }
+                Egress::Link(..) if self.link.is_some() => Fate::ByLink,
+                Egress::Raw(_) | Egress::Steered(..) => Fate::ByRaw,
                 _ => Fate::ByUdp,
             };
         }
@@ -192,23 +194,23 @@ impl Outlet {
         }
         if let Some(link) = &self.link {
             let packets = copies(planned, &[Fate::ByLink]).filter_map(|(way, packet)| match way {
-                Way::Link(hop, _) => Some((hop, packet)),
-                Way::Raw(_) | Way::Steered(..) | Way::Udp(_) => None,
+                Egress::Link(hop, _) => Some((hop, packet)),
+                Egress::Raw(_) | Egress::Steered(..) | Egress::Udp(_) => None,
             });
             link.send(packets, |nth| divert(&[Fate::ByLink], nth));
         }
         if let Some((raw, _)) = &self.wire.raw {
             let routed = || {
                 self.ready.iter().enumerate().filter_map(|(at, (way, packet))| match way {
-                    Way::Raw(to) => Some((at, (to, packet))),
-                    Way::Link(..) | Way::Steered(..) | Way::Udp(_) => None,
+                    Egress::Raw(to) => Some((at, (to, packet))),
+                    Egress::Link(..) | Egress::Steered(..) | Egress::Udp(_) => None,
                 })
             };
             raw.send(routed().map(|it| it.1), |nth| {
                 routed().nth(nth).into_iter().for_each(|it| fates[it.0] = Fate::Diverted)
             });
             for ((way, packet), fate) in self.ready.iter().zip(&mut fates) {
-                if let Way::Steered(uplink, _) = way
+                if let Egress::Steered(uplink, _) = way
                     && raw.send_by(uplink, packet).is_err()
                 {
                     *fate = Fate::Diverted;
@@ -218,8 +220,10 @@ impl Outlet {
         const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
         let (tried, socket) = (fates, self.udp());
         let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
-            Way::Link(_, to) | Way::Raw(to) | Way::Steered(_, to) => (to, &bytes[PACKET_HEADER_BYTES..]),
-            Way::Udp(to) => (to, bytes),
+            Egress::Link(_, to) | Egress::Raw(to) | Egress::Steered(_, to) => {
+                (to, &bytes[PACKET_HEADER_BYTES..])
+            }
+            Egress::Udp(to) => (to, bytes),
         });
         socket.send_noting(datagrams, |nth| {
             places(tried, BY_UDP).nth(nth).into_iter().for_each(|at| fates[at] = Fate::Refused)

@@ -59,7 +59,7 @@ pub(crate) enum Way {
     Back,
 }
 
-struct Answer {
+struct Serving {
     until: Sequence,
     /// For an answer that goes back: the end of the next batch to send.
     back_from: Option<Sequence>,
@@ -73,7 +73,7 @@ struct Answer {
     asker: Asker,
 }
 
-impl Answer {
+impl Serving {
     fn new(
         Fetch { publisher, after, until, limit_bytes, gap_us }: Fetch,
         head: Sequence,
@@ -105,8 +105,8 @@ pub(crate) struct Server {
     is_quick: bool,
     /// When the flow was last looked at, how many records there were, and the parts that it added.
     flow: (Instant, Mark, u32),
-    answers: FairQueue<Answer>,
-    spacer: Spacer<Answer>,
+    answers: FairQueue<Serving>,
+    spacer: Spacer<Serving>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
     early: BTreeMap<(NodeId, NodeId, Sequence), Instant>,
     early_by_time: BTreeMap<(Instant, NodeId, NodeId, Sequence), (Fetch, Asker)>,
@@ -165,7 +165,7 @@ impl Server {
         }
         let released = self.released(now, context, streams, to, publisher);
         if way == Way::Back {
-            let answer = Answer { back_from: Some(fetch.until), ..Answer::new(fetch, released, asker) };
+            let answer = Serving { back_from: Some(fetch.until), ..Serving::new(fetch, released, asker) };
             self.answer(now, context, streams, answer);
         } else if limit_bytes > 0
             && after >= released
@@ -184,7 +184,7 @@ impl Server {
             self.early.insert((to, publisher, after), named_at + embargo);
             self.early_by_time.insert((named_at + embargo, to, publisher, after), (fetch, asker));
         } else {
-            self.answer(now, context, streams, Answer::new(fetch, released, asker));
+            self.answer(now, context, streams, Serving::new(fetch, released, asker));
         }
     }
 
@@ -193,13 +193,13 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        answer: Answer,
+        answer: Serving,
     ) {
         let to = answer.asker.payer.id;
         context.counters.fetches_served += 1;
         // A fetch that covers an earlier one's ground replaces it. A question about the head covers none.
-        let ground = |it: &Answer| (it.fetched.publisher, it.until, it.left_bytes == 0);
-        let is_other = |it: &Answer| ground(it) != ground(&answer);
+        let ground = |it: &Serving| (it.fetched.publisher, it.until, it.left_bytes == 0);
+        let is_other = |it: &Serving| ground(it) != ground(&answer);
         self.answers.retain(to, is_other);
         self.spacer.retain(to, is_other);
         let (payer, account) = (answer.asker.payer, Account::Requests);
@@ -233,7 +233,7 @@ impl Server {
         while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, to, publisher, after), (fetch, asker)) = entry.remove_entry();
             self.early.remove(&(to, publisher, after));
-            self.answer(now, context, streams, Answer::new(fetch, Sequence::ZERO, asker));
+            self.answer(now, context, streams, Serving::new(fetch, Sequence::ZERO, asker));
         }
         self.release_spaced(now, context);
         // A thread that is behind comes here seldom. With no longer a burst, its answers would time out and be asked for again.
@@ -250,7 +250,7 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        answer: Answer,
+        answer: Serving,
     ) {
         let Asker { payer, is_follower } = answer.asker;
         let work = self.send_slice(now, context, streams, answer);
@@ -271,14 +271,14 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        mut answer: Answer,
+        mut answer: Serving,
     ) -> Duration {
         let to = answer.asker.payer.id;
         if !answer.gap.is_zero() && self.spacer.is_busy(to) {
             self.spacer.park(to, answer);
             return cost::PARKING;
         }
-        let Answer { until, gap, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
+        let Serving { until, gap, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         fetched.roster = context.roster_print;
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
@@ -362,10 +362,10 @@ impl Server {
         }
         if has_more {
             let has_begun = has_begun || bytes > 0;
-            self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun, ..answer });
+            self.answers.push(to, Serving { left_bytes: left_bytes - bytes, has_begun, ..answer });
         } else if awaits_floor && after < head {
             work = work.max(DISK_POLL);
-            self.answers.push(to, Answer { is_half_told: true, ..answer });
+            self.answers.push(to, Serving { is_half_told: true, ..answer });
         }
         context.outbox.extend((!datagram.is_empty()).then(|| (to, datagram.into())));
         let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));

@@ -68,7 +68,7 @@ enum Role {
     Control,
 }
 
-struct Entry {
+struct Enquiry {
     query: Query,
     role: Role,
     state: State,
@@ -78,7 +78,7 @@ struct Entry {
     is_overtaken: bool,
 }
 
-impl Entry {
+impl Enquiry {
     fn is_hunted_out(&self, target: SocketAddrV4, has_leaked: bool) -> bool {
         let is_hop = has_leaked && self.query == Query::udp(target).at(self.query.ttl);
         self.tries >= if is_hop { HOP_HUNTING_TRIES } else { HUNTING_TRIES }
@@ -91,7 +91,7 @@ impl Entry {
 
 pub(super) struct Evidence {
     target: SocketAddrV4,
-    entries: Vec<Entry>,
+    entries: Vec<Enquiry>,
     places: FxHashMap<Query, usize>,
     sent: u32,
     longest_rtt: Option<Duration>,
@@ -126,7 +126,7 @@ impl Evidence {
 
     /// Keeps what a survey of a neighbouring address has just learned, silences and all.
     pub fn inherit(&mut self, earlier: Self) {
-        let is_settled = |entry: &Entry| entry.is_shared() && matches!(entry.state, State::Done(_));
+        let is_settled = |entry: &Enquiry| entry.is_shared() && matches!(entry.state, State::Done(_));
         self.entries = earlier.entries.into_iter().filter(is_settled).collect();
         self.places = self.entries.iter().map(|entry| entry.query).zip(0..).collect();
     }
@@ -171,10 +171,10 @@ impl Evidence {
 
     fn want(&mut self, query: Query, role: Role, state: State) {
         self.places.insert(query, self.entries.len());
-        self.entries.push(Entry { query, role, state, sent: Instant::ZERO, tries: 0, is_overtaken: false });
+        self.entries.push(Enquiry { query, role, state, sent: Instant::ZERO, tries: 0, is_overtaken: false });
     }
 
-    fn entry(&self, query: Query) -> Option<&Entry> {
+    fn entry(&self, query: Query) -> Option<&Enquiry> {
         self.places.get(&query).map(|&place| &self.entries[place])
     }
 
@@ -274,14 +274,14 @@ impl Evidence {
     }
 
     fn poll_wanted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
-        let is_due = |it: &Entry| matches!(it.state, State::Wanted { not_before } if not_before <= now);
-        let is_control = |it: &Entry| it.role == Role::Control && matches!(it.state, State::Wanted { .. });
+        let is_due = |it: &Enquiry| matches!(it.state, State::Wanted { not_before } if not_before <= now);
+        let is_control = |it: &Enquiry| it.role == Role::Control && matches!(it.state, State::Wanted { .. });
         let control_at =
-            |entries: &[Entry], ttl| entries.iter().position(|it| is_control(it) && it.query.ttl == ttl);
+            |entries: &[Enquiry], ttl| entries.iter().position(|it| is_control(it) && it.query.ttl == ttl);
         let (index, router) = loop {
             let control = self.entries.iter().position(|it| is_due(it) && is_control(it));
             let index = control.or(self.entries.iter().position(is_due)).filter(|_| now >= self.gap_ends)?;
-            let Entry { query, role, sent, tries, .. } = self.entries[index];
+            let Enquiry { query, role, sent, tries, .. } = self.entries[index];
             // One control serves a few probes, which are expected to be silent and so to spend nothing.
             let is_free = role == Role::Control
                 || (role == Role::Witnessed && control_at(&self.entries, query.ttl).is_some());
@@ -305,7 +305,7 @@ impl Evidence {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        let due = |entry: &Entry| {
+        let due = |entry: &Enquiry| {
             if let State::Wanted { not_before } = entry.state { Some(not_before) } else { None }
         };
         self.entries.iter().filter_map(due).map(|at| at.max(self.gap_ends)).fold(self.hunt_at, Instant::min)
@@ -313,7 +313,7 @@ impl Evidence {
 
     pub fn record(&mut self, now: Instant, query: Query, heard: Option<Heard>, limits: &mut Limits) {
         let is_its =
-            |entry: &Entry| entry.query == query && matches!(entry.state, State::Flying(_) | State::Hunted);
+            |entry: &Enquiry| entry.query == query && matches!(entry.state, State::Flying(_) | State::Hunted);
         let Some(index) = self.entries.iter().position(is_its) else { return };
         let is_mute = self.is_silent(Query::udp(self.target).at(query.ttl));
         let entry = &mut self.entries[index];
@@ -362,7 +362,7 @@ impl Evidence {
     }
 
     /// The router at this depth answered a probe sent just after this one, so it was not out of budget.
-    fn was_overtaken(&self, silent: &Entry) -> bool {
+    fn was_overtaken(&self, silent: &Enquiry) -> bool {
         self.entries.iter().any(|entry| {
             entry.query.ttl == silent.query.ttl
                 && JUST_AFTER.contains(&(entry.sent - silent.sent))

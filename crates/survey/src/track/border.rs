@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use super::scouts::NEWS;
 use super::volley::Aim;
-use super::{AnchorId, SubnetId, Tracker, Way};
+use super::{AnchorId, RouteToSubnet, SubnetId, Tracker};
 use crate::Proof;
 
 /// No site is taken to be more routers deep.
@@ -63,7 +63,7 @@ impl Tracker {
         let subnet = self.subnets.get(&tenant)?;
         let parent = subnet.finding.hints.parent.filter(|_| !subnet.finding.hints.has_gap);
         match (subnet.finding.blind(), subnet.way) {
-            (Some(_), Way::By(_, anchor)) if subnet.is_swallowed() => Some((anchor + 1, parent)),
+            (Some(_), RouteToSubnet::By(_, anchor)) if subnet.is_swallowed() => Some((anchor + 1, parent)),
             (Some(_), _) => Some((subnet.depth, parent)),
             (None, _) => None,
         }
@@ -81,7 +81,7 @@ impl Tracker {
         self.peers[id.index()].subnet.is_some_and(|it| {
             let subnet = &self.subnets[&it];
             let is_seated = matches!(self.seat_of(it), Some((_, Some(_))));
-            subnet.way != Way::Home && subnet.finding.proof != Proof::OnLink && !is_seated
+            subnet.way != RouteToSubnet::Home && subnet.finding.proof != Proof::OnLink && !is_seated
         })
     }
 

@@ -97,7 +97,7 @@ struct Anchor {
 
 /// This node's own way to a subnet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Way {
+enum RouteToSubnet {
     Untraced,
     /// The deepest hop that passes on a probe for the blind address, and its depth.
     By(AnchorId, Ttl),
@@ -112,7 +112,7 @@ struct Subnet {
     finding: Finding,
     peers: SmallVec<[NodeId; 4]>,
     beacons: SmallVec<[AnchorId; 2]>,
-    way: Way,
+    way: RouteToSubnet,
     /// How many more traces are owed, because something has cast doubt on the way.
     doubts: u8,
     is_tracing: bool,
@@ -246,7 +246,7 @@ impl Subnet {
     }
 
     fn own_anchor(&self) -> Option<AnchorId> {
-        if let Way::By(anchor, _) = self.way { Some(anchor) } else { None }
+        if let RouteToSubnet::By(anchor, _) = self.way { Some(anchor) } else { None }
     }
 }
 
@@ -308,9 +308,9 @@ impl Tracker {
         if let Some((old, new)) = old.zip(subnet) {
             // Late votes may add a beacon, which is no reason to trace the way again, unless silence cut it short.
             let (old, fresh) = (&self.subnets[&old], &self.subnets[&new]);
-            if fresh.way == Way::Untraced
+            if fresh.way == RouteToSubnet::Untraced
                 && old.gap.is_none()
-                && !matches!(old.way, Way::By(_, ttl) if old.depth > ttl + 2)
+                && !matches!(old.way, RouteToSubnet::By(_, ttl) if old.depth > ttl + 2)
                 && !old.finding.hints.has_gap
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
@@ -410,7 +410,7 @@ impl Tracker {
         };
         let beacons: SmallVec<_> = finding.beacons.iter().map(beacon).collect();
         beacons.iter().for_each(|&beacon| self.anchor_mut(beacon).subnets.push(id));
-        let (peers, way) = (SmallVec::new(), Way::Untraced);
+        let (peers, way) = (SmallVec::new(), RouteToSubnet::Untraced);
         let subnet = Subnet {
             finding,
             peers,
@@ -481,7 +481,7 @@ impl Tracker {
 
     /// Moves a subnet to the anchor that a trace has found. A beacon that is not on the way is kept, in case
     /// that anchor falls silent.
-    fn set_way(&mut self, now: Instant, id: SubnetId, way: Way) {
+    fn set_way(&mut self, now: Instant, id: SubnetId, way: RouteToSubnet) {
         let jobs = |tracker: &Self| {
             let subnet = &tracker.subnets[&id];
             subnet.jobs(id, subnet.own_anchor().map(|anchor| tracker.anchors[&anchor].address))
@@ -491,7 +491,7 @@ impl Tracker {
         let parted_at = self.nearer_than_beacons(&self.subnets[&id]);
         for peer in &self.subnets[&id].peers {
             let cap = &mut self.peers[peer.index()].parted_at;
-            *cap = parted_at.or(*cap).filter(|_| way == Way::Hidden);
+            *cap = parted_at.or(*cap).filter(|_| way == RouteToSubnet::Hidden);
         }
         self.subnet_mut(id).way = way;
         let new = self.subnets[&id].own_anchor();

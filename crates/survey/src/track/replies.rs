@@ -10,7 +10,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::flow::Flow;
 use super::scouts::NEWS;
-use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
+use super::{AnchorId, Errand, RouteToSubnet, SubnetId, Task, Tracker};
 
 /// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
 /// whole sweep apart, so it starts no rush.
@@ -99,7 +99,7 @@ impl Tracker {
         let is_newly_lost = !was_lost && self.anchors[&id].is_lost();
         for subnet in self.anchors[&id].subnets.clone().into_iter().filter(|_| is_newly_lost) {
             let subnet = self.subnet_mut(subnet);
-            subnet.doubts = subnet.doubts.max((subnet.way == Way::Hidden).into());
+            subnet.doubts = subnet.doubts.max((subnet.way == RouteToSubnet::Hidden).into());
         }
         // A beacon that runs out of errors has not moved, so its peers keep their credit until their way is traced.
         for subnet in self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]) {
@@ -131,8 +131,8 @@ impl Tracker {
 
     fn move_ways(&mut self, now: Instant, subnets: &[SubnetId], to: AnchorId) {
         for &id in subnets {
-            if let Way::By(_, depth) = self.subnets[&id].way {
-                self.set_way(now, id, Way::By(to, depth));
+            if let RouteToSubnet::By(_, depth) = self.subnets[&id].way {
+                self.set_way(now, id, RouteToSubnet::By(to, depth));
                 self.refresh_subnet(now, id);
             }
         }
@@ -296,7 +296,7 @@ impl Tracker {
         (subnet.depth, subnet.has_deepened) = (heard.place(), subnet.has_deepened || is_deeper);
         if subnet.finding.blind().is_none() {
             // Behind the second hop, the unproven last router may be this node's own.
-            subnet.way = if subnet.depth <= Ttl(2) { Way::Home } else { Way::Hidden };
+            subnet.way = if subnet.depth <= Ttl(2) { RouteToSubnet::Home } else { RouteToSubnet::Hidden };
         }
         // What it showed on the old way would pass for a quicker branch of the new.
         let old = subnet.gateway.take_if(|it| is_deeper && rtt > it.floor + Micros::NOISE);

@@ -7,7 +7,7 @@ use evencast_distance::gauge::{Census, Gauge};
 use evencast_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Tracker, Way};
+use super::{RouteToSubnet, Tracker};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Measures {
@@ -29,7 +29,7 @@ impl Tracker {
         let anchors = self.anchors.iter().filter_map(|(&id, anchor)| {
             let ways =
                 anchor.subnets.iter().map(|it| &self.subnets[it]).filter_map(|subnet| match subnet.way {
-                    Way::By(own, ttl) if own == id => Some((subnet.peers[0], ttl)),
+                    RouteToSubnet::By(own, ttl) if own == id => Some((subnet.peers[0], ttl)),
                     _ => None,
                 });
             let (address, is_beacon) = (anchor.address, anchor.is_beacon);
@@ -47,7 +47,7 @@ impl Tracker {
                 let subnet = self.peers.get(peer.index()).and_then(|peer| peer.subnet);
                 if let Some(subnet) = subnet.filter(|it| self.subnets[it].finding.blind().is_some()) {
                     let anchor = *id.get_or_insert_with(|| self.add_anchor(now, address, is_beacon));
-                    self.set_way(now, subnet, Way::By(anchor, ttl));
+                    self.set_way(now, subnet, RouteToSubnet::By(anchor, ttl));
                     self.subnet_mut(subnet).is_open = true;
                 }
             }

@@ -8,8 +8,8 @@ use rustc_hash::FxHashSet;
 
 use super::scouts::NEWS;
 use super::trace::SHORTFALLS_TO_PART;
-use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
-use crate::credit::{Credit, Evidence, Link, credit};
+use super::{AnchorId, RouteToSubnet, Subnet, SubnetId, Tracker};
+use crate::credit::{Credit, Evidence, LastLinkFact, credit};
 use crate::defence::Defence;
 use crate::{Door, Proof};
 
@@ -131,7 +131,7 @@ impl Tracker {
     fn anchors_of<'a>(&'a self, subnet: &'a Subnet) -> impl Iterator<Item = AnchorId> + Clone + 'a {
         let own = subnet.own_anchor().filter(|it| !self.anchors[it].is_lost());
         let needs_beacons =
-            subnet.way != Way::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
+            subnet.way != RouteToSubnet::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
         let odd = needs_beacons.then(|| self.odd_beacon(subnet)).flatten();
         // A way that is traced does not wait for a beacon to be timed.
         let is_of_use = move |id: AnchorId| match own {
@@ -177,7 +177,7 @@ impl Tracker {
 
     /// No beacon can stand in for the subnet until this node has traced its own way there.
     pub(super) fn awaits_trace(&self, subnet: &Subnet) -> bool {
-        subnet.way == Way::Untraced
+        subnet.way == RouteToSubnet::Untraced
             && subnet.finding.blind().is_some()
             && !subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
     }
@@ -194,7 +194,7 @@ impl Tracker {
             && match subnet.finding.blind() {
                 Some(it) => {
                     subnet.is_unchecked
-                        && (is_uncapped(it.door) || (subnet.way == Way::Untraced && may_be_off()))
+                        && (is_uncapped(it.door) || (subnet.way == RouteToSubnet::Untraced && may_be_off()))
                 }
                 None => self.has_unchecked_course(subnet),
             }
@@ -209,7 +209,7 @@ impl Tracker {
     /// With no blind address to trace, only a ping to its deepest proven router can show that the way to a subnet
     /// turns before a beacon that is `within` this depth.
     pub(super) fn may_turn_early(&self, subnet: &Subnet, within: Ttl) -> bool {
-        matches!((subnet.finding.proof, subnet.way), (Proof::Upstream(_), Way::Untraced))
+        matches!((subnet.finding.proof, subnet.way), (Proof::Upstream(_), RouteToSubnet::Untraced))
             && subnet.beacons.iter().any(|&it| self.is_within(it, within))
     }
 
@@ -221,7 +221,7 @@ impl Tracker {
     pub(super) fn awaits_greeting(&self, id: NodeId) -> bool {
         let peer = &self.peers[id.index()];
         let is_large = match self.link(id) {
-            Link::Vouched(link) if link > Micros::NOISE * 4 => true,
+            LastLinkFact::Vouched(link) if link > Micros::NOISE * 4 => true,
             _ => self.is_small() && self.finding(id).is_some_and(|it| !it.proves_nothing()),
         };
         (is_large || self.me.is_none())
@@ -230,18 +230,18 @@ impl Tracker {
             && peer.greetings < MOST_GREETINGS
     }
 
-    pub(super) fn link(&self, id: NodeId) -> Link {
+    pub(super) fn link(&self, id: NodeId) -> LastLinkFact {
         let rules = self.roster.rules();
         match self.roster.note_on(id) {
             _ if !self.defences.has(Defence::LinkCap) => {
-                Link::Allowed(Micros::there_and_back(rules.max_delay))
+                LastLinkFact::Allowed(Micros::there_and_back(rules.max_delay))
             }
             Some(note) if note.pinned => match note.last_link {
-                Some(link) => Link::Vouched(Micros::there_and_back(link)),
-                None => Link::Allowed(Micros::there_and_back(rules.max_last_link)),
+                Some(link) => LastLinkFact::Vouched(Micros::there_and_back(link)),
+                None => LastLinkFact::Allowed(Micros::there_and_back(rules.max_last_link)),
             },
-            _ if self.roster.bars(id) => Link::Barred,
-            _ => Link::Unvouched,
+            _ if self.roster.bars(id) => LastLinkFact::Barred,
+            _ => LastLinkFact::Unvouched,
         }
     }
 
@@ -251,10 +251,10 @@ impl Tracker {
         let gateway = subnet.gateway.map(|gauge| gauge.floor);
         let mut evidence =
             Evidence { link, seen_link: subnet.finding.rest, gateway, own: peer.own, ..Evidence::default() };
-        if link == Link::Barred {
+        if link == LastLinkFact::Barred {
             return Ok((evidence, Progress::Done));
         }
-        if subnet.finding.proof == Proof::OnLink || subnet.way == Way::Home {
+        if subnet.finding.proof == Proof::OnLink || subnet.way == RouteToSubnet::Home {
             let anchor = gateway.unwrap_or_default().min(NEXT_DOOR);
             // A tunnel hides every router, so that a peer at its far end seems to be next door.
             let is_far = peer.least_own.is_some_and(|own| own > anchor + NOTICEABLE * 2);
@@ -267,7 +267,7 @@ impl Tracker {
         }
         // The beacon may be reached by a longer way than the member, who can slow every answer that would show it.
         let is_untraced = self.is_tiny()
-            && subnet.way == Way::Untraced
+            && subnet.way == RouteToSubnet::Untraced
             && subnet.finding.blind().is_some()
             && subnet.is_unchecked;
         if is_untraced || self.awaits_trace(subnet) || subnet.awaits_expiry || self.awaits_greeting(id) {
@@ -323,7 +323,7 @@ impl Tracker {
             evidence.branch = peer.flow.branch(gauge);
         }
         if self.may_turn_early(subnet, OWN_SITE - 1) && !subnet.finding.is_own {
-            (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
+            (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), LastLinkFact::Unvouched);
         } else if self.is_within(anchor_id, Ttl::FIRST) {
             evidence.anchor = evidence.anchor.min(NEXT_DOOR);
         }
@@ -409,7 +409,7 @@ impl Tracker {
             verdict.last_link_us = Some(link.one_way().as_micros() as u64);
         }
         verdict.cause = match (evidence.link, far_end) {
-            (Link::Barred, _) => Some(Cause::NotPinned),
+            (LastLinkFact::Barred, _) => Some(Cause::NotPinned),
             _ if contradicts_the_file => Some(Cause::FalseLink),
             _ if progress == Progress::Tunnelled => Some(Cause::Hidden),
             _ if progress == Progress::Unsounded => Some(Cause::Waiting),

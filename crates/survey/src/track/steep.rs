@@ -9,7 +9,7 @@ use evencast_distance::probe::Heard;
 use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
 
-use super::{AnchorId, Subnet, SubnetId, Task, Tracker, Way};
+use super::{AnchorId, RouteToSubnet, Subnet, SubnetId, Task, Tracker};
 use crate::defence::Defence;
 use crate::finding::Finding;
 use crate::survey::{WITNESSES, rise};
@@ -91,7 +91,7 @@ impl Tracker {
     /// The way has just been traced. The panel's figure is from other ways, and may be from before a route changed.
     pub(super) fn start_climb(&mut self, id: SubnetId) {
         let subnet = &self.subnets[&id];
-        let Way::By(anchor, depth) = subnet.way else { return };
+        let RouteToSubnet::By(anchor, depth) = subnet.way else { return };
         let Some(gauge) = self.anchors[&anchor].live_gauge() else { return };
         if self.rise_of(subnet) > Micros::ZERO && self.anchors[&anchor].rise.is_none() {
             self.climb(

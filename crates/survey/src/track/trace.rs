@@ -13,7 +13,7 @@ use rand::Rng;
 use super::scouts::NEWS;
 use super::standing::OWN_SITE;
 use super::walk::{LONGEST_SILENCE, Walk};
-use super::{Anchor, AnchorId, SubnetId, Task, Tracker, Way};
+use super::{Anchor, AnchorId, RouteToSubnet, SubnetId, Task, Tracker};
 use crate::{Blind, Door, Hints};
 
 /// Where a search starts if nothing says how long the way is.
@@ -92,8 +92,9 @@ impl Tracker {
     pub(super) fn start_trace(&mut self, id: SubnetId) {
         let is_thorough = self.rng.random_ratio(1, 8);
         let subnet = self.subnet_mut(id);
-        let is_routine =
-            subnet.doubts == 0 && subnet.gap.is_none() && (subnet.way == Way::Untraced || !is_thorough);
+        let is_routine = subnet.doubts == 0
+            && subnet.gap.is_none()
+            && (subnet.way == RouteToSubnet::Untraced || !is_thorough);
         subnet.is_owed_a_trace = false;
         let trace = Trace { is_routine, ..Trace::default() };
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
@@ -102,7 +103,7 @@ impl Tracker {
             return self.glance(id);
         }
         match (subnet.way, self.roster.member(subnet.peers[0])) {
-            (Way::By(_, depth), _) => self.walk_from(id, depth, trace),
+            (RouteToSubnet::By(_, depth), _) => self.walk_from(id, depth, trace),
             _ if subnet.depth > Ttl(2) => self.walk_from(id, subnet.depth - 1, trace),
             (_, Some(member)) => {
                 self.send(
@@ -238,7 +239,7 @@ impl Tracker {
                     self.anchors_at(hop.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
                 if let Some(anchor) = echo.map(|echo| self.beacon_at(now, echo.from)).or(timed) {
                     (self.subnet_mut(id).gap, self.subnet_mut(id).is_open) = (None, false);
-                    self.set_way(now, id, Way::By(anchor, query.ttl));
+                    self.set_way(now, id, RouteToSubnet::By(anchor, query.ttl));
                     self.sample_anchor(now, anchor, echo.unwrap_or(hop));
                 }
             }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::standing::OWN_SITE;
-use super::{Anchor, AnchorId, Subnet, SubnetId, Task, Tracker, Way};
+use super::{Anchor, AnchorId, RouteToSubnet, Subnet, SubnetId, Task, Tracker};
 use crate::Door;
 use crate::defence::Defence;
 
@@ -277,7 +277,7 @@ impl Tracker {
                     Need::Unsure
                 }
                 subnet
-                    if subnet.way == Way::Untraced
+                    if subnet.way == RouteToSubnet::Untraced
                         || subnet.gap.is_some()
                         || self.untimed_flow(subnet).is_some()
                         || age >= TURNS_TO_RETRACE * station.jobs.len() as u32 =>
@@ -439,14 +439,14 @@ impl Tracker {
             return Some(query.repeated(flow));
         }
         let subnet = &self.subnets[anchor.subnets.first()?];
-        let Way::By(_, ttl) = subnet.way else { return None };
+        let RouteToSubnet::By(_, ttl) = subnet.way else { return None };
         Some(subnet.finding.blind()?.expiring(flow).at(ttl))
     }
 
     /// The peer's branch may be a hop shorter or longer than the traced one.
     pub(super) fn time_flow(&mut self, id: SubnetId, peer: NodeId, task: Task) {
         let flow = self.peers[peer.index()].flow;
-        if let (Way::By(_, ttl), Some(member)) = (self.subnets[&id].way, self.roster.member(peer)) {
+        if let (RouteToSubnet::By(_, ttl), Some(member)) = (self.subnets[&id].way, self.roster.member(peer)) {
             let ttl = [ttl, ttl + 1, ttl - 1][usize::from(flow.strays)];
             self.send(Query::udp(member.address).at(ttl).repeated(flow.samples + flow.misses), task);
         }

@@ -19,7 +19,7 @@ use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
 use super::trunk::Trunk;
 use super::{AnchorId, Task, Tracker};
-use crate::credit::Link;
+use crate::credit::LastLinkFact;
 
 /// The least time between two checks that a slow or quick reply has prompted.
 const REST: Duration = Duration::from_millis(200);
@@ -232,8 +232,8 @@ impl Tracker {
         let unproven = match self.link(me) {
             // An anchor with no gateway may be anywhere near, so only changes in the uplink mean anything.
             _ if self.roster.site(me).is_some_and(|site| site.gateway.is_none()) => Micros::ZERO,
-            Link::Vouched(link) | Link::Allowed(link) => floor - link,
-            Link::Unvouched | Link::Barred => floor,
+            LastLinkFact::Vouched(link) | LastLinkFact::Allowed(link) => floor - link,
+            LastLinkFact::Unvouched | LastLinkFact::Barred => floor,
         };
         self.uplink.direction.review(now, self.roster.ids().len());
         let outward = self.uplink.queue(now).min(self.uplink.direction.outward(now));

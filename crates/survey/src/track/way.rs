@@ -7,7 +7,7 @@ use evencast_types::Instant;
 
 use super::scouts::NEWS;
 use super::trace::{Search, Trace};
-use super::{AnchorId, Subnet, SubnetId, Task, Tracker, Way};
+use super::{AnchorId, RouteToSubnet, Subnet, SubnetId, Task, Tracker};
 use crate::finding::Finding;
 use crate::{Blind, Door};
 
@@ -36,10 +36,10 @@ impl Tracker {
         // Silence has ended it, and that is no reason to leave a router that still answers.
         let is_cut_short = is_open && !trace.is_known && !trace.has_parted();
         let falls_short = |depth| walk.passed.is_none_or(|(ttl, _)| ttl < depth) && !is_same;
-        let stays = matches!(subnet.way, Way::By(_, depth) if falls_short(depth)) && live.is_some();
+        let stays = matches!(subnet.way, RouteToSubnet::By(_, depth) if falls_short(depth)) && live.is_some();
         if (is_cut_short && stays) || is_queued {
             // The gateway has answered from where the anchor was, so the anchor has left the way.
-            if matches!(subnet.way, Way::By(_, depth) if is_gateway && walk.end.is_some_and(|it| it.0 <= depth))
+            if matches!(subnet.way, RouteToSubnet::By(_, depth) if is_gateway && walk.end.is_some_and(|it| it.0 <= depth))
             {
                 self.subnet_mut(id).doubts = 1;
             }
@@ -50,7 +50,8 @@ impl Tracker {
         let yields = is_cut_short && live.is_none() && self.has_beacon(id);
         let passed = walk.passed.filter(|it| !(yields && is_outdone(it.1)));
         // This node's own surveys may have used up the router's limit.
-        let is_new = subnet.way == Way::Untraced || (subnet.way == Way::Hidden && passed.is_some());
+        let is_new = subnet.way == RouteToSubnet::Untraced
+            || (subnet.way == RouteToSubnet::Hidden && passed.is_some());
         let is_owed = is_cut_short && (is_new || (yields && is_untimed));
         let doubts = subnet.doubts.max(is_owed.into());
         // A host can say that the way ends farther on than it does, but cannot play a gateway.
@@ -64,7 +65,7 @@ impl Tracker {
         gap.into_iter().for_each(|depth| self.hunt(id, depth));
         let Some((ttl, heard)) = passed else {
             let is_home = walk.is_closed() || (trace.is_next_door && !is_gateway && walk.passed.is_none());
-            return self.set_way(now, id, if is_home { Way::Home } else { Way::Hidden });
+            return self.set_way(now, id, if is_home { RouteToSubnet::Home } else { RouteToSubnet::Hidden });
         };
         if is_open && trace.is_known {
             self.peek(id, ttl);
@@ -124,7 +125,7 @@ impl Tracker {
         if let Some(old) = outgrown {
             self.retrace_siblings(now, id, old, ttl);
         }
-        self.set_way(now, id, Way::By(anchor, ttl));
+        self.set_way(now, id, RouteToSubnet::By(anchor, ttl));
         self.sample_anchor(now, anchor, heard);
         self.look_beyond(now, anchor);
         self.start_climb(id);

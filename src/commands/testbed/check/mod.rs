@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use evencast_checker::campaign::clients::{self, Clients};
 use evencast_checker::campaign::{Interface, lab, virtual_time};
-use evencast_checker::record::{self, Entry};
+use evencast_checker::record::{self, TimedFact};
 use evencast_checker::{Verdict, judge};
 use evencast_client::{Endpoint, Target};
 use evencast_config::ApiConfig;
@@ -249,7 +249,7 @@ fn save(verdict: &Verdict, crashes: &[String], out: &Path) -> anyhow::Result<()>
     Ok(std::fs::write(out.join("verdict.json"), json.to_string())?)
 }
 
-fn report(record: &[Entry], crashes: &[String], out: Option<&Path>) -> anyhow::Result<bool> {
+fn report(record: &[TimedFact], crashes: &[String], out: Option<&Path>) -> anyhow::Result<bool> {
     let verdict = judge(record);
     if let Some(out) = out {
         save(&verdict, crashes, out)?;

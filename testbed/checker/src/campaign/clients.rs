@@ -17,7 +17,7 @@ use super::interface::{Door, Interface, Reader, Writer};
 use super::tape_readers;
 use super::workload::{Order, Workload};
 use crate::judge::judge;
-use crate::record::{Digest, Entry, Fact, Note, Sight, Step, Taped};
+use crate::record::{Digest, Fact, Note, Sight, Step, Taped, TimedFact};
 use crate::verdict::Promise;
 
 const LOAD_TICK: Duration = Duration::from_millis(2);
@@ -44,20 +44,20 @@ pub struct Setup {
 
 pub(super) struct Recorder {
     start: Instant,
-    entries: Mutex<Vec<Entry>>,
+    entries: Mutex<Vec<TimedFact>>,
     is_ending: AtomicBool,
     removed: Mutex<Vec<NodeId>>,
     blocks: Mutex<HashSet<Digest>>,
 }
 
 impl Recorder {
-    fn entries(&self) -> MutexGuard<'_, Vec<Entry>> {
+    fn entries(&self) -> MutexGuard<'_, Vec<TimedFact>> {
         self.entries.lock().expect("no client has panicked")
     }
 
     pub(super) fn add(&self, fact: Fact) {
         let mut entries = self.entries();
-        entries.push(Entry { at_us: self.start.elapsed().as_micros() as u64, fact });
+        entries.push(TimedFact { at_us: self.start.elapsed().as_micros() as u64, fact });
     }
 
     fn see(&self, number: u32, event: &Event) {
@@ -71,7 +71,7 @@ impl Recorder {
         self.add(Fact::Tape(number, Taped::of(block, |digest| known.insert(digest))));
     }
 
-    fn take_if(&self, is_done: impl FnOnce(&[Entry]) -> bool) -> Option<Vec<Entry>> {
+    fn take_if(&self, is_done: impl FnOnce(&[TimedFact]) -> bool) -> Option<Vec<TimedFact>> {
         let mut entries = self.entries();
         is_done(&entries).then(|| std::mem::take(&mut *entries))
     }
@@ -148,7 +148,7 @@ impl Clients {
 
     /// Call it when every fault has been put right. It stops the load, waits for every outcome, has
     /// each node confirm one more order, and lets the subscribers finish.
-    pub fn finish(self) -> anyhow::Result<Vec<Entry>> {
+    pub fn finish(self) -> anyhow::Result<Vec<TimedFact>> {
         let Self { runtime, recorder, entrances, has_visitors, first_cursor, load } = self;
         recorder.is_ending.store(true, Ordering::Relaxed);
         runtime.block_on(async {
@@ -164,7 +164,7 @@ impl Clients {
             }
             let (limit, mut good_from) = (Instant::now() + CLEARING[1], Instant::now());
             loop {
-                let is_done = |record: &[Entry]| {
+                let is_done = |record: &[TimedFact]| {
                     let (now, broken) = (Instant::now(), judge(record).broken);
                     let is_bad = [Promise::Recovery, Promise::OneTape, Promise::Taped]
                         .iter()

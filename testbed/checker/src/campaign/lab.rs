@@ -13,7 +13,7 @@ use super::plan::{self, Cue, Move, ROUND_MS, RosterChange};
 use super::rosters::{self, Turnover};
 use super::supervisor::Supervisor;
 use super::{Interface, Memory};
-use crate::record::{Entry, Note};
+use crate::record::{Note, TimedFact};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
 /// The last nodes are never killed, so that their memory shows the whole run.
@@ -43,7 +43,7 @@ pub struct Setup {
 
 #[derive(Default)]
 pub struct Outcome {
-    pub record: Vec<Entry>,
+    pub record: Vec<TimedFact>,
     pub memory: Memory,
     /// What each daemon that stopped by itself wrote last.
     pub crashes: Vec<String>,

@@ -8,7 +8,7 @@ use evencast_types::NodeId;
 use evencast_world::{Action, Disk};
 use rayon::prelude::*;
 
-use crate::record::{Entry, Fact, Note, Sight, Step, Ticket};
+use crate::record::{Fact, Note, Sight, Step, Ticket, TimedFact};
 
 /// A [`evencast_lab::Scribe`]. A subscriber's number is its node's.
 pub fn scribe(node: NodeId, at_ns: u64, shown: Shown, packed: &mut Vec<u8>) {
@@ -17,20 +17,20 @@ pub fn scribe(node: NodeId, at_ns: u64, shown: Shown, packed: &mut Vec<u8>) {
         Shown::Event(event) => Sight::of(event),
     };
     if let Some(sight) = sight {
-        let entry = Entry { at_us: at_ns / 1000, fact: Fact::Subscriber(node.0.into(), sight) };
+        let entry = TimedFact { at_us: at_ns / 1000, fact: Fact::Subscriber(node.0.into(), sight) };
         *packed = postcard::to_extend(&entry, std::mem::take(packed)).expect("a vector grows");
     }
 }
 
 /// Nothing is promised of colluders' orders, so they are left out.
-pub fn record(clients: &ClientRecord) -> anyhow::Result<Vec<Entry>> {
+pub fn record(clients: &ClientRecord) -> anyhow::Result<Vec<TimedFact>> {
     let is_honest = |node: NodeId| clients.venue.colludes.get(node.index()) != Some(&true);
     let mut entries = notes(clients);
     entries.extend(
         steps(clients).filter(|entry| matches!(entry.fact, Fact::Trader(it, _) if is_honest(it.publisher))),
     );
     for packed in &clients.subscribers {
-        let is_judged = |entry: &Entry| matches!(&entry.fact, Fact::Subscriber(_, sight) if sight.publisher().is_none_or(is_honest));
+        let is_judged = |entry: &TimedFact| matches!(&entry.fact, Fact::Subscriber(_, sight) if sight.publisher().is_none_or(is_honest));
         unpack(packed, |entry| entries.extend(Some(entry).filter(is_judged)))?;
     }
     entries.par_sort_by_key(|entry| entry.at_us);
@@ -39,18 +39,18 @@ pub fn record(clients: &ClientRecord) -> anyhow::Result<Vec<Entry>> {
 
 /// A machine's copy of the common clock is steered, and so can step back by a few microseconds. Times are kept
 /// from falling, or sorting by them would change the order in which a subscriber was shown things.
-fn unpack(mut packed: &[u8], mut take: impl FnMut(Entry)) -> postcard::Result<()> {
+fn unpack(mut packed: &[u8], mut take: impl FnMut(TimedFact)) -> postcard::Result<()> {
     let mut latest_us = 0;
     while !packed.is_empty() {
-        let entry: Entry;
+        let entry: TimedFact;
         (entry, packed) = postcard::take_from_bytes(packed)?;
         latest_us = entry.at_us.max(latest_us);
-        take(Entry { at_us: latest_us, ..entry });
+        take(TimedFact { at_us: latest_us, ..entry });
     }
     Ok(())
 }
 
-fn steps(clients: &ClientRecord) -> impl Iterator<Item = Entry> {
+fn steps(clients: &ClientRecord) -> impl Iterator<Item = TimedFact> {
     let orders = &clients.venue.orders;
     let tickets: Vec<_> =
         orders.par_iter().map(|it| Ticket::new(it.publisher, it.id(), &it.payload())).collect();
@@ -70,12 +70,12 @@ fn steps(clients: &ClientRecord) -> impl Iterator<Item = Entry> {
             evencast_lab::Step::NotSent => Step::NotSent,
             evencast_lab::Step::Unknown => Step::Unknown,
         };
-        Entry { at_us: at_ns / 1000, fact: Fact::Trader(tickets[order as usize], step) }
+        TimedFact { at_us: at_ns / 1000, fact: Fact::Trader(tickets[order as usize], step) }
     })
 }
 
 /// The disks that were lost. A machine that never came back took its nodes' disks with it.
-fn notes(clients: &ClientRecord) -> Vec<Entry> {
+fn notes(clients: &ClientRecord) -> Vec<TimedFact> {
     let mut lost = Vec::new();
     for (at_ns, action) in &clients.actions {
         match *action {
@@ -91,7 +91,7 @@ fn notes(clients: &ClientRecord) -> Vec<Entry> {
         lost.extend(nodes.map(|node| (outage.until_ns.unwrap_or(end_ns), node)));
     }
     lost.into_iter()
-        .map(|(at_ns, node)| Entry { at_us: at_ns / 1000, fact: Fact::Note(Note::DiskLost(node)) })
+        .map(|(at_ns, node)| TimedFact { at_us: at_ns / 1000, fact: Fact::Note(Note::DiskLost(node)) })
         .collect()
 }
 
@@ -101,8 +101,8 @@ mod tests {
 
     #[test]
     fn a_clock_that_steps_back_does_not_reorder_a_record() {
-        let entry = |(at_us, node)| Entry { at_us, fact: Fact::Note(Note::DiskLost(NodeId(node))) };
-        let pack = |entries: &[Entry]| -> Vec<u8> {
+        let entry = |(at_us, node)| TimedFact { at_us, fact: Fact::Note(Note::DiskLost(NodeId(node))) };
+        let pack = |entries: &[TimedFact]| -> Vec<u8> {
             entries.iter().flat_map(|entry| postcard::to_stdvec(entry).unwrap()).collect()
         };
         let mut read = Vec::new();

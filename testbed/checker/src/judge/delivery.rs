@@ -2,7 +2,7 @@
 
 use evencast_types::NodeId;
 
-use super::orders::{Answer, Confirmations, Orders};
+use super::orders::{Acknowledged, Confirmations, Orders};
 use super::readers::{Readers, Shown, Stream};
 use super::{At, Notes, REKEYING_US};
 use crate::record::{Note, Ticket};
@@ -22,7 +22,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
             (None, None) => continue,
         };
         // A later order that is confirmed before the loss takes this one with it.
-        let may_be_lost = |(answer, tried_us): (Answer, u64)| {
+        let may_be_lost = |(answer, tried_us): (Acknowledged, u64)| {
             let until_us =
                 confirmations.first_after(ticket.publisher, answer.at_us).min(answer.at_us + UNSETTLED_US);
             notes.has_loss(ticket.publisher, tried_us..=until_us)
@@ -74,7 +74,13 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
 }
 
 /// A subscriber's next node must not make up for an order that its removed one had owed it for a whole round.
-fn check_stalls(readers: &Readers, ticket: Ticket, answer: Answer, promise: Promise, verdict: &mut Verdict) {
+fn check_stalls(
+    readers: &Readers,
+    ticket: Ticket,
+    answer: Acknowledged,
+    promise: Promise,
+    verdict: &mut Verdict,
+) {
     for (number, reader) in &readers.by_number {
         let shown = reader.streams.get(&ticket.publisher).and_then(|stream| stream.find(ticket.id));
         if let Some((shown, left_us)) = shown.zip(reader.stayed_until_us)

@@ -7,7 +7,7 @@ use evencast_types::NodeId;
 
 use super::orders::Orders;
 use super::{At, Notes};
-use crate::record::{Entry, Fact, Note, Sight, Step, Ticket};
+use crate::record::{Fact, Note, Sight, Step, Ticket, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 /// Well over what a busy test machine adds to an estimate, and well under what a campaign takes off a route.
@@ -15,14 +15,14 @@ const EARLY_LIMIT_US: u64 = 5_000;
 /// A subscriber hears that a survey has ended on another connection than the trader's, so maybe later.
 const TELLING_US: u64 = 500_000;
 
-pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Verdict) {
+pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, verdict: &mut Verdict) {
     let is_rerouted = |ticket: &Ticket| {
         notes
             .first(Note::Rerouted(ticket.publisher))
             .is_some_and(|since_us| orders.get(ticket).is_some_and(|fate| since_us <= fate.submitted_us))
     };
     let mut watches = BTreeMap::<u32, Watch>::new();
-    for &Entry { at_us, ref fact } in record {
+    for &TimedFact { at_us, ref fact } in record {
         match *fact {
             Fact::Subscriber(_, Sight::Order { ticket, .. }) if is_rerouted(&ticket) => {
                 verdict.tally.rerouted += 1;

@@ -6,7 +6,7 @@ use evencast_types::NodeId;
 
 use super::At;
 use super::orders::Orders;
-use crate::record::{Entry, Fact, Note, Sight};
+use crate::record::{Fact, Note, Sight, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 /// A campaign starts the new holder within a second of its note.
@@ -19,9 +19,9 @@ struct Moment {
     roster: Option<u32>,
 }
 
-pub fn check(record: &[Entry], orders: &Orders, verdict: &mut Verdict) {
+pub fn check(record: &[TimedFact], orders: &Orders, verdict: &mut Verdict) {
     let mut replacements = BTreeMap::<NodeId, Vec<Moment>>::new();
-    for &Entry { at_us, ref fact } in record {
+    for &TimedFact { at_us, ref fact } in record {
         match *fact {
             Fact::Note(Note::KeyReplaced(node)) => {
                 replacements.entry(node).or_default().push(Moment { at_us, roster: None });
@@ -39,7 +39,7 @@ pub fn check(record: &[Entry], orders: &Orders, verdict: &mut Verdict) {
     }
     let of = |publisher| replacements.get(&publisher).map_or(&[][..], Vec::as_slice).iter();
     let mut announcements = BTreeMap::new();
-    for &Entry { at_us, ref fact } in record {
+    for &TimedFact { at_us, ref fact } in record {
         let Fact::Subscriber(number, ref sight) = *fact else { continue };
         let mut blame = |what: std::fmt::Arguments| {
             verdict.blame(Promise::NewHolder, format_args!("subscriber {number} {} {what}", At(at_us)));

@@ -11,7 +11,7 @@ mod timing;
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::record::{Entry, Fact, Note};
+use crate::record::{Fact, Note, TimedFact};
 use crate::verdict::Verdict;
 
 /// From its note, a campaign ends a change of key in 3 s, and nodes read their files a little later.
@@ -20,7 +20,7 @@ const REKEYING_US: u64 = 5_000_000;
 /// The record must hold every order that the venue was given while it was made, and must end with
 /// every member up, and with time enough for each subscriber to have read everything. A subscriber whose
 /// node is removed must move to a member.
-pub fn judge(record: &[Entry]) -> Verdict {
+pub fn judge(record: &[TimedFact]) -> Verdict {
     let mut verdict = Verdict::default();
     let notes = Notes::gather(record);
     for (_, note) in notes.all() {
@@ -41,7 +41,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
 struct Notes(FxHashMap<Note, Vec<u64>>);
 
 impl Notes {
-    fn gather(record: &[Entry]) -> Self {
+    fn gather(record: &[TimedFact]) -> Self {
         let mut notes = FxHashMap::<_, Vec<_>>::default();
         for entry in record {
             if let Fact::Note(note) = entry.fact {

@@ -4,11 +4,11 @@ use evencast_types::{NodeId, OrderId, Refusal};
 use rustc_hash::FxHashMap;
 
 use super::{At, Notes};
-use crate::record::{Entry, Fact, Note, Step, Ticket};
+use crate::record::{Fact, Note, Step, Ticket, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 #[derive(Clone, Copy)]
-pub struct Answer {
+pub struct Acknowledged {
     pub at_us: u64,
     pub sequence: u64,
 }
@@ -19,8 +19,8 @@ pub struct Fate {
     /// When its trader last tried, or heard of it.
     pub last_step_us: u64,
     /// The latest, and when the attempt that it answers was made.
-    pub accepted: Option<(Answer, u64)>,
-    pub confirmed: Option<Answer>,
+    pub accepted: Option<(Acknowledged, u64)>,
+    pub confirmed: Option<Acknowledged>,
     /// Its trader was told that it is not published, and did not try again.
     pub is_denied: bool,
     attempt_us: u64,
@@ -56,10 +56,10 @@ impl Confirmations {
     }
 }
 
-pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders {
+pub fn gather(record: &[TimedFact], notes: &Notes, verdict: &mut Verdict) -> Orders {
     let mut orders = Orders::default();
     let mut uses: FxHashMap<(NodeId, OrderId), u32> = FxHashMap::default();
-    for &Entry { at_us, ref fact } in record {
+    for &TimedFact { at_us, ref fact } in record {
         let &Fact::Trader(ticket, step) = fact else { continue };
         let uses = uses.entry((ticket.publisher, ticket.id)).or_default();
         verdict.tally.retries += u64::from(step == Step::Submitted && orders.contains_key(&ticket));
@@ -89,8 +89,10 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
         }
         match step {
             Step::Submitted => (fate.attempt_us, fate.is_denied) = (at_us, false),
-            Step::Accepted(sequence) => fate.accepted = Some((Answer { at_us, sequence }, fate.attempt_us)),
-            Step::Confirmed(sequence) => drop(fate.confirmed.get_or_insert(Answer { at_us, sequence })),
+            Step::Accepted(sequence) => {
+                fate.accepted = Some((Acknowledged { at_us, sequence }, fate.attempt_us))
+            }
+            Step::Confirmed(sequence) => drop(fate.confirmed.get_or_insert(Acknowledged { at_us, sequence })),
             Step::Refused(Refusal::IdReused) if *uses < 2 => {
                 verdict.blame(
                     Promise::Retry,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::orders::Orders;
 use super::{At, Notes};
-use crate::record::{Entry, Fact, Note, Sight, Step, Ticket};
+use crate::record::{Fact, Note, Sight, Step, Ticket, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 pub struct Shown {
@@ -91,7 +91,7 @@ struct Follower<'a> {
     meanings: BTreeMap<(NodeId, u64), (Ticket, Option<WallTime>)>,
 }
 
-pub fn follow(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Verdict) -> Readers {
+pub fn follow(record: &[TimedFact], notes: &Notes, orders: &Orders, verdict: &mut Verdict) -> Readers {
     let mut by_number = BTreeMap::new();
     let mut follower = Follower { notes, orders, verdict, meanings: BTreeMap::new() };
     for entry in record {

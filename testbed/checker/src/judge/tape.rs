@@ -6,14 +6,14 @@ use evencast_types::{NodeId, WallTime};
 use rustc_hash::FxHashMap;
 
 use super::delivery::lacking;
-use super::orders::{Answer, Orders};
+use super::orders::{Acknowledged, Orders};
 use super::readers::Readers;
 use super::{At, Notes};
-use crate::record::{Digest, Entry, Fact, Note, Taped, TapedOrder, Ticket};
+use crate::record::{Digest, Fact, Note, Taped, TapedOrder, Ticket, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 /// The numbers under which each order is on the tape, and since when.
-type Places = FxHashMap<Ticket, Vec<Answer>>;
+type Places = FxHashMap<Ticket, Vec<Acknowledged>>;
 
 struct Block<'a> {
     /// When a reader first got it.
@@ -24,9 +24,9 @@ struct Block<'a> {
 }
 
 /// A record with no reader of the tape says nothing about it.
-pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
+pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     let (mut blocks, mut cursors, mut has_holes) = (BTreeMap::<u64, Block>::new(), BTreeMap::new(), false);
-    for Entry { at_us, fact } in record {
+    for TimedFact { at_us, fact } in record {
         let (Fact::Tape(reader, taped), when) = (fact, At(*at_us)) else { continue };
         match *taped {
             Taped::From(next) => drop(cursors.insert(reader, next)),
@@ -79,7 +79,7 @@ fn check_order(blocks: &BTreeMap<u64, Block>, orders: &Orders, verdict: &mut Ver
         for &TapedOrder { ticket, sequence, instant, time, late } in block.orders {
             verdict.tally.taped += 1;
             verdict.tally.taped_late += u64::from(late);
-            places.entry(ticket).or_default().push(Answer { at_us: block.at_us, sequence });
+            places.entry(ticket).or_default().push(Acknowledged { at_us: block.at_us, sequence });
             if !(reached..=block.end).contains(&time) || late == (time == instant) {
                 verdict
                     .blame(Promise::TapeOrder, format_args!("{ticket} has the wrong time in block {number}"));
@@ -101,7 +101,7 @@ fn check_order(blocks: &BTreeMap<u64, Block>, orders: &Orders, verdict: &mut Ver
     places
 }
 
-fn place_of(places: &Places, ticket: Ticket, sequence: u64) -> Option<&Answer> {
+fn place_of(places: &Places, ticket: Ticket, sequence: u64) -> Option<&Acknowledged> {
     places.get(&ticket)?.iter().find(|it| it.sequence == sequence)
 }
 

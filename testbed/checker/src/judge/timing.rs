@@ -8,7 +8,7 @@ use evencast_types::NodeId;
 use super::orders::Orders;
 use super::readers::Readers;
 use super::{At, Notes};
-use crate::record::{Entry, Fact, Note, Sight};
+use crate::record::{Fact, Note, Sight, TimedFact};
 use crate::verdict::{Promise, Verdict};
 
 const CUT_OFF_LIMIT_US: u64 = 1_000_000;
@@ -16,7 +16,7 @@ const CATCH_UP_LIMIT_US: u64 = 10_000_000;
 /// A subscriber is behind while it gets orders this long after their confirmation.
 const BEHIND_US: u64 = 500_000;
 
-pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
+pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     check_cut_offs(record, verdict);
     if notes.has(Note::Settled, ..) {
         check_last_health(readers, verdict);
@@ -48,7 +48,7 @@ fn check_last_health(readers: &Readers, verdict: &mut Verdict) {
     }
 }
 
-fn check_cut_offs(record: &[Entry], verdict: &mut Verdict) {
+fn check_cut_offs(record: &[TimedFact], verdict: &mut Verdict) {
     // Each subscriber's node, and whether that has said that it is cut off.
     let mut places: BTreeMap<u32, (NodeId, bool)> = BTreeMap::new();
     for (index, entry) in record.iter().enumerate() {
@@ -71,7 +71,7 @@ fn check_cut_offs(record: &[Entry], verdict: &mut Verdict) {
 }
 
 /// `record` starts with the isolation.
-fn await_warning(record: &[Entry], number: u32, node: NodeId, verdict: &mut Verdict) {
+fn await_warning(record: &[TimedFact], number: u32, node: NodeId, verdict: &mut Verdict) {
     let (start_us, mut took_us) = (record[0].at_us, None);
     for entry in record {
         match entry.fact {

@@ -5,11 +5,11 @@ use std::collections::BinaryHeap;
 
 /// Earliest first, and in order of insertion among equals.
 pub(super) struct Agenda<T> {
-    entries: BinaryHeap<Entry<T>>,
+    entries: BinaryHeap<Appointment<T>>,
     inserted: u64,
 }
 
-struct Entry<T> {
+struct Appointment<T> {
     at_ns: u64,
     turn: u64,
     item: T,
@@ -29,7 +29,7 @@ impl<T> Agenda<T> {
         let room = self.entries.len() < Self::MOST;
         if room {
             self.inserted += 1;
-            self.entries.push(Entry { at_ns, turn: self.inserted, item });
+            self.entries.push(Appointment { at_ns, turn: self.inserted, item });
         }
         room
     }
@@ -46,22 +46,22 @@ impl<T> Agenda<T> {
     }
 }
 
-impl<T> Ord for Entry<T> {
+impl<T> Ord for Appointment<T> {
     fn cmp(&self, other: &Self) -> Ordering {
         (other.at_ns, other.turn).cmp(&(self.at_ns, self.turn))
     }
 }
 
-impl<T> PartialOrd for Entry<T> {
+impl<T> PartialOrd for Appointment<T> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl<T> PartialEq for Entry<T> {
+impl<T> PartialEq for Appointment<T> {
     fn eq(&self, other: &Self) -> bool {
         self.cmp(other).is_eq()
     }
 }
 
-impl<T> Eq for Entry<T> {}
+impl<T> Eq for Appointment<T> {}

@@ -10,7 +10,7 @@ use evencast_colluders::Response;
 use evencast_netmodel::Hiccups;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 pub use evencast_routers::address_at;
-use evencast_routers::{Answer, Block, Journey, MachineId, PORT, Recording, Step, World, steps_toward};
+use evencast_routers::{Block, Journey, KernelReply, MachineId, PORT, Recording, Step, World, steps_toward};
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
 
@@ -128,8 +128,8 @@ impl<'a> Network<'a> {
         let (mut reply, mut took) =
             arrival.filter(|(packet, _)| address_at(packet, 16) == address_at(probe, 12))?;
         match answer {
-            Some(Answer { by, .. }) if self.world.plan[by].is_silent => return None,
-            Some(Answer { by, after, awaits: Some(neighbour) }) => {
+            Some(KernelReply { by, .. }) if self.world.plan[by].is_silent => return None,
+            Some(KernelReply { by, after, awaits: Some(neighbour) }) => {
                 let given_up = self.arps.entry((by, neighbour)).or_default();
                 if *given_up <= now + after {
                     *given_up = now + after + ARP_PATIENCE;
@@ -138,7 +138,7 @@ impl<'a> Network<'a> {
                 self.number(by, host, &mut reply);
                 self.awaited.insert(reply.clone(), (by, probe.to_vec()));
             }
-            Some(Answer { by, after, .. }) => {
+            Some(KernelReply { by, after, .. }) => {
                 self.afford(now + after, by, probe, &reply)?;
                 took += self.held(now + after, by, &reply) * self.world.plan[by].is_router.into();
                 self.number(by, host, &mut reply);

@@ -80,16 +80,16 @@ impl Reader {
 }
 
 /// The order's number if it was accepted, and its outcome.
-type Answer = (Option<u64>, Step);
+type Attempted = (Option<u64>, Step);
 
 #[derive(Clone)]
-pub struct Writer(mpsc::UnboundedSender<(Value, oneshot::Sender<Answer>)>);
+pub struct Writer(mpsc::UnboundedSender<(Value, oneshot::Sender<Attempted>)>);
 
 impl Writer {
     pub async fn start(target: &Target) -> anyhow::Result<Self> {
         let (child, mut input, mut output) = spawn("publish", target)?;
         hear(&mut output).await?;
-        let (writer, mut orders) = mpsc::unbounded_channel::<(Value, oneshot::Sender<Answer>)>();
+        let (writer, mut orders) = mpsc::unbounded_channel::<(Value, oneshot::Sender<Attempted>)>();
         tokio::spawn(async move {
             let (_child, mut open) = (child, HashMap::new());
             for turn in 0u64.. {
@@ -99,7 +99,7 @@ impl Writer {
                         input.write_all(format!("{}\n", json!([turn, order])).as_bytes()).await?;
                     }
                     line = hear(&mut output) => {
-                        let (turn, answer): (u64, Answer) = serde_json::from_value(line?)?;
+                        let (turn, answer): (u64, Attempted) = serde_json::from_value(line?)?;
                         let _ = open.remove(&turn).context("two answers to one order")?.send(answer);
                     }
                 }

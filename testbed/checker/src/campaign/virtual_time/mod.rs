@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use super::plan::{self, CALM_FROM_MS, Cue, Move, ROUND_MS};
 use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
-use crate::record::{Entry, Fact, Note, Taped};
+use crate::record::{Fact, Note, Taped, TimedFact};
 use crate::{Verdict, judge};
 use courier::Courier;
 use revival::{REVIVAL_MS, Revival};
@@ -112,7 +112,7 @@ pub fn faults(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Cue>> {
 }
 
 /// The seed draws the venue's size, network and rate, and every fault. It replays exactly.
-pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
+pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<TimedFact>> {
     let mut run = Run::new(seed, setup)?;
     let origin_ns = run.simulation.now_ns();
     for now_ms in (0..=run.settled_ms + LAST_ORDERS_MS).step_by(STEP_MS as usize) {
@@ -139,12 +139,12 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
 #[derive(Default)]
 struct Log {
     now_ms: u64,
-    entries: Vec<Entry>,
+    entries: Vec<TimedFact>,
 }
 
 impl Log {
     fn add(&mut self, fact: Fact) {
-        self.entries.push(Entry { at_us: self.now_ms * 1000, fact });
+        self.entries.push(TimedFact { at_us: self.now_ms * 1000, fact });
     }
 }
 
