@@ -16,6 +16,6 @@ Each record ran once.
 
 ## Leads
 
-- A second `terms` replaces the first in silence, even an invalid one. A client that sends its expiry and `follows` in two messages so publishes with no expiry. I saw that once.
+- A second `terms` replaces the first in silence, even an invalid one. A client that sends its expiry and `follows` in two messages so publishes with no expiry. I saw that once. It is now [125.3](125.3-second-terms-drop-the-first.md).
 - By reading, `--output` learns no `final` from its lines after a crash. A `diverged` just then could withdraw confirmed orders, which would come again as repeats.
 - I did not try TLS, tokens, nginx or HAProxy, a WebSocket behind a proxy, or a step of a client's own clock.

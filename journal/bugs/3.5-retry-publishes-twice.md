@@ -1,4 +1,4 @@
-# 3.5: the documented retry published an order twice (open)
+# 3.5: the documented retry published an order twice
 
 The testers of release 0.2.0's clients, who were models, found it.
 
@@ -69,6 +69,19 @@ The cost falls in the first minute after a start, at a node whose log has retire
 
 The tests are `a_traders_own_id_is_taken_to_be_as_old_as_a_timely_retry_can_be` in `crates/api/src/old_orders.rs`, and those with `knows_the_age_of_a_traders_own_id` in both libraries. The test that is expected to fail has moved to that file too, since it now needs a node that has run for a minute.
 
-## State
+## The retry says its age
 
-Timely retries, and late ones by the publisher that sent the order, are fixed. For a late retry by any other process, a real attempt failed, and no fix is possible: the two histories above give the node the same bytes and the same frame, and one of them is promised its order.
+"No fix is possible" was wrong. It took the frame as fixed, and the two histories differ in something that the client knows: when it first sent the order. A `retry` message now carries that time, by the connection's clock, so a wait in the socket does not make the order seem younger. The node publishes a retry that it cannot find only if its memory or its log reaches back to that time, or to the time in a library's id. A retry with neither is taken to be as old as the venue, and the guess of 150 s is gone.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever the search meets retention | Built before, and undone above: 20 of 20 timely retries ended as unknown |
+| A new field in the binary `terms` | A node of 475c4788 calls a longer frame invalid, and then refuses the order as `expired` |
+| An age in place of a time | A retry that lay in a socket for 60 s would seem 60 s younger |
+| **A message of its own** | An older node calls it invalid, counts a bad frame, and goes on by `terms` as before |
+
+The libraries send the time for every own id whose first attempt they made, or whose age the caller gives (`age_s`, `with_age`, `--age`). Two slips showed on the way. The libraries noted a retry of unknown age as a first use, so a second retry would have stated a false age. They also measured ages only by the monotonic clock, which stops in a suspended host.
+
+The cost falls on clients of 475c4788, and on callers that give no age. At a node whose log has retired anything, their retry of an own id that never arrived ends as unknown, where it was published.
+
+The tests are the last ones of `crates/api/tests/server/old_orders.rs`, `a_late_retry_under_a_traders_own_id_is_not_published_again_once_the_first_is_past_retention`, which was expected to fail, and those with `the_age_of` in both libraries.

@@ -117,6 +117,7 @@ impl Peer {
                 ]
             }
             Request::Terms(_)
+            | Request::Retry { .. }
             | Request::History(_)
             | Request::Steady
             | Request::Copies { .. }

@@ -7,7 +7,7 @@ import pytest
 from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
 from evencast._ledger import Ledger
 from evencast._publisher import _age_s, new_id
-from evencast._wire import Acknowledgement, Refusing, Time, Unknown, ask_time
+from evencast._wire import Acknowledgement, Refusing, Time, Unknown, ask_time, retry
 
 NODE_NS = 7 * 10**12
 
@@ -24,13 +24,19 @@ class Desk:
             self.ledger.follow(node)
         return may_follow
 
-    def add(self, id: int, data: bytes = b"buy", *, is_retry: bool = False, age_s: float = 0) -> Pending:
+    def add(
+        self, id: int, data: bytes = b"buy", *, is_retry: bool = False, age_s: float | None = None
+    ) -> Pending:
         self.ledger.add(order := Pending(id, data, is_retry=is_retry, now=self.now, timeout_s=1, age_s=age_s))
         return order
 
     def sent(self) -> list[tuple[int, bool]]:
         """Each id, and whether it follows the one before."""
-        orders = list(struct.iter_unpack("<5xQ?x5x16s3x", self.ledger.take_frames(self.now)))
+        frames, self.first_sent_ns = self.ledger.take_frames(self.now), None
+        while (at := frames.find(retry(0)[:5])) >= 0:
+            [self.first_sent_ns] = struct.unpack_from("<5xQ", frames, at)
+            frames = frames[:at] + frames[at + 13 :]
+        orders = list(struct.iter_unpack("<5xQ?x5x16s3x", frames))
         self.deadline_ns = orders[-1][0] if orders else 0
         return [(int.from_bytes(id), follows) for _, follows, id in orders]
 
@@ -114,6 +120,20 @@ def test_a_publisher_knows_the_age_of_a_traders_own_id(is_confirmed: bool, age_s
         desk.connect(1)
     desk.add(0, is_retry=True)
     assert (desk.sent(), desk.deadline_ns == 0) == ([(0, False)], age_s > 150)
+    assert (NODE_NS - desk.first_sent_ns) / 1e9 == pytest.approx(age_s + 2, rel=0.002)
+
+
+@pytest.mark.parametrize("age_s", [None, 40])
+def test_it_tells_the_age_of_another_publishers_order_only_if_its_caller_has(age_s: int | None) -> None:
+    desk = Desk()
+    desk.add(0, is_retry=True, age_s=age_s)
+    desk.sent()
+    desk.wait(1)
+    desk.connect(1)
+    desk.add(0, is_retry=True)
+    assert desk.sent() == [(0, False)]
+    told_s = desk.first_sent_ns and round((NODE_NS - desk.first_sent_ns) / 1e9)
+    assert told_s == (age_s and age_s + 1)
 
 
 @pytest.mark.parametrize(("lead_s", "only_asks"), [(0, False), (30, True)])

@@ -30,8 +30,10 @@ impl Access {
 
     /// Says whether anything has changed. The server then closes each connection that is no longer allowed.
     pub fn admit_only(&self, credential: &str, tokens: &[Token]) -> bool {
-        let tokens = tokens.iter().map(|token| (token.sha256, token.scopes.clone()));
-        let gate = Arc::new(Gate(tokens.chain([(TokenHash::of(credential), EVERY_SCOPE.into())]).collect()));
+        let tokens = tokens.iter().map(|token| (token.sha256, Grant::new(&token.name, &token.scopes)));
+        // No token's name is empty.
+        let credential = (TokenHash::of(credential), Grant::new("", EVERY_SCOPE));
+        let gate = Arc::new(Gate(tokens.chain([credential]).collect()));
         self.gate.swap(Arc::clone(&gate)) != gate
     }
 
@@ -51,13 +53,37 @@ impl ResolvesServerCert for Access {
     }
 }
 
+/// A token, by its name, which outlasts a renewal of its secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sender(pub u64);
+
+pub(crate) fn digest(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Grant {
+    sender: Sender,
+    scopes: Vec<Scope>,
+}
+
+impl Grant {
+    fn new(name: &str, scopes: &[Scope]) -> Self {
+        Self { sender: Sender(digest(name.as_bytes())), scopes: scopes.into() }
+    }
+}
+
 /// Who is let in at one moment. Only hashes are compared, so the time that it takes tells nothing of a secret.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(crate) struct Gate(HashMap<TokenHash, Vec<Scope>>);
+pub(crate) struct Gate(HashMap<TokenHash, Grant>);
 
 impl Gate {
     pub fn is_open(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn admits(&self, sender: Sender) -> bool {
+        self.0.values().any(|it| it.sender == sender)
     }
 
     /// A program may have read its token from a file, with the line's end.
@@ -71,8 +97,9 @@ impl Gate {
     }
 
     fn pass_for(&self, shown: TokenHash) -> Pass {
-        let scopes = if self.is_open() { Some(EVERY_SCOPE.into()) } else { self.0.get(&shown).cloned() };
-        Pass { shown, scopes: scopes.unwrap_or_default() }
+        let grant = self.0.get(&shown);
+        let scopes = if self.is_open() { EVERY_SCOPE } else { grant.map_or(&[][..], |it| &it.scopes) };
+        Pass { shown, sender: grant.map(|it| it.sender), scopes: scopes.into() }
     }
 }
 
@@ -89,6 +116,8 @@ pub(crate) enum Reach {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Pass {
     shown: TokenHash,
+    /// None if the node asks for no token.
+    pub sender: Option<Sender>,
     scopes: Vec<Scope>,
 }
 

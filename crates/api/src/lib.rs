@@ -25,6 +25,7 @@ mod pages;
 mod passages;
 mod restarts;
 mod room;
+mod senders;
 mod server;
 mod settings;
 mod shared;
@@ -85,9 +86,11 @@ fn serve(
         );
     }
     let (me, clock) = (settings.node, Arc::clone(&settings.tape.latest_clock));
+    let senders_file = settings.tape.data_dir().filter(|_| !is_archive).map(|it| it.join("senders"));
+    let senders = senders::Senders::open(settings.access.clone(), senders_file)?;
     let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;
-    Ok(Link::new(me, shared, log, clock, endpoints, thread, writers))
+    Ok(Link::new(me, shared, (log, senders), clock, endpoints, thread, writers))
 }

@@ -14,6 +14,7 @@ use crate::acks::Watermarks;
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
+use crate::senders::Senders;
 use crate::shared::{FromCore, Shared, lock};
 use crate::tape::VenueClock;
 use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
@@ -36,6 +37,7 @@ pub struct Link {
     answers: Vec<Answer>,
     marks: Watermarks,
     numbering: Numbering,
+    senders: Senders,
     /// The server has something to tell a client.
     has_news: bool,
     is_moved: bool,
@@ -64,7 +66,7 @@ impl Link {
     pub(crate) fn new(
         me: NodeId,
         shared: Arc<Shared>,
-        log: Reader,
+        (log, senders): (Reader, Senders),
         clock: VenueClock,
         endpoints: Vec<Endpoint>,
         thread: JoinHandle<()>,
@@ -83,6 +85,7 @@ impl Link {
             answers,
             marks,
             numbering: Numbering { me, next: None },
+            senders,
             has_news: false,
             is_moved: false,
         }
@@ -135,13 +138,23 @@ impl Link {
             self.shared.has_submissions.store(!waiting.is_empty(), SeqCst);
             !waiting.is_empty()
         };
-        for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
+        for Submission {
+            connection,
+            sender,
+            id,
+            order,
+            terms,
+            expires,
+            finding,
+            has_said_retry,
+            was_refused,
+        } in self.taken.drain(..)
         {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
                 || expires.is_some_and(|moment| moment < clock::mono())
                 // A writer's order must take its turn all the same.
                 || terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
-            let outcome = if terms.follows && was_refused.load(Relaxed) {
+            let mut outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
                 let errand = Errand {
@@ -157,19 +170,42 @@ impl Link {
                     outcome => outcome,
                 });
                 match (outcome, finding) {
-                    (Err(Refusal::Expired), Finding::Pending) => Err(Refusal::CatchingUp),
-                    (Err(Refusal::Expired), Finding::Published(sequence)) => Ok(sequence.0),
+                    // Another order may have taken the id after the core forgot this one's first attempt.
+                    (Err(Refusal::Expired | Refusal::IdReused), Finding::Pending) => Err(Refusal::CatchingUp),
+                    (Err(Refusal::Expired | Refusal::IdReused), Finding::Published(sequence)) => {
+                        Ok(sequence.0)
+                    }
+                    (Err(Refusal::IdReused), Finding::Unsure | Finding::Writers) => Err(Refusal::OldId),
                     (Err(Refusal::Expired), Finding::Writers) => Err(Refusal::OldId),
                     (Err(Refusal::Expired), Finding::Unsure) if !is_expired => Err(Refusal::OldId),
                     (outcome, _) => outcome,
                 }
             };
+            let is_new = outcome.is_ok_and(|sequence| self.numbering.is_new(sequence, &self.log));
+            // A library's ids are random, and a writer's orders are never taken for retries.
+            if let Ok(sequence) = outcome
+                && !tells_its_age(id)
+                && terms.conditions.writer.is_none()
+            {
+                if is_new {
+                    self.senders.handle_new(sequence, sender);
+                } else if sender.is_some_and(|it| !self.senders.may_have_sent(it, sequence, terms.is_retry)) {
+                    outcome = Err(Refusal::OldId);
+                }
+            }
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
-            let is_new = outcome.is_ok_and(|sequence| self.numbering.is_new(sequence, &self.log));
-            self.answers.push(Answer { connection, id, outcome, is_new, conditions: terms.conditions });
+            self.answers.push(Answer {
+                connection,
+                id,
+                outcome,
+                has_said_retry,
+                is_new,
+                conditions: terms.conditions,
+            });
         }
+        self.senders.save();
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);
         self.has_news |= answers.len() >= SUBMISSIONS_PER_TURN;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use evencast_client::Terms;
 use evencast_types::{Conditions, Instant, OrderId, Refusal};
 
+use crate::access::Sender;
 use crate::old_orders::Finding;
 
 /// The most submissions that the core takes between two looks at the network. It is also how many
@@ -36,6 +37,7 @@ pub(crate) enum Question {
 
 pub(crate) struct Submission {
     pub connection: usize,
+    pub sender: Option<Sender>,
     pub id: OrderId,
     /// A refusal of the server's own takes its turn too, so that the orders that follow it are refused.
     pub order: Result<Bytes, Refusal>,
@@ -43,6 +45,8 @@ pub(crate) struct Submission {
     /// Its deadline by the monotonic clock, since the wall clock may be set or slewed back.
     pub expires: Option<Instant>,
     pub finding: Finding,
+    /// The client has sent `retry`, and is to be told `retry_refused`.
+    pub has_said_retry: bool,
     /// Whether the connection's last order was refused. Only the core thread uses it.
     pub was_refused: Arc<AtomicBool>,
 }
@@ -61,6 +65,7 @@ pub(crate) struct Answer {
     pub connection: usize,
     pub id: OrderId,
     pub outcome: Result<u64, Refusal>,
+    pub has_said_retry: bool,
     /// This attempt has published it, with these conditions.
     pub is_new: bool,
     pub conditions: Conditions,

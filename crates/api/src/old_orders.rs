@@ -22,8 +22,6 @@ const MAX_RETRIES: usize = 1 << 17;
 const BYTES_PER_TURN: usize = 64 * 1024;
 /// The libraries see to a client's clock that is further ahead than this.
 const CLOCK_LEAD: Duration = Duration::from_secs(1);
-/// An id that tells no time may be this old: a retry begins within 90 s, and goes on for 60 s at most.
-const OLDEST_TIMELY_RETRY: Duration = Duration::from_secs(150);
 
 /// What the log says of an order that the core does not know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +40,8 @@ struct Retry {
     /// When it came, and later when its search ended.
     since: Instant,
     finding: Finding,
-    /// When its id was made, if that is so long ago that the core may never have known it, or may have forgotten it.
-    made: Option<WallTime>,
+    /// If it is absent, it has not been published from this time on. The core's memory shows that, or else the log.
+    absent_since: WallTime,
 }
 
 struct Search {
@@ -80,19 +78,33 @@ impl OldOrders {
         self.opened.get_or_insert(now);
     }
 
-    pub fn look_up(&mut self, now: Instant, wall: WallTime, id: OrderId, order: &[u8]) -> Finding {
+    /// `age` is how long ago the client says that it first sent the order. A retry whose age neither that nor its id
+    /// tells may be as old as the venue.
+    pub fn look_up(
+        &mut self,
+        (now, wall): (Instant, WallTime),
+        id: OrderId,
+        order: &[u8],
+        age: Option<Duration>,
+    ) -> Finding {
         let Some(opened) = self.opened else {
             return if self.log.has_chain(self.me) { Finding::Pending } else { Finding::Absent };
         };
         let bytes = blake3::hash(order);
         // As it opened, the core learnt the ids in the log, which may have had no more than its least.
         let memory = RETRY_MEMORY.min(ID_MEMORY + (now - opened));
-        let made = made_at(id).map_or(wall - OLDEST_TIMELY_RETRY, |it| it - CLOCK_LEAD);
-        let made = (made + memory < wall).then_some(made);
+        let first_sent = made_at(id).into_iter().chain(age.map(|it| wall - it)).min();
+        let first_sent = first_sent.map_or(WallTime::ZERO, |it| it - CLOCK_LEAD);
         match self.retries.get(&id) {
-            Some(retry) if retry.bytes == bytes => return retry.finding,
+            Some(retry) if retry.bytes == bytes => {
+                let is_unsure = retry.finding == Finding::Absent && first_sent < retry.absent_since;
+                return if is_unsure { Finding::Unsure } else { retry.finding };
+            }
             None if self.retries.len() >= MAX_RETRIES => {}
-            _ => drop(self.retries.insert(id, Retry { bytes, since: now, finding: Finding::Pending, made })),
+            _ => drop(self.retries.insert(
+                id,
+                Retry { bytes, since: now, finding: Finding::Pending, absent_since: wall - memory },
+            )),
         }
         Finding::Pending
     }
@@ -100,7 +112,7 @@ impl OldOrders {
     pub fn handle_answer(&mut self, &Answer { id, outcome, .. }: &Answer) {
         match (self.retries.get(&id).map(|it| it.finding), outcome) {
             // A search does not see what is published after its start, and the core may forget that before it ends.
-            (Some(Finding::Pending | Finding::Absent | Finding::Unsure), Ok(_)) => {
+            (Some(Finding::Pending | Finding::Absent), Ok(_)) => {
                 self.retries.remove(&id);
                 if let Some(search) = &mut self.search {
                     search.sought.remove(&id);
@@ -124,9 +136,10 @@ impl OldOrders {
             self.search = Some(Search::new(sought));
         }
         let Some(Search { end, sought, whole_since, has_met_a_gap }) = &mut self.search else { return false };
-        let mut tell = |id, bytes, finding: &dyn Fn(&Retry) -> Finding| {
+        let mut tell = |id, bytes, finding, whole_since: WallTime| {
             if let Some(retry) = self.retries.get_mut(&id).filter(|retry| retry.bytes == bytes) {
-                (retry.since, retry.finding) = (now, finding(retry));
+                (retry.since, retry.finding) = (now, finding);
+                retry.absent_since = retry.absent_since.min(whole_since);
             }
         };
         let (mut read_bytes, mut has_more) = (0, false);
@@ -139,9 +152,9 @@ impl OldOrders {
                     .get(&order.id)
                     .filter(|it| is_writers || **it == blake3::hash(order.bytes) && stands())
                 {
-                    tell(order.id, bytes, &|_| {
-                        if is_writers { Finding::Writers } else { Finding::Published(order.sequence) }
-                    });
+                    let finding =
+                        if is_writers { Finding::Writers } else { Finding::Published(order.sequence) };
+                    tell(order.id, bytes, finding, *whole_since);
                     sought.remove(&order.id);
                 }
             }
@@ -160,10 +173,9 @@ impl OldOrders {
         if !sought.is_empty() && (has_more || read.is_err()) {
             return has_more && read.is_ok();
         }
-        let finding = |retry: &Retry| {
-            if retry.made.is_some_and(|made| made < *whole_since) { Finding::Unsure } else { Finding::Absent }
-        };
-        sought.iter().for_each(|(&id, &bytes)| tell(id, bytes, &finding));
+        for (&id, &bytes) in &*sought {
+            tell(id, bytes, Finding::Absent, *whole_since);
+        }
         self.search = None;
         self.is_search_wanted
     }
@@ -182,6 +194,10 @@ mod tests {
     /// Of a batch every 10 s, the first attempt is as old as number 5. It takes the batches that are kept, that
     /// attempt's age as the node opens, and its age at the retry.
     fn finding(id: OrderId, kept: &[u64], at_opening: u64, at_retry: u64) -> Finding {
+        finding_if(true, id, kept, at_opening, at_retry)
+    }
+
+    fn finding_if(says_age: bool, id: OrderId, kept: &[u64], at_opening: u64, at_retry: u64) -> Finding {
         let (me, opened, seconds) = (NodeId(0), Instant::now(), Duration::from_secs);
         let made = made_at(id).unwrap_or(WallTime::ZERO + seconds(1000));
         let dir = tempfile::tempdir().unwrap();
@@ -198,10 +214,11 @@ mod tests {
         }
         let (mut old, now) = (OldOrders::new(log.reader(), me), opened + seconds(at_retry - at_opening));
         old.handle_open(opened);
-        old.look_up(now, made + seconds(at_retry), id, b"buy");
+        let age = (says_age && made_at(id).is_none()).then_some(seconds(at_retry));
+        old.look_up((now, made + seconds(at_retry)), id, b"buy", age);
         old.is_search_wanted = true;
         while old.take_turn(now) {}
-        old.look_up(now, made + seconds(at_retry), id, b"buy")
+        old.look_up((now, made + seconds(at_retry)), id, b"buy", age)
     }
 
     #[test]
@@ -215,16 +232,23 @@ mod tests {
     }
 
     #[test]
-    fn a_traders_own_id_is_taken_to_be_as_old_as_a_timely_retry_can_be() {
+    fn a_traders_own_id_is_as_old_as_its_retry_says() {
         assert_eq!(finding(OrderId(99), &[8, 9], 115, 116), Finding::Unsure);
         assert_eq!(finding(OrderId(99), &[1, 2, 3, 4, 5, 6, 7, 8, 9], 115, 116), Finding::Absent);
         assert_eq!(finding(OrderId(99), &[8, 9], 80, 140), Finding::Absent);
     }
 
     #[test]
-    #[should_panic(expected = "open bug 3.5")]
     fn a_late_retry_under_a_traders_own_id_is_not_published_again_once_the_first_is_past_retention() {
-        assert_ne!(finding(OrderId(99), &[8, 9], 0, 170), Finding::Absent, "open bug 3.5");
+        for says_age in [false, true] {
+            assert_eq!(finding_if(says_age, OrderId(99), &[8, 9], 0, 170), Finding::Unsure);
+        }
+    }
+
+    #[test]
+    fn a_retry_of_unknown_age_is_absent_only_from_a_log_that_has_retired_nothing() {
+        assert_eq!(finding_if(false, OrderId(99), &[1, 2, 3, 4, 5, 6, 7, 8, 9], 0, 170), Finding::Unsure);
+        assert_eq!(finding_if(false, OrderId(99), &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 0, 170), Finding::Absent);
     }
 
     #[test]
@@ -247,8 +271,9 @@ mod tests {
         }
         let mut old = OldOrders::new(log.reader(), me);
         old.handle_open(now);
-        let look_up =
-            |old: &mut OldOrders| [0, 1, 7].map(|id| old.look_up(now, WallTime::ZERO, OrderId(id), b"order"));
+        let look_up = |old: &mut OldOrders| {
+            [0, 1, 7].map(|id| old.look_up((now, WallTime::ZERO), OrderId(id), b"order", None))
+        };
         look_up(&mut old);
         old.is_search_wanted = true;
         while old.take_turn(now) {}
@@ -257,20 +282,21 @@ mod tests {
         // A search that takes long still counts, but not for an order that was published meanwhile.
         let later = now + 10 * FINDING_LIFE;
         let look_up = |old: &mut OldOrders, now| {
-            [8, 9].map(|id| old.look_up(now, WallTime::ZERO, OrderId(id), b"order"))
+            [8, 9].map(|id| old.look_up((now, WallTime::ZERO), OrderId(id), b"order", None))
         };
         look_up(&mut old, now);
         let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
         old.search = Some(Search::new(sought));
         old.handle_answer(&Answer {
             is_new: true,
+            has_said_retry: true,
             conditions: Default::default(),
             connection: 0,
             id: OrderId(9),
             outcome: Ok(101),
         });
         old.handle_tick(later);
-        old.look_up(later, WallTime::ZERO, OrderId(9), b"order");
+        old.look_up((later, WallTime::ZERO), OrderId(9), b"order", None);
         while old.take_turn(later) {}
         old.handle_tick(later);
         assert_eq!(look_up(&mut old, later), [Finding::Absent, Finding::Pending]);

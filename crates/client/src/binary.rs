@@ -23,6 +23,7 @@ mod kind {
     pub const STEADY: u8 = 0x08;
     pub const WRITER: u8 = 0x09;
     pub const COPIES: u8 = 0x0a;
+    pub const RETRY: u8 = 0x0b;
     pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
@@ -41,6 +42,7 @@ mod kind {
     pub const EXPIRED: u8 = 0x23;
     pub const FIRM: u8 = 0x24;
     pub const UNKNOWN: u8 = 0x25;
+    pub const RETRY_REFUSED: u8 = 0x26;
     pub const SUBSCRIBED: u8 = 0x30;
     pub const ORDER: u8 = 0x31;
     pub const LIVE: u8 = 0x32;
@@ -146,6 +148,11 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
                 terms.conditions.encode(out);
             }
         }),
+        Request::Retry { first_sent } => frame(out, kind::RETRY, |out| {
+            if let Some(time) = first_sent {
+                out.put_u64_le(time.as_nanos());
+            }
+        }),
         Request::Publish { id, order } => frame(out, kind::PUBLISH, |out| {
             out.put_u128(id.0);
             out.put_slice(order);
@@ -181,6 +188,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
 pub fn meant(frame: &[u8]) -> Meant {
     match frame.first() {
         Some(&kind::TERMS) => Meant::Terms,
+        Some(&kind::RETRY) => Meant::Retry,
         Some(&kind::PUBLISH) => Meant::Publish,
         _ => Meant::Other,
     }
@@ -197,6 +205,8 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             is_retry: get_code(body, &FLAGS)?,
             conditions: if body.is_empty() { Conditions::NONE } else { get_conditions(body)? },
         }),
+        kind::RETRY if body.is_empty() => Request::Retry { first_sent: None },
+        kind::RETRY => Request::Retry { first_sent: Some(WallTime::from_nanos(body.try_get_u64_le()?)) },
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
         kind::HISTORY => {
@@ -225,6 +235,12 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u64_le(*sequence);
         });
     };
+    let refusal = |out: &mut Vec<u8>, kind, id: &OrderId, reason: &Refusal| {
+        frame(out, kind, |out| {
+            out.put_u128(id.0);
+            put_code(out, &REFUSALS, Some(*reason));
+        });
+    };
     match message {
         Message::Welcome(welcome) => frame(out, kind::WELCOME, |out| {
             out.put_u16_le(welcome.version);
@@ -238,10 +254,8 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         Message::Conditions { expired, firm, other_firms, conditions } => {
             encode_conditions(*expired, *firm, other_firms, conditions, out)
         }
-        Message::Refused { id, reason } => frame(out, kind::REFUSED, |out| {
-            out.put_u128(id.0);
-            put_code(out, &REFUSALS, Some(*reason));
-        }),
+        Message::Refused { id, reason } => refusal(out, kind::REFUSED, id, reason),
+        Message::RetryRefused { id, reason } => refusal(out, kind::RETRY_REFUSED, id, reason),
         Message::Firm { firm, auction_ms } => frame(out, kind::FIRM, |out| {
             out.put_u16_le(firm.0);
             out.put_u16_le(*auction_ms);
@@ -360,10 +374,8 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
             let other_firms = (0..count).map(|_| get_node(body)).collect::<Result<_, _>>()?;
             Message::Conditions { expired, firm, other_firms, conditions }
         }
-        kind::REFUSED => Message::Refused {
-            id: get_id(body)?,
-            reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
-        },
+        kind::REFUSED => Message::Refused { id: get_id(body)?, reason: get_refusal(body)? },
+        kind::RETRY_REFUSED => Message::RetryRefused { id: get_id(body)?, reason: get_refusal(body)? },
         kind::FIRM => Message::Firm { firm: get_node(body)?, auction_ms: body.try_get_u16_le()? },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
         kind::FINAL => Message::Final { cursor: get_positions(body)? },
@@ -470,6 +482,10 @@ pub(crate) fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
 /// An id's bytes come in the order of its hex digits, as a UUID's do.
 fn get_id(body: &mut Bytes) -> Result<OrderId, DecodeError> {
     Ok(OrderId(body.try_get_u128()?))
+}
+
+fn get_refusal(body: &mut Bytes) -> Result<Refusal, DecodeError> {
+    get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)
 }
 
 fn get_last_order(body: &mut Bytes) -> Result<(NodeId, LastOrder), DecodeError> {

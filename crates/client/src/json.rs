@@ -32,6 +32,10 @@ pub enum DecodeError {
     )]
     Terms,
     #[error(
+        "`first_sent_ns` goes in a message of the type `retry`, which takes nothing else and comes before `publish`"
+    )]
+    Retry,
+    #[error(
         "a `writer` has a `name`, and either `number` and `turn`, or `since` and a `lease_ms` from 100 to 60000"
     )]
     Tag,
@@ -51,6 +55,7 @@ struct Fields {
     cursor: Option<BTreeMap<u16, u64>>,
     deadline_ns: Option<WallTime>,
     expires_ns: Option<WallTime>,
+    first_sent_ns: Option<WallTime>,
     writer: Option<Tag>,
     name: Option<WriterName>,
     firm: Option<NodeId>,
@@ -89,6 +94,7 @@ impl Tag {
 enum Type {
     Writer,
     Terms,
+    Retry,
     Publish,
     Subscribe,
     History,
@@ -142,6 +148,7 @@ pub fn meant(text: &str) -> Meant {
     }
     match serde_json::from_str(text).map(|it: Typed| it.r#type) {
         Ok(Type::Terms) => Meant::Terms,
+        Ok(Type::Retry) => Meant::Retry,
         Ok(Type::Publish) => Meant::Publish,
         // It is no JSON, as with a deadline of `NaN`, or its type is misspelt.
         Err(_)
@@ -152,6 +159,7 @@ pub fn meant(text: &str) -> Meant {
             Meant::Terms
         }
         Err(_) if text.contains("\"publish\"") => Meant::Publish,
+        Err(_) if ["\"retry\"", "\"first_sent_ns\""].iter().any(|word| text.contains(word)) => Meant::Retry,
         _ => Meant::Other,
     }
 }
@@ -162,6 +170,9 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let conditions =
         Conditions { expires: fields.expires_ns, writer: fields.writer.map(Tag::checked).transpose()? };
     match fields {
+        Fields { first_sent_ns: Some(_), .. } if !matches!(fields.r#type, Type::Retry) => {
+            Err(DecodeError::Retry)
+        }
         Fields { r#type: Type::History, venue: Some(venue), last, from: None, cursor: None, .. } => {
             Ok(Request::History(History { venue, last: last.unwrap_or_default() }))
         }
@@ -192,6 +203,10 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         _ if deadline.is_some() || follows.or(retry).is_some() || !conditions.is_none() => {
             Err(DecodeError::Terms)
         }
+        Fields {
+            r#type: Type::Retry, id: None, text: None, base64: None, from: None, cursor: None, ..
+        } => Ok(Request::Retry { first_sent: fields.first_sent_ns }),
+        Fields { r#type: Type::Retry, .. } => Err(DecodeError::Retry),
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
         Fields { r#type: Type::Copies, cursor, .. } => {
             Ok(Request::Copies { unknown: cursor.map(positions).unwrap_or_default() })

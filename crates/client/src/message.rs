@@ -24,8 +24,14 @@ pub enum Request {
         version: u16,
         credential: String,
     },
-    /// The terms of the next `Publish`.
+    /// The terms of the next `Publish`. If there are several, all of them apply.
     Terms(Terms),
+    /// The next `Publish` is a retry, and its refusal is to come as [`Message::RetryRefused`].
+    Retry {
+        /// No later than the order's first attempt, by the clock that deadlines go by. Without it, or an id that tells
+        /// its age, the order is published only if the node's log reaches back to its very first order.
+        first_sent: Option<WallTime>,
+    },
     Publish {
         id: OrderId,
         order: Bytes,
@@ -68,6 +74,7 @@ pub enum Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meant {
     Terms,
+    Retry,
     Publish,
     Other,
 }
@@ -82,6 +89,32 @@ pub struct Terms {
     pub is_retry: bool,
     /// The node signs these with the order.
     pub conditions: Conditions,
+}
+
+impl Terms {
+    /// Those of an order that was meant to have a limit which cannot be known. Any limit may have passed.
+    pub const UNMEETABLE: Self = Self {
+        deadline: Some(WallTime::ZERO),
+        follows: false,
+        is_retry: false,
+        conditions: Conditions::NONE,
+    };
+
+    /// The terms that keep both these and `more`. `None` if they name different writers or turns.
+    pub fn and(self, more: Self) -> Option<Self> {
+        let earlier = |a: Option<WallTime>, b| a.into_iter().chain(b).min();
+        let (ours, theirs) = (self.conditions, more.conditions);
+        let conditions = Conditions {
+            expires: earlier(ours.expires, theirs.expires),
+            writer: ours.writer.or(theirs.writer),
+        };
+        theirs.writer.is_none_or(|it| conditions.writer == Some(it)).then_some(Self {
+            deadline: earlier(self.deadline, more.deadline),
+            follows: self.follows || more.follows,
+            is_retry: self.is_retry || more.is_retry,
+            conditions,
+        })
+    }
 }
 
 /// From a node to a client.
@@ -115,6 +148,12 @@ pub enum Message {
     },
     /// This attempt published nothing. An earlier attempt with the same id may have.
     Refused {
+        #[serde(serialize_with = "hex_id")]
+        id: OrderId,
+        reason: Refusal,
+    },
+    /// In place of `Refused`, after [`Request::Retry`]: this attempt published nothing, but the first may count.
+    RetryRefused {
         #[serde(serialize_with = "hex_id")]
         id: OrderId,
         reason: Refusal,

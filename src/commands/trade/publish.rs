@@ -27,7 +27,7 @@ const EXAMPLES: &str = "\
 Examples:
   evencast publish 'buy 10 at 99'
   evencast publish --id 7f3a 'buy 10 at 99'       under an id of your own
-  evencast publish --retry 7f3a 'buy 10 at 99'    after an unknown outcome
+  evencast publish --retry 7f3a --age 40 'buy 10 at 99'   after an unknown outcome
   evencast publish --rate 1000 < orders.txt       one order for each line
   ./quotes | evencast publish --writer maker --expires-in 0.3 --api unix:a.sock,unix:b.sock
 
@@ -59,6 +59,10 @@ pub struct Args {
     /// The id of an earlier attempt whose outcome is unknown, from the last 90 s
     #[arg(long, value_name = "ID", value_parser = parse_id, requires = "one", conflicts_with = "id")]
     retry: Option<OrderId>,
+    /// With an id of your own: the first attempt began at most this long ago. Without it, a retry that the node
+    /// cannot find may end as unknown
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "retry")]
+    age: Option<Duration>,
     /// What to wait for
     #[arg(long, value_enum, default_value_t = Wait::Confirmed)]
     wait: Wait,
@@ -256,6 +260,9 @@ impl Args {
                 (_, Some(id)) => submission.retry_of(id).with_timeout(retry_deadline - Instant::now()),
                 _ => submission,
             };
+            if let Some(age) = self.age {
+                submission = submission.with_age(age + (retry_deadline - self.timeout()).elapsed());
+            }
             if let Some(expiry) = self.expires_in {
                 submission = submission.expires_in(expiry.saturating_sub(age));
             }

@@ -80,8 +80,9 @@ class Ledger:
         self._skew_ns = 0
         self._safe_age_s = SAFE_RETRY_AGE_S
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
-        # By id and checksum, when the orders under the trader's own ids were first sent.
-        self._first_uses: OrderedDict[int, float] = OrderedDict()
+        # By id and checksum, when the orders under the trader's own ids were first sent. That is
+        # by both clocks, since the monotonic one stops while a host is suspended.
+        self._first_uses: OrderedDict[int, tuple[float, float]] = OrderedDict()
         # Until when an order that ended as unknown may yet get a place on the tape, and the last such turn.
         self._strays_until, self._last_stray = -math.inf, 0
         self._margin_s = 0.0
@@ -121,7 +122,8 @@ class Ledger:
                 return self.inquiries.append(order)
             order._expires_in_s = order._stale_at() - order._submitted
         if order._is_retry and (first := self._first_uses.get(_key(order))) is not None:
-            order._age_s = max(order._age_s, order._submitted - first)
+            order._age_s = max(order._age_s, order._submitted - first[0], order._submitted_at - first[1])
+            order._knows_age = True
         if doubt := self._doubts.get(order.id):
             is_same = doubt.checksum == crc32(order._data)
             if doubt.node != self._node:
@@ -161,6 +163,8 @@ class Ledger:
                     conditions = _conditions.encode(expires_ns + self._skew_ns)
                     # Past its expiry, only an order that says that it is a retry is looked up.
                     order._is_retry |= order._is_in_doubt
+                if order._is_retry and order._knows_age and order.id % 2**32 != ID_TAG:
+                    frames.append(_wire.retry(self._deadlines.at_node_ns(order._submitted - order._age_s)))
                 frames.append(
                     _wire.publish(
                         order.id, order._data, deadline_ns, run.is_begun, order._is_retry, conditions
@@ -255,8 +259,9 @@ class Ledger:
             if order._age_s < SAFE_RETRY_AGE_S:
                 self._strays_until = max(self._strays_until, order._submitted + order._expires_in_s)
                 self._last_stray = max(self._last_stray, order._turn)
-        if order.id % 2**32 != ID_TAG and not order._is_unsent():
-            self._first_uses.setdefault(_key(order), order._submitted)
+        if order.id % 2**32 != ID_TAG and order._knows_age and not order._is_unsent():
+            first = order._submitted - order._age_s, order._submitted_at - order._age_s
+            self._first_uses.setdefault(_key(order), first)
             if len(self._first_uses) > _FIRST_USES_KEPT:
                 self._first_uses.popitem(last=False)
         del self.open[order.id]

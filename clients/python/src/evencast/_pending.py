@@ -50,6 +50,7 @@ class Pending:
         "_handed",
         "_is_in_doubt",
         "_is_retry",
+        "_knows_age",
         "_process",
         "_refusal",
         "_sequence",
@@ -70,7 +71,7 @@ class Pending:
         is_retry: bool,
         now: float,
         timeout_s: float,
-        age_s: float = 0.0,
+        age_s: float | None = None,
         wall: float = 0.0,
         expires_in_s: float = math.inf,
     ) -> None:
@@ -88,7 +89,9 @@ class Pending:
         self._deadline = now + timeout_s
         self._expires_in_s = expires_in_s
         # How long before its submission the first attempt was, as far as is known.
-        self._age_s = age_s
+        self._age_s = age_s or 0.0
+        # The first attempt is known to be no older than that.
+        self._knows_age = not is_retry or age_s is not None
         self._process = os.getpid()
         self._turn = 0
         self._state = State.WAITING

@@ -101,12 +101,13 @@ class Publisher:
         *,
         id: int | None = None,
         retry_of: int | None = None,
+        age_s: float | None = None,
         timeout_s: float = 30.0,
         expires_in_s: float | None = None,
     ) -> int:
         """Publishes an order, waits until it is confirmed, and returns its sequence number."""
         return self.submit(
-            data, id=id, retry_of=retry_of, timeout_s=timeout_s, expires_in_s=expires_in_s
+            data, id=id, retry_of=retry_of, age_s=age_s, timeout_s=timeout_s, expires_in_s=expires_in_s
         ).confirmed()
 
     def submit(
@@ -115,13 +116,16 @@ class Publisher:
         *,
         id: int | None = None,
         retry_of: int | None = None,
+        age_s: float | None = None,
         timeout_s: float = 30.0,
         expires_in_s: float | None = None,
     ) -> Pending:
         """Sends an order without waiting for its outcome.
 
         `id` is a 128-bit number that has never been submitted to this node, by default a new one.
-        `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s.
+        `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s. If that
+        id is your own, and another publisher first sent it, `age_s` says how long ago that was at most.
+        Without it, a retry that the node cannot find may end as unknown.
         `timeout_s` is the wait for the outcome, 60 s at most. The node does not take the order any later.
         With `expires_in_s`, the order is void if its time on the tape is later than that. Allow for the
         venue's hold.
@@ -129,6 +133,8 @@ class Publisher:
         self._check_process()
         if id is not None and retry_of is not None:
             raise ValueError("give id or retry_of, not both")
+        if age_s is not None and (retry_of is None or not age_s >= 0):
+            raise ValueError("age_s goes with retry_of, and is not negative")
         id = _checked_id(self._id_for(id) if retry_of is None else retry_of)
         timeout_s = max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
         order = Pending(
@@ -138,7 +144,7 @@ class Publisher:
             now=time.monotonic(),
             wall=time.time(),
             timeout_s=timeout_s,
-            age_s=0.0 if retry_of is None else _age_s(id),
+            age_s=None if retry_of is None else _age_s(id, age_s),
             expires_in_s=_checked_expiry(expires_in_s),
         )
         if self._is_closing:
@@ -340,6 +346,9 @@ def _checked_expiry(expires_in_s: float | None) -> float:
     return max(0.0, min(float(expires_in_s), _MAX_EXPIRY_S))
 
 
-def _age_s(id: int) -> float:
-    """Zero for an id that does not tell."""
-    return max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32) if id % 2**32 == ID_TAG else 0.0
+def _age_s(id: int, stated_s: float | None = None) -> float | None:
+    """The greater of what the id tells and what the caller has said. `None` if neither does."""
+    ages = [] if stated_s is None else [min(float(stated_s), _MAX_EXPIRY_S)]
+    if id % 2**32 == ID_TAG:
+        ages.append(max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32))
+    return max(ages, default=None)

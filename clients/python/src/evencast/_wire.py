@@ -31,9 +31,9 @@ _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
-_COPIES = 0x0A
+_COPIES, _RETRY = 0x0A, 0x0B
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
-_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN = range(0x20, 0x26)
+_ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN, _RETRY_REFUSED = range(0x20, 0x27)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD, _CONDITIONS, _FINAL = range(0x39, 0x3D)
 _WRITER, _TAPE = 0x09, 0x0F
@@ -168,6 +168,11 @@ def publish(
     return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
 
 
+def retry(first_sent_ns: int) -> bytes:
+    """Tells the age of the next order, whose id does not."""
+    return _frame(_RETRY, max(0, first_sent_ns).to_bytes(8, "little"))
+
+
 def steady() -> bytes:
     """Heartbeats and deadlines then go by a clock of the node's that nothing steps or slews."""
     return _frame(_STEADY, b"")
@@ -279,7 +284,7 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Order(publisher, sequence, int.from_bytes(id), instant_ns, arrived_ns, _ARRIVALS[code], data)
     if kind == _HASHED_ORDER:
         raise ValueError("an order is cut short")
-    if kind == _REFUSED:
+    if kind in (_REFUSED, _RETRY_REFUSED):
         return Refusing(int.from_bytes(body[:16]), _REFUSALS[body[16] - 1])
     if kind == _UNKNOWN:
         return Unknown(int.from_bytes(body[:16]))

@@ -1,5 +1,6 @@
 //! One client's connection: its life, its socket and its limits.
 
+mod next_order;
 mod requests;
 
 use std::io;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal, Terms};
+use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal};
 use evencast_types::NodeId;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
@@ -25,6 +26,7 @@ use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
 use crate::tape::Reading;
 use crate::wire::Wire;
+use next_order::NextOrder;
 
 /// The log is the subscriber's queue. Only this much of it, and one more read, is encoded ahead.
 const FEED_AHEAD_BYTES: usize = 32 * 1024;
@@ -76,8 +78,7 @@ pub struct Connection {
     awaits_room: bool,
     wire: Wire,
     acks: Acks,
-    /// For the next order.
-    terms: Terms,
+    next_order: NextOrder,
     has_sent_terms: bool,
     /// It began with the first heartbeat, and counts once the client asks for it.
     steady: SteadyClock,
@@ -114,7 +115,7 @@ impl Connection {
             awaits_room: false,
             wire: Wire::default(),
             acks: Acks::default(),
-            terms: Terms::default(),
+            next_order: NextOrder::default(),
             has_sent_terms: false,
             steady: SteadyClock::new(context.clocks),
             stale_until: None,
@@ -323,11 +324,11 @@ impl Connection {
 
     pub fn handle_answers(&mut self, answers: &[Answer], context: &Context) {
         self.acks.unanswered -= answers.len();
-        for &Answer { id, outcome, is_new, ref conditions, .. } in answers {
+        for &Answer { id, outcome, is_new, has_said_retry, ref conditions, .. } in answers {
             let is_a_writers = conditions.writer.is_some();
             match outcome {
                 Ok(sequence) => self.acks.expect(Awaited { sequence, id, is_new, is_a_writers }),
-                Err(reason) => self.refuse(id, reason, context),
+                Err(reason) => self.refuse(id, reason, has_said_retry, context),
             }
         }
     }

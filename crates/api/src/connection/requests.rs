@@ -8,9 +8,9 @@ use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
 use evencast_config::Scope;
-use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence, WallTime};
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence};
 
-use super::{Connection, Input, Phase};
+use super::{Connection, Input, NextOrder, Phase};
 use crate::access::Reach;
 use crate::context::Context;
 use crate::http::{self, Route};
@@ -218,8 +218,15 @@ impl Connection {
                 self.close(CloseReason::TapeOnly, context)
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
-                let is_retry = terms.is_retry && terms.conditions.writer.is_none();
-                (self.terms, self.has_sent_terms) = (Terms { is_retry, ..terms }, true);
+                if !self.next_order.add_terms(terms) {
+                    self.reject("an order has one `writer`, and earlier `terms` named another", context);
+                }
+                self.has_sent_terms = true;
+                self.end_if_time_is_stale(context);
+            }
+            (Incoming::Request(Request::Retry { first_sent }), _) => {
+                self.next_order.add_retry(first_sent);
+                self.has_sent_terms = true;
                 self.end_if_time_is_stale(context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
@@ -258,9 +265,12 @@ impl Connection {
             (Incoming::Invalid(detail, meant), _) => {
                 self.reject(&detail, context);
                 match meant {
-                    // The order was meant to have a limit, and any limit may have passed.
-                    Meant::Terms => self.terms = Terms { deadline: Some(WallTime::ZERO), ..Terms::default() },
-                    Meant::Publish => (self.terms, self.was_invalid) = (Terms::default(), true),
+                    Meant::Terms => _ = self.next_order.add_terms(Terms::UNMEETABLE),
+                    Meant::Retry => {
+                        self.next_order.add_retry(None);
+                        self.next_order.add_terms(Terms::UNMEETABLE);
+                    }
+                    Meant::Publish => (self.next_order, self.was_invalid) = (NextOrder::default(), true),
                     Meant::Other => {}
                 }
             }
@@ -298,13 +308,16 @@ impl Connection {
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
         context.tally.orders_submitted.add(1);
+        let next = std::mem::take(&mut self.next_order);
+        let terms =
+            Terms { is_retry: next.terms.is_retry && next.terms.conditions.writer.is_none(), ..next.terms };
         let order = if !self.pass.allows(Scope::Publish) {
             Err(Refusal::Forbidden)
-        } else if std::mem::take(&mut self.was_invalid) && self.terms.follows {
+        } else if std::mem::take(&mut self.was_invalid) && terms.follows {
             Err(Refusal::OutOfTurn)
         } else if order.len() > MAX_ORDER_BYTES {
             Err(Refusal::TooLarge)
-        } else if is_a_writers(id) && self.terms.conditions.writer.is_none() {
+        } else if is_a_writers(id) && terms.conditions.writer.is_none() {
             // Only the tape knows what became of the writer's order, which may have gone through any node.
             Err(Refusal::OldId)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
@@ -314,10 +327,10 @@ impl Connection {
         };
         self.acks.unanswered += 1;
         context.unanswered += 1;
-        let (terms, was_refused) = (std::mem::take(&mut self.terms), Arc::clone(&self.was_refused));
         let finding = match &order {
             Ok(order) if terms.is_retry => {
-                context.old_orders.look_up(context.now, context.clocks.wall, id, order)
+                let age = next.age(self.wire.time(context.clocks));
+                context.old_orders.look_up((context.now, context.clocks.wall), id, order, age)
             }
             _ => Finding::Absent,
         };
@@ -326,23 +339,31 @@ impl Connection {
         let terms = Terms { deadline, ..terms };
         context.submissions.push(Submission {
             connection: self.key,
+            sender: self.pass.sender,
             id,
             order,
             terms,
             expires,
             finding,
-            was_refused,
+            has_said_retry: next.has_said_retry,
+            was_refused: Arc::clone(&self.was_refused),
         });
     }
 
-    pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {
+    pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, has_said_retry: bool, context: &Context) {
         context.tally.orders_refused.add(1);
         // A binary client that knows no terms cannot decode `old_id`. It would take `id_reused` to mean that no
         // attempt was published, so it gets a refusal that speaks of this attempt alone.
         let is_known = reason != Refusal::OldId || self.has_sent_terms || self.wire.is_websocket();
         let reason = if is_known { reason } else { Refusal::Overloaded };
         if self.phase == Phase::Streaming {
-            self.wire.send(&Message::Refused { id, reason });
+            // Those two rule out every attempt.
+            let may_count = has_said_retry && !matches!(reason, Refusal::TooLarge | Refusal::IdReused);
+            self.wire.send(&if may_count {
+                Message::RetryRefused { id, reason }
+            } else {
+                Message::Refused { id, reason }
+            });
         }
     }
 

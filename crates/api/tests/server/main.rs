@@ -10,5 +10,6 @@ mod holders;
 mod old_orders;
 mod publishing;
 mod rig;
+mod senders;
 mod subscribing;
 mod websocket;

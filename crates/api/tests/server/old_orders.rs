@@ -1,6 +1,8 @@
 //! Retries under a trader's own ids, which the core has forgotten.
 
-use evencast_client::{OrderId, Published, Publisher, Submission};
+use std::time::Duration;
+
+use evencast_client::{OrderId, PublishError, Published, Publisher, Refusal, Submission};
 use evencast_proto::Store;
 use evencast_proto::batch::Batch;
 use evencast_types::Sequence;
@@ -79,4 +81,33 @@ async fn after_a_start_a_retry_whose_first_attempt_is_past_retention_is_not_publ
     let outcome = publisher.submit(retry(1, b"buy")).await.confirmed().await;
     assert!(matches!(outcome, Err(evencast_client::PublishError::Unknown { .. })), "{outcome:?}");
     assert!(!rig.core().sequences.contains_key(&OrderId(1)));
+}
+
+#[tokio::test]
+async fn past_retention_a_retry_under_a_traders_own_id_is_published_only_if_it_is_known_to_be_young() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(ME.0));
+    chain.next([1], b"buy");
+    rig.append(handed_over(chain.next([2], b"sell")));
+    rig.core().sequences.extend([(OrderId(8), 0), (OrderId(2), 1)]);
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    // The first attempt of each may be as old as the venue, even once this publisher has sent it.
+    for order in [retry(3, b"buy"), retry(3, b"buy"), retry(4, b"buy").with_age(Duration::from_secs(120))] {
+        let outcome = publisher.submit(order).await.confirmed().await;
+        assert!(matches!(outcome, Err(PublishError::Unknown { .. })), "{outcome:?}");
+    }
+    let young = publisher.submit(retry(3, b"buy").with_age(Duration::from_secs(10))).await;
+    assert_eq!(young.confirmed().await.map(|it| it.sequence), Ok(2));
+}
+
+#[tokio::test]
+async fn a_retry_gets_its_first_number_though_another_order_has_taken_its_id_since() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(ME.0));
+    rig.append(handed_over(chain.next([1], b"buy")));
+    rig.append(handed_over(chain.next([1], b"sell")));
+    rig.core().sequences.extend([(OrderId(8), 0), (OrderId(1), 1)]);
+    rig.core().taken_by_others = Some(OrderId(1));
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    for (order, outcome) in [(b"buy", Ok(0)), (b"new", Err(PublishError::Refused(Refusal::IdReused)))] {
+        assert_eq!(publisher.submit(retry(1, order)).await.confirmed().await.map(|it| it.sequence), outcome);
+    }
 }

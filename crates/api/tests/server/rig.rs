@@ -27,6 +27,8 @@ pub struct Core {
     pub refusal: Option<Refusal>,
     /// The one order that the refusal is for. With none, it is for all.
     pub refuses_only: Option<OrderId>,
+    /// An id that the core knows with other bytes.
+    pub taken_by_others: Option<OrderId>,
     pub confirms: bool,
     pub is_stuck: bool,
     pub sequences: HashMap<OrderId, u64>,
@@ -96,6 +98,7 @@ impl Rig {
             log,
             refusal: None,
             refuses_only: None,
+            taken_by_others: None,
             confirms: true,
             is_stuck: false,
             sequences,
@@ -164,6 +167,9 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
         let Some(link) = core.link.as_mut().filter(|_| !core.is_stuck) else { continue };
         while link.take_submissions(|id, _, errand| {
             core.submissions += 1;
+            if core.taken_by_others == Some(id) {
+                return Err(Refusal::IdReused);
+            }
             if errand.only_asks {
                 let known = core.sequences.get(&id).filter(|_| errand.is_retry && core.refusal.is_none());
                 return known.copied().ok_or(Refusal::Expired);

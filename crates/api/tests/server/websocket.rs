@@ -109,3 +109,54 @@ async fn an_invalid_frame_frees_no_order_from_its_terms() {
     };
     tokio::task::spawn_blocking(converse).await.unwrap();
 }
+
+/// The answer to an order that follows `frames`, at a node that is overloaded.
+async fn answer_after(frames: &'static [&'static str], text: String) -> (Value, Value) {
+    let rig = Rig::tcp(None);
+    rig.core().refusal = Some(evencast_types::Refusal::Overloaded);
+    let converse = move || {
+        let (socket, publish) =
+            (&mut open(&rig), json!({"type": "publish", "id": "1", "text": text}).to_string());
+        for frame in frames.iter().copied().chain([publish.as_str()]) {
+            socket.send(Message::text(frame)).unwrap();
+        }
+        let answer = std::iter::repeat_with(|| hear(socket)).find(|it| it["id"].is_string()).unwrap();
+        (answer["type"].clone(), answer["reason"].clone())
+    };
+    tokio::task::spawn_blocking(converse).await.unwrap()
+}
+
+#[tokio::test]
+async fn later_terms_free_no_order_from_earlier_ones() {
+    const FOLLOWS: &str = r#"{"type":"terms","follows":true}"#;
+    const WRITER: &str = r#"{"type":"terms","writer":{"name":"m","number":1,"turn":1}}"#;
+    for (frames, reason) in [
+        (&[FOLLOWS, FOLLOWS][..], "overloaded"),
+        (&[WRITER, WRITER], "overloaded"),
+        (&[r#"{"type":"terms","expires_ns":1}"#, FOLLOWS], "expired"),
+        (
+            &[r#"{"type":"terms","deadline_ns":1}"#, r#"{"type":"terms","deadline_ns":9000000000000000000}"#],
+            "expired",
+        ),
+        (&[r#"{"type":"terms","expires_ns":1.5}"#, FOLLOWS], "expired"),
+        (&[WRITER, r#"{"type":"terms","writer":{"name":"m","number":1,"turn":2}}"#], "expired"),
+    ] {
+        assert_eq!(answer_after(frames, "buy".into()).await, (json!("refused"), json!(reason)), "{frames:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_refused_retry_has_a_type_of_its_own_unless_no_attempt_can_count() {
+    const RETRY: &str = r#"{"type":"retry"}"#;
+    for (frames, bytes, kind, reason) in [
+        (&[RETRY][..], 3, "retry_refused", "overloaded"),
+        (&[RETRY, r#"{"type":"terms","deadline_ns":1}"#], 3, "retry_refused", "expired"),
+        (&[r#"{"type":"retry","first_sent_ns":1.5}"#], 3, "retry_refused", "expired"),
+        (&[r#"{"type":"retry","expires_ns":1}"#], 3, "retry_refused", "expired"),
+        (&[RETRY], 4097, "refused", "too_large"),
+        // A client that marks a retry in its terms may know no other type.
+        (&[r#"{"type":"terms","retry":true}"#], 3, "refused", "overloaded"),
+    ] {
+        assert_eq!(answer_after(frames, "x".repeat(bytes)).await, (json!(kind), json!(reason)), "{frames:?}");
+    }
+}

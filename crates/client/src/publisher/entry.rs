@@ -30,6 +30,8 @@ pub struct Entry {
     pub submitted_at: WallTime,
     /// How long before `submitted` its first attempt was, as far as is known.
     pub age: Duration,
+    /// The first attempt is known to be no older than that.
+    pub knows_age: bool,
     /// More than one if the id was submitted again while it was open.
     pub waiters: Vec<Waiter>,
     pub state: State,
@@ -52,12 +54,14 @@ impl Entry {
         age: Duration,
         waiter: Waiter,
     ) -> Self {
+        let stated = submission.age.filter(|_| submission.is_retry);
         Self {
+            knows_age: !submission.is_retry || stated.is_some(),
             is_in_doubt: submission.is_retry,
             submission,
             submitted,
             submitted_at,
-            age,
+            age: age.max(stated.unwrap_or_default()),
             waiters: vec![waiter],
             state: State::Waiting,
             last_refusal: None,

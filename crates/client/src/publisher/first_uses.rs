@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry::Vacant;
 use std::time::Duration;
 
-use evencast_types::OrderId;
+use evencast_types::{OrderId, WallTime};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -17,18 +17,25 @@ const KEPT: usize = 1 << 17;
 /// An id, and the checksum of its order.
 type Key = (OrderId, u32);
 
+/// A submission, by both clocks, since the monotonic one stops while a host is suspended.
+struct Use {
+    at: (Instant, WallTime),
+    /// How long before it the first attempt was.
+    age: Duration,
+}
+
 #[derive(Default)]
 pub struct FirstUses {
-    times: FxHashMap<Key, Instant>,
+    times: FxHashMap<Key, Use>,
     oldest_first: VecDeque<Key>,
 }
 
 impl FirstUses {
     pub fn note(&mut self, entry: &Entry) {
-        if let Some(key) = key(entry).filter(|_| !entry.is_unsent())
+        if let Some(key) = key(entry).filter(|_| !entry.is_unsent() && entry.knows_age)
             && let Vacant(slot) = self.times.entry(key)
         {
-            slot.insert(entry.submitted);
+            slot.insert(Use { at: (entry.submitted, entry.submitted_at), age: entry.age });
             self.oldest_first.push_back(key);
         }
         if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.times.len() > KEPT) {
@@ -36,10 +43,10 @@ impl FirstUses {
         }
     }
 
-    /// How long before a retry its first attempt was. Zero if that is not known.
-    pub fn age_of(&self, entry: &Entry) -> Duration {
-        let first = key(entry).filter(|_| entry.submission.is_retry).and_then(|it| self.times.get(&it));
-        first.map_or(Duration::ZERO, |&first| entry.submitted - first)
+    /// How long before a retry its first attempt was, if that is known.
+    pub fn age_of(&self, entry: &Entry) -> Option<Duration> {
+        let Use { at, age } = self.times.get(&key(entry).filter(|_| entry.submission.is_retry)?)?;
+        Some(*age + (entry.submitted - at.0).max(entry.submitted_at - at.1))
     }
 }
 

@@ -224,7 +224,9 @@ impl Account for Ledger {
             }
             entry.submission.expiry = Some(entry.before_expiry(entry.deadline()) - entry.submitted);
         }
-        entry.age = entry.age.max(self.first_uses.age_of(&entry));
+        if let Some(age) = self.first_uses.age_of(&entry) {
+            (entry.age, entry.knows_age) = (entry.age.max(age), true);
+        }
         if let Some(doubt) = self.doubts.get(id) {
             let is_same = doubt.checksum == crc32fast::hash(&entry.submission.bytes);
             if doubt.node != self.node {
@@ -289,6 +291,9 @@ impl Account for Ledger {
             let deadline = Some(if now < take_by { clock.at_node(take_by) } else { WallTime::ZERO });
             let conditions =
                 Conditions { expires: entry.expires().map(|at| clock.at_venue(at)), writer: None };
+            if is_retry && entry.knows_age && !tells_its_age(id) {
+                send(Request::Retry { first_sent: Some(clock.at_node(entry.submitted) - entry.age) });
+            }
             send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry, conditions }));
             send(Request::Publish { id, order: bytes.clone() });
             (entry.state, run.is_begun, run.last) = (State::InFlight, true, Some(id));
@@ -304,7 +309,8 @@ impl Account for Ledger {
     }
 
     fn handle_message(&mut self, now: Instant, message: &Message) {
-        if let Message::Accepted { id, .. } | Message::Refused { id, .. } = *message
+        if let Message::Accepted { id, .. } | Message::Refused { id, .. } | Message::RetryRefused { id, .. } =
+            *message
             && let Some(attempts @ 2..) = self.unanswered.remove(&id)
         {
             self.unanswered.insert(id, attempts - 1);
@@ -332,7 +338,9 @@ impl Account for Ledger {
                     self.give_up(now, turn);
                 }
             }
-            Message::Refused { id, reason } => self.handle_refusal(now, id, reason),
+            Message::Refused { id, reason } | Message::RetryRefused { id, reason } => {
+                self.handle_refusal(now, id, reason)
+            }
             _ => {}
         }
     }

@@ -17,6 +17,8 @@ pub struct Submission {
     pub(super) expiry: Option<Duration>,
     pub(super) spacing: Duration,
     pub(super) is_retry: bool,
+    /// What the caller has said of a retry's first attempt.
+    pub(super) age: Option<Duration>,
     pub(super) is_id_chosen: bool,
 }
 
@@ -35,6 +37,7 @@ impl Submission {
             expiry: None,
             spacing: Duration::ZERO,
             is_retry: false,
+            age: None,
             is_id_chosen: false,
         }
     }
@@ -49,6 +52,12 @@ impl Submission {
     /// asks them all, and never publishes a retry.
     pub fn retry_of(self, id: OrderId) -> Self {
         Self { id, is_retry: true, is_id_chosen: true, ..self }
+    }
+
+    /// For a retry under an id of the caller's own, which another publisher first sent: that was at most this long
+    /// ago. Without it, such a retry ends as unknown unless the node can rule out every earlier attempt.
+    pub fn with_age(self, age: Duration) -> Self {
+        Self { age: Some(age.min(Self::MAX_EXPIRY)), ..self }
     }
 
     /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).

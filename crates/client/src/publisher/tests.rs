@@ -23,6 +23,7 @@ struct Desk {
     wall: WallTime,
     /// The terms of the last order sent.
     terms: Terms,
+    first_sent: Option<WallTime>,
 }
 
 impl Desk {
@@ -32,6 +33,7 @@ impl Desk {
             now: Instant::now(),
             wall: WallTime::ZERO,
             terms: Terms::default(),
+            first_sent: None,
         };
         assert!(desk.connect(1));
         desk
@@ -66,6 +68,7 @@ impl Desk {
         let mut sent = Vec::new();
         self.ledger.send_waiting(self.wall, self.now, |request| match request {
             Request::Terms(terms) => self.terms = terms,
+            Request::Retry { first_sent } => self.first_sent = first_sent,
             Request::Publish { id, .. } => sent.push((id.0, self.terms.follows)),
             other => panic!("{other:?}"),
         });
@@ -206,6 +209,7 @@ fn a_publisher_knows_the_age_of_a_traders_own_id_that_it_has_sent() {
         desk.retry(0, "buy");
         assert_eq!(desk.sent(), [(0, false)]);
         assert_eq!(desk.terms.deadline == Some(WallTime::ZERO), age_s > 150, "{is_confirmed} {age_s}");
+        assert_eq!(desk.first_sent, Some(NODE_TIME - (age_s + 2) * SECOND));
     }
 }
 

@@ -1,0 +1,106 @@
+//! The file `senders`: records of a run's first number, end and sender, and a check of those, as little-endian `u64`s.
+//! When it is full it becomes `senders.old`.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use super::{MOST_RUNS, Run, push};
+use crate::access::{Sender, digest};
+
+const RECORD_BYTES: usize = 32;
+/// An order takes longer than this to be confirmed, so its record is written by then.
+const WRITE_PERIOD: Duration = Duration::from_millis(10);
+const SYNC_PERIOD: Duration = Duration::from_millis(200);
+const MOST_WAITING_TURNS: usize = 4096;
+
+/// The oldest first. What is missing or damaged is left out.
+pub(super) fn read(path: &Path) -> Vec<Run> {
+    let mut runs = Vec::new();
+    for bytes in [older(path), path.into()].iter().filter_map(|it| fs::read(it).ok()) {
+        runs.extend(bytes.as_chunks().0.iter().filter_map(decode));
+    }
+    runs
+}
+
+/// It writes on a thread of its own, since a disk can hang. That ends with the returned channel.
+pub(super) fn start_saver(path: PathBuf) -> io::Result<SyncSender<Vec<Run>>> {
+    let (saver, turns) = sync_channel(MOST_WAITING_TURNS);
+    std::thread::Builder::new().name("senders".into()).spawn(move || save_all(&path, &turns))?;
+    Ok(saver)
+}
+
+/// The log reports a disk that fails.
+fn save_all(path: &Path, turns: &Receiver<Vec<Run>>) {
+    let (mut unsynced, mut synced_at) = (None, Instant::now());
+    loop {
+        match turns.recv_timeout(if unsynced.is_some() { SYNC_PERIOD } else { Duration::MAX }) {
+            Ok(mut runs) => {
+                for run in turns.try_iter().flatten() {
+                    push(&mut runs, run);
+                }
+                unsynced = append(path, &runs).ok();
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        if let Some(file) = unsynced.take_if(|_| synced_at.elapsed() >= SYNC_PERIOD) {
+            let _ = file.sync_data();
+            synced_at = Instant::now();
+        }
+        std::thread::sleep(WRITE_PERIOD);
+    }
+}
+
+fn append(path: &Path, runs: &[Run]) -> io::Result<File> {
+    if fs::metadata(path).is_ok_and(|it| it.len() >= (MOST_RUNS * RECORD_BYTES) as u64) {
+        fs::rename(path, older(path))?;
+    }
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let length = file.metadata()?.len();
+    // A crash or a full disk may have cut the last record.
+    let end = length - length % RECORD_BYTES as u64;
+    file.write_all_at(Vec::from_iter(runs.iter().map(encode)).as_flattened(), end)?;
+    Ok(file)
+}
+
+fn older(path: &Path) -> PathBuf {
+    path.with_extension("old")
+}
+
+fn encode(run: &Run) -> [u8; RECORD_BYTES] {
+    let fields = [run.first, run.end, run.sender.0].map(u64::to_le_bytes);
+    let check = digest(fields.as_flattened()).to_le_bytes();
+    [fields.as_flattened(), &check].concat().try_into().expect("a record is four numbers")
+}
+
+fn decode(record: &[u8; RECORD_BYTES]) -> Option<Run> {
+    let [first, end, sender] = std::array::from_fn(|at| u64::from_le_bytes(record.as_chunks().0[at]));
+    Some(Run { first, end, sender: Sender(sender) }).filter(|run| encode(run) == *record)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_or_damaged_record_costs_no_other_and_a_full_file_is_still_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("senders");
+        let runs = [0, 1, 2, 3, 4].map(|it| Run { first: it, end: it + 1, sender: Sender(it % 2) });
+        let file = append(&path, &runs[..3]).unwrap();
+        file.write_all_at(&[9], 16).unwrap();
+        file.set_len(3 * RECORD_BYTES as u64 - 5).unwrap();
+        append(&path, &runs[3..4]).unwrap();
+        assert_eq!(read(&path), [runs[1], runs[3]]);
+
+        file.set_len((MOST_RUNS * RECORD_BYTES) as u64).unwrap();
+        append(&path, &runs[4..]).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().len(), RECORD_BYTES as u64);
+        file.set_len(3 * RECORD_BYTES as u64).unwrap();
+        assert_eq!(read(&path), [runs[1], runs[3], runs[4]]);
+    }
+}
