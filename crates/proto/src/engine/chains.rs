@@ -118,7 +118,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                     }
                 }
                 Change::Advanced { publisher, timed, arrival } => {
-                    self.fairness.misses.handle_batch(now, publisher, arrival);
+                    if let Some(arrival) = arrival {
+                        self.fairness.misses.handle_batch(now, publisher, arrival);
+                    }
                     self.assessor.handle_advance(context, publisher);
                     if self.leases.handle_advance(now, publisher, timed) {
                         context.send(publisher, &Frame::Unserved {});

@@ -113,6 +113,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             Start::Offered(opening) if opening.header().previous == head && last.end <= head.end => {
                 self.give_up_broken_tail(last);
             }
+            // A peer has had the block first, and has passed the opening on. Another would only begin the wait anew.
+            Start::Offered(opening) if opening.receipt().place() == head && last.end < head.end => {}
             &Start::Final(opening, at) if opening == head => {
                 if !self.repair.is_fetching_final()
                     && !self.lacks_roster()

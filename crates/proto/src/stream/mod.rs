@@ -51,7 +51,8 @@ pub(crate) enum Change {
     Advanced {
         publisher: NodeId,
         timed: bool,
-        arrival: Arrival,
+        /// None for an opening, which has no orders and gets no timed copy.
+        arrival: Option<Arrival>,
     },
     Stalled {
         publisher: NodeId,

@@ -136,7 +136,8 @@ impl<L: Store> Streams<L> {
         self.extend_tail(publisher, checked.place());
         self.rewound_from.remove(&publisher);
         self.embargo.add(now, &header, context.roster.rules().max_delay);
-        self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival });
+        let of_orders = (header.count > 0).then_some(arrival);
+        self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival: of_orders });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }
 

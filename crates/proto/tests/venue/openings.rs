@@ -183,3 +183,49 @@ fn a_feeder_that_makes_up_every_head_slows_no_repair() {
     assert!(net.core(0).counters().fetches_sent < 400, "{}", net.core(0).counters().fetches_sent);
     assert!(net.core(0).health().caught_up);
 }
+
+fn openings_at(net: &Net, node: usize) -> usize {
+    count(
+        net,
+        node,
+        |it| matches!(it, Record::Batch { batch, .. } if (batch.header().publisher, batch.header().count) == (id(0), 0)),
+    )
+}
+
+fn assert_fair_while_it_trades(net: &mut Net) {
+    for _ in 0..10 {
+        net.publish(0, 1, 10, ms(1000));
+        assert_eq!(Vec::from_iter(net.core(0).reasons()), []);
+    }
+}
+
+#[test]
+fn a_node_that_has_its_opening_from_a_peer_before_its_block_signs_no_other() {
+    let mut net = Net::new(7, 1).started();
+    net.kill(0);
+    net.start(0);
+    while openings_at(&net, 1) < 2 && !net.core(0).has_opened() {
+        net.tape_passes = Some(Box::new(|_, _| true));
+        net.run(ms(25));
+        net.tape_passes = Some(Box::new(|from, to| from != 0 && to != 0));
+        net.run(ms(1000));
+    }
+    net.run(ms(4000));
+    assert!(!net.core(0).has_opened());
+    net.tape_passes = None;
+    net.wait_until_open();
+    assert_eq!(openings_at(&net, 1), 2);
+    assert_fair_while_it_trades(&mut net);
+}
+
+#[test]
+fn openings_have_no_timed_copies_for_members_to_miss() {
+    let mut net = Net::new(7, 1).started();
+    for _ in 0..4 {
+        net.kill(0);
+        net.start(0);
+        net.wait_until_open();
+    }
+    assert_eq!(openings_at(&net, 1), 5);
+    assert_fair_while_it_trades(&mut net);
+}
