@@ -157,7 +157,7 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// If the chain is closed, gives up all that it lacks. No batch will follow that gap, so the next start seeks them again.
+    /// If the chain is closed, gives up all that it lacks. A replay that misses them has peers asked again.
     pub fn skip_closed_end(&mut self, context: &mut Context, publisher: NodeId) {
         let last = self.final_head(publisher);
         if self.closure(publisher).is_some() && self.head(publisher).end < last.end {
