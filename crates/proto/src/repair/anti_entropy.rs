@@ -36,7 +36,7 @@ const FORKS_PER_PONG: usize = 2;
 const GREETING: Duration = Duration::from_secs(1);
 const GREETING_EACH: Duration = Duration::from_millis(1);
 /// A ping this late shows that the node was paused.
-const PAUSE: Duration = Duration::from_secs(1);
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 
 /// One page of heads, as a starting node has compared it so far.
 #[derive(Clone, Default)]

@@ -12,6 +12,7 @@ use crate::ID_MEMORY;
 use crate::admission::pace::Pace;
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
+use crate::repair::anti_entropy::PAUSE;
 use crate::repair::spacing::{MOST_TORN_ROUNDS, Spacing};
 use crate::store::{Hole, Store};
 use crate::stream::Streams;
@@ -33,6 +34,11 @@ const SPREAD_TIME: Duration = Duration::from_secs(5);
 const BRIEF_WAIT: Duration = Duration::from_secs(3);
 /// The same for a peer that has seemed to hold it. Datagrams get lost, but any member can seem so and give nothing.
 const HOLDERS_WAIT: Duration = Duration::from_secs(15);
+/// The same for the publisher, which is the likeliest to be right. It too may be false, and a replay that waits for one
+/// chain waits for all.
+const PUBLISHERS_WAIT: Duration = ID_MEMORY;
+/// How long after one hole is given up the chain's next counts as part of the same replay.
+const EXCUSED_FOR: Duration = Duration::from_secs(10);
 /// A peer whose pieces come is asked again for this long after its last whole batch. Then the others have their turns.
 const TURN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -41,6 +47,8 @@ struct Filling {
     hole: Hole,
     /// When a batch last came.
     progress_at: Instant,
+    /// When this node was last cut off or paused. Its peers' silence before then says nothing of them.
+    away_at: Instant,
     due: Instant,
     window_bytes: u32,
     spacing: Spacing,
@@ -48,8 +56,23 @@ struct Filling {
     turn: Option<(NodeId, Instant)>,
     /// Those that have seemed to hold some of it, and have not denied that since.
     likely: BTreeSet<NodeId>,
+    /// Those that have been asked, each with whether it has ever answered.
+    heard: BTreeMap<NodeId, bool>,
+    excused: Option<Excused>,
     fetch: Option<UnderWay>,
     round: Round,
+}
+
+/// The peers that a replay has waited for in vain at one hole. A chain may have hundreds of gaps, so at its later
+/// ones they are asked once, and not waited for.
+#[derive(Clone)]
+struct Excused {
+    /// The end of that hole.
+    from: Sequence,
+    until: Instant,
+    silent: BTreeSet<NodeId>,
+    /// These seemed to hold the range, and gave none of it.
+    failed: BTreeSet<NodeId>,
 }
 
 struct UnderWay {
@@ -65,7 +88,7 @@ struct UnderWay {
 
 #[derive(Default)]
 struct Round {
-    size: usize,
+    asked: Vec<NodeId>,
     /// Those that have yet to say whether they hold any of the hole.
     polled: Vec<NodeId>,
     /// Those that may. The next to be asked is last.
@@ -82,6 +105,7 @@ struct Round {
 #[derive(Default)]
 pub(crate) struct Backfill {
     holes: BTreeMap<NodeId, Filling>,
+    excused: BTreeMap<NodeId, Excused>,
     due: Instant,
     polls: Pace,
 }
@@ -142,6 +166,7 @@ impl Backfill {
         };
         let Filling { hole: Hole { after, last, .. }, ref fetch, ref mut round, .. } = *filling;
         let is_trimmed = fetched.floor >= last.end;
+        filling.heard.entry(from).and_modify(|it| *it = true);
         if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
             round.holders.splice(..0, (!is_trimmed).then_some(from));
             round.empty.extend(is_trimmed.then_some(from));
@@ -175,11 +200,24 @@ impl Backfill {
         if now < self.due || (self.holes.is_empty() && !store.may_have_holes()) {
             return;
         }
+        let is_away = streams.present_since.is_none() || !self.holes.is_empty() && now > self.due + PAUSE;
         self.due = now + LOOK_EVERY;
+        self.excused.retain(|_, it| now < it.until);
         let mut known = std::mem::take(&mut self.holes);
         for hole in store.holes() {
             let same = known.remove(&hole.publisher).filter(|it| it.hole == hole);
-            self.holes.insert(hole.publisher, same.unwrap_or_else(|| Filling::new(now, hole)));
+            let mut filling = same.unwrap_or_else(|| {
+                let excused = self.excused.get(&hole.publisher);
+                Filling::new(
+                    now,
+                    hole,
+                    excused.filter(|it| !hole.is_damage && it.from <= hole.after).cloned(),
+                )
+            });
+            if is_away {
+                (filling.away_at, filling.excused) = (now, None);
+            }
+            self.holes.insert(hole.publisher, filling);
         }
         for filling in self.holes.values_mut().filter(|filling| filling.due <= now) {
             filling.end_fetch(now, false);
@@ -198,7 +236,9 @@ impl Backfill {
             } else if filling.is_hopeless(now, context, streams) {
                 let rest = filling.proven_offer::<S, L>(context, streams);
                 streams.store.give_up(filling.hole, rest);
-            } else if filling.round.size > 0 {
+                self.excused.remove(&filling.hole.publisher);
+                self.excused.extend(filling.excuses(now).map(|it| (filling.hole.publisher, it)));
+            } else if !filling.round.asked.is_empty() {
                 let rest = if filling.hole.is_damage { REST } else { LOOK_EVERY };
                 (filling.round, filling.due) = (Round::default(), now + rest);
             } else if self.polls.allows(now, LOOK_EVERY) {
@@ -210,15 +250,18 @@ impl Backfill {
 }
 
 impl Filling {
-    fn new(now: Instant, hole: Hole) -> Self {
+    fn new(now: Instant, hole: Hole, excused: Option<Excused>) -> Self {
         Self {
             hole,
             progress_at: now,
+            away_at: now,
             due: now,
             window_bytes: WINDOW_BYTES[0],
             spacing: Spacing::default(),
             turn: None,
             likely: BTreeSet::new(),
+            heard: BTreeMap::new(),
+            excused,
             fetch: None,
             round: Round::default(),
         }
@@ -249,27 +292,58 @@ impl Filling {
             self.round.holders.extend((has_pieces && now < self.turn_ends()).then_some(peer));
         }
         if has_helped {
+            self.excused = None;
             (self.round, self.spacing.torn) = (Round { holders: vec![peer], ..Round::default() }, 0);
         }
     }
 
     /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
+    /// Nobody's silence counts until most have answered, since the fault may be here.
     fn is_hopeless<L: Store>(&self, now: Instant, context: &Context, streams: &Streams<L>) -> bool {
-        let (Round { size, empty, trimmed, behind, .. }, waited) = (&self.round, now - self.progress_at);
-        let do_all_lack = trimmed + behind == *size;
-        let do_most_clerks_lack = || {
+        let Round { asked, empty, trimmed, behind, .. } = &self.round;
+        let do_all_lack = trimmed + behind == asked.len();
+        let do_most_lack = || {
             let (clerks, needed) = context.most_clerks();
-            !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
+            empty.len() >= quorum(asked.len())
+                || !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
         };
+        let (waited, waited_in_touch) = (now - self.progress_at, now - self.progress_at.max(self.away_at));
         // A publisher keeps what is not final, even while it cannot give it yet.
         let Hole { publisher, last, is_damage, .. } = self.hole;
         let is_undecided = publisher != context.me && streams.is_undecided(publisher, last.end);
         let is_given_up = match is_damage {
             true if do_all_lack && !is_undecided => waited >= if *behind == 0 { REST } else { SPREAD_TIME },
-            true => waited >= ID_MEMORY && (empty.len() >= quorum(*size) || do_most_clerks_lack()),
-            false => do_all_lack || waited >= if self.likely.is_empty() { BRIEF_WAIT } else { HOLDERS_WAIT },
+            true => waited_in_touch >= ID_MEMORY && do_most_lack(),
+            false => do_all_lack || waited_in_touch >= self.patience(context) && do_most_lack(),
         };
-        (*size > 0 || context.peer_count() == 0) && is_given_up
+        (!asked.is_empty() || context.peer_count() == 0) && is_given_up
+    }
+
+    /// How long a replay waits for the peers that have not denied holding the range.
+    fn patience(&self, context: &Context) -> Duration {
+        let excused = self.excused.as_ref();
+        let of_holder = |peer: &NodeId| match excused {
+            Some(it) if it.failed.contains(peer) => Duration::ZERO,
+            _ if *peer == self.hole.publisher => PUBLISHERS_WAIT,
+            _ => HOLDERS_WAIT,
+        };
+        // Where most members do not run, each round draws others that have no session.
+        let is_excused = |peer: &NodeId| {
+            let is_still_silent = |it: &Excused| it.silent.contains(peer) && !self.heard[peer];
+            excused.is_some_and(|it| it.failed.contains(peer) || is_still_silent(it) || !context.is_up(*peer))
+        };
+        let is_settled = self.round.asked.iter().all(|it| self.round.empty.contains(it) || is_excused(it));
+        let least = if is_settled && excused.is_some() { Duration::ZERO } else { BRIEF_WAIT };
+        self.likely.iter().map(of_holder).fold(least, Duration::max)
+    }
+
+    /// Whom the chain's later holes need not wait for, now that this one is given up.
+    fn excuses(&self, now: Instant) -> Option<Excused> {
+        let earlier = self.excused.iter().flat_map(|it| &it.silent);
+        let silent = earlier.chain(self.heard.keys()).filter(|it| self.heard.get(it) != Some(&true));
+        let (silent, failed) = (BTreeSet::from_iter(silent.copied()), self.likely.clone());
+        let is_needed = !(self.hole.is_damage || silent.is_empty() && failed.is_empty());
+        is_needed.then_some(Excused { from: self.hole.last.end, until: now + EXCUSED_FOR, silent, failed })
     }
 
     /// The latest batch that peers have given in place of the hole's last. No later batch names its hash, so it takes
@@ -287,14 +361,18 @@ impl Filling {
     fn poll(&mut self, now: Instant, context: &mut Context) {
         let (publisher, mut polled) = (self.hole.publisher, context.sample(ROUND_PEERS));
         // Those that are drawn may not be running, and need not be.
-        let clerks = if now - self.progress_at >= SPREAD_TIME { context.most_clerks().0 } else { Vec::new() };
+        let needs_clerks = self.excused.is_some() || now - self.progress_at >= SPREAD_TIME;
+        let clerks = if needs_clerks { context.most_clerks().0 } else { Vec::new() };
         for peer in [publisher].into_iter().chain(clerks) {
             if peer != context.me && context.roster.member(peer).is_some() && !polled.contains(&peer) {
                 polled.push(peer);
             }
         }
         self.due = polled.iter().map(|&peer| self.ask(now, context, peer, 0)).fold(now, Instant::max);
-        self.round = Round { size: polled.len(), polled, ..Round::default() };
+        for &peer in &polled {
+            self.heard.entry(peer).or_default();
+        }
+        self.round = Round { asked: polled.clone(), polled, ..Round::default() };
         self.turn = None;
     }
 

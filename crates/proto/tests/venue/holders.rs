@@ -291,7 +291,7 @@ fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
 #[test]
 fn what_a_subscriber_would_miss_comes_from_the_one_peer_that_has_it_and_waits_only_briefly_for_silent_ones() {
     for (kept, down, within_ms) in
-        [(200, 0, 3000), (120, 0, 3000), (2, 0, 1000), (200, 3, 3000), (2, 3, 5000)]
+        [(200, 0, 3000), (120, 0, 3000), (2, 0, 1000), (200, 3, 3000), (2, 1, 5000)]
     {
         let mut net = Net::new(6, 4).started();
         let orders = net.publish(0, 200, 4000, ms(20));
