@@ -41,6 +41,12 @@ I thought that the first three would be enough. With distant peers and a quarter
 
 On real daemons, the tester's script then gave all 2,101 orders on the link that drops bursts. With a fifth of all datagrams lost it gave them all too, but only once its wait of 60 s for the replay was raised to 200 s. Each ran once, on a busy machine. The new test was not run on the old code, but failed with the first three changes alone.
 
+## A publisher that holds the range
+
+The wait is now 90 s if the publisher itself seems to hold the range, and counts only [time in touch](124.1-cut-off-node-tells-a-gap.md). The plan was to wait for ever, since a publisher could delay only its own chain. That is wrong: a replay reads all chains in the log's order, so one false member could hang every subscriber that resumes over a gap of its.
+
+`a_publisher_that_says_it_holds_the_orders_is_waited_for_but_not_for_ever` in crates/proto/tests/venue/replays.rs failed without this.
+
 ## State
 
-The gap is fixed, though a replay over such a link is slow. At a loss of 20% it missed the script's 60 s, and ended within 200 s. So the script stays, and the bug is open. A peer that gets no batch across in 15 s counts as out of reach.
+The gap is fixed, though a replay over such a link is slow. At a loss of 20% it missed the script's 60 s, and ended within 200 s. So the script stays, and the bug is open as a matter of speed. A publisher that gets no batch across in 90 s counts as out of reach, as does any other peer after 15 s.

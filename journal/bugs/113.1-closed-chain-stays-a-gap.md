@@ -1,4 +1,4 @@
-# 113.1: A closed chain stays a gap after its holder is back (open, no test in CI)
+# 113.1: A closed chain stays a gap after its holder is back
 
 A tester, a model, found it while it tested the fix of [100.2](100.2-removed-member-keeps-a-new-disk-catching-up.md).
 
@@ -8,6 +8,10 @@ A tester, a model, found it while it tested the fix of [100.2](100.2-removed-mem
 
 **Cause.** This comes from reading. A replay asks peers only for a hole that a later batch in the log names (`ask_some` in crates/store/src/tail.rs). No batch follows the gap at a closed chain's end, so the subscription reports it from `closings` and nobody is asked.
 
-## State
+## The fix
 
-It is not fixed.
+The record that closes a chain names its last batch, so a replay asks peers for that end as for any hole. The last batch becomes the chain's head when it comes, and the rest is then an ordinary gap.
+
+**Cost.** A replay from the beginning asks too, which takes 3 s while a peer is silent. It would be told that gap, so I kept this.
+
+**Test.** `each_replay_asks_for_the_end_of_a_closed_chain_until_a_peer_gives_it` in crates/store/src/tests/asks.rs replaces the script, which failed on 475c4788 and passes now.
