@@ -1,4 +1,4 @@
-# 117.1: An archive stays with a source that is too slow (open, no test in CI)
+# 117.1: An archive stays with a source that is too slow
 
 A tester, a model, found it on real daemons.
 
@@ -10,6 +10,16 @@ A tester, a model, found it on real daemons.
 
 **Script.** `tests/open_bugs/core_finds/archive-stays-with-a-slow-source.py`. It showed the bug in two runs of three, and in none of three controls. In the third run the archive changed its source.
 
-## State
+## The fix
 
-It is open.
+The archive compares the time that passes with the time that its blocks cover. Once it is 1 s behind its own best, all sources race for 2 s, and it stays with the quickest (crates/node/src/archive/pace.rs).
+
+The first design put `overdue_at` off only for an entry that was fresh or that reduced the lag. I did not build it, for three reasons that come from reading:
+
+- A challenger left as soon as it gave one old entry. A far source needs longer to connect than a slow one needs for an entry, so it would never win. It now goes on until the race ends.
+- If the archive's own link is the slow one, a race without end shares that link among the sources, and makes a lag that would have passed grow for ever. So a race is short, and the next is measured from its end.
+- Freshness needs the venue's time, which comes by heartbeats that wait behind the same blocks. Ground that is lost needs no clock but the host's.
+
+**Left.** A source that keeps a constant lag is not raced. That loses no block.
+
+**Tests.** Those of pace.rs replace the script, which failed on 475c4788 and passes now.

@@ -1,4 +1,4 @@
-# 117.2: Mending an archive after a restart of the tape drops blocks that still stand (open, no test in CI)
+# 117.2: Mending an archive after a restart of the tape drops blocks that still stand
 
 A tester, a model, found it on real daemons.
 
@@ -12,6 +12,14 @@ A tester, a model, found it on real daemons.
 
 **Script.** `tests/open_bugs/core_finds/mended-archive-drops-final-blocks.py`. It showed the bug in three runs of three, and in none of three controls.
 
-## State
+## The fix
 
-It is open.
+The archive mends itself as soon as it has the roster (`Vault::follow_restart`, and crates/replica/src/archive/given_up.rs). It keeps each affected file whole in `blocks/given-up-by-roster-N`, cuts it before the first entry that passes the named block, and opens its files again. Segments go last, so a crash leaves a tape that is cut again.
+
+It cuts only where its own block has the hash that the signers named, or where it has no block to compare. So a mistyped restart moves nothing. After two restarts it goes back to the latest that fits.
+
+The design was to copy the standing part and set the original aside. A crash between those two renames would leave no file in place, so the copy goes aside and the original is shortened.
+
+**Left.** An entry can have several blocks, and span the named one. Its standing blocks are fetched again, and are listed as missing if every source has retired them. I tried on paper to keep them as an entry that is cut short, but such an entry would still show a given-up block that is empty, and its only certificate is one that the signers gave up.
+
+**Tests.** `a_restart_of_the_tape_costs_no_block_that_stands` and the three after it in crates/replica/tests/replicas/vaults.rs failed without the fix. They replace the script, which passes once it no longer waits for the old advice.

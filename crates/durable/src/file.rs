@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use crate::{Disk, remove, rename};
+use crate::{Disk, has_lost_name, remove, rename};
 
 /// One thread appends to it, and any may sync it meanwhile. A failed sync **poisons** it: it takes no more writes,
 /// and no later sync succeeds. Its owner writes what is [unsynced](Self::unsynced) to another file.
@@ -107,6 +107,15 @@ impl DurableFile {
         progress.unsynced = progress.unsynced[covered..].to_vec();
         progress.synced += covered as u64;
         Ok(progress.synced)
+    }
+
+    /// Poisons it if somebody has deleted or replaced the file at `path`, since no start would find its bytes.
+    pub fn check_name(&self, path: &Path) -> io::Result<()> {
+        if has_lost_name(&self.file, path, |_| false) {
+            let cause = format!("{} has been deleted or replaced", path.display());
+            drop(self.poison.set((io::ErrorKind::NotFound, cause)));
+        }
+        self.check()
     }
 
     fn check(&self) -> io::Result<()> {

@@ -1,7 +1,8 @@
 //! Names. A new one survives a power cut only once its folder has been synced.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -20,7 +21,7 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Both names are in one folder.
+/// Only the new name is made durable, which is enough if both are in one folder.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
     sync_folder(&to.with_file_name("."))
@@ -31,5 +32,14 @@ pub fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome,
+    }
+}
+
+/// Whether `path` is no longer the name of `file`, or is of one that `is_spoilt`. A failing disk shows neither.
+pub fn has_lost_name(file: &File, path: &Path, is_spoilt: impl FnOnce(&Metadata) -> bool) -> bool {
+    match (fs::metadata(path), file.metadata()) {
+        (Ok(named), Ok(open)) => (named.dev(), named.ino()) != (open.dev(), open.ino()) || is_spoilt(&named),
+        (Err(error), _) => error.kind() == ErrorKind::NotFound,
+        (Ok(_), Err(_)) => false,
     }
 }

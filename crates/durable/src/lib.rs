@@ -10,4 +10,4 @@ mod folder;
 
 pub use disk::{Disk, RealDisk, SECTOR_BYTES, is_full, read_around_errors};
 pub use file::DurableFile;
-pub use folder::{make_folder, remove, rename, sync_folder};
+pub use folder::{has_lost_name, make_folder, remove, rename, sync_folder};

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use evencast_durable::{Disk, DurableFile, RealDisk, is_full, make_folder, remove};
+use evencast_durable::{Disk, DurableFile, RealDisk, has_lost_name, is_full, make_folder, remove};
 use evencast_types::NodeId;
 
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
@@ -14,7 +14,7 @@ use crate::entry::Salt;
 use crate::gaps::Gaps;
 use crate::history::History;
 use crate::index::Index;
-use crate::segment::{OPEN_SEGMENTS, Segment, has_lost_name};
+use crate::segment::{OPEN_SEGMENTS, Segment};
 
 const VERSION: &str = "3";
 /// Each lacks some kinds of frame. A release that wrote one would take those for damage, and cut the log there.

@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use bytes::BufMut;
-use evencast_durable::{Disk, DurableFile, SECTOR_BYTES, read_around_errors};
+use evencast_durable::{Disk, DurableFile, SECTOR_BYTES, has_lost_name, read_around_errors};
 
 use crate::entry::{Entry, Salt};
-use crate::segment::has_lost_name;
 use crate::shared::Shared;
 
 /// The file is written afresh once it has a segment's worth of confirmed records, within these bounds.

@@ -1,11 +1,13 @@
 //! One file of frames. It ends where the next begins, whatever its own length.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+
+use evencast_durable::has_lost_name;
 
 use crate::entry::{Entry, MAX_FRAME_BYTES, Salt};
 
@@ -110,15 +112,6 @@ impl Segment {
         });
         bytes.truncate(filled);
         (bytes, outcome.map_or_else(Fault::Failed, |()| Fault::Damaged))
-    }
-}
-
-/// Whether `path` is no longer the name of `file`, or is of one that `is_spoilt`. A failing disk shows neither.
-pub fn has_lost_name(file: &File, path: &Path, is_spoilt: impl FnOnce(&Metadata) -> bool) -> bool {
-    match (fs::metadata(path), file.metadata()) {
-        (Ok(named), Ok(open)) => (named.dev(), named.ino()) != (open.dev(), open.ino()) || is_spoilt(&named),
-        (Err(error), _) => error.kind() == ErrorKind::NotFound,
-        (Ok(_), Err(_)) => false,
     }
 }
 

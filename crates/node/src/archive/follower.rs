@@ -1,8 +1,9 @@
 //! Fills the vault with new blocks as they come, and meanwhile with those that are missing.
 //!
-//! It follows one source while that is prompt. Once a block is overdue it asks them all, and stays with the first to give it.
+//! It follows one source while that is prompt. Once a block is overdue, or the archive loses ground, it asks them all, and
+//! stays with the quickest.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use evencast_client::{Endpoint, Error, Wanted};
-use evencast_config::{ArchiveConfig, SourceConfig, Venue, keep_chain, with_offered_rosters};
+use evencast_config::{
+    ArchiveConfig, SourceConfig, Venue, keep_chain, kept_venue_file, with_offered_rosters,
+};
 use evencast_replica::{Mender, Vault, VaultError};
 use evencast_roster::Chain;
 use evencast_sys::host::clock;
@@ -21,6 +24,8 @@ use tokio::sync::Notify;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{sleep, timeout};
 
+use super::keep_venue;
+use super::pace::Pace;
 use super::source::{Download, goes_on_at, is_lack};
 use super::venue_clock::VenueClock;
 
@@ -56,7 +61,7 @@ pub struct Follower {
     /// The sources are about to retire the blocks that it has leapt over.
     has_leapt: Notify,
     clock: Arc<VenueClock>,
-    overdue_at: Cell<Instant>,
+    pace: RefCell<Pace>,
     progress: Arc<ArcSwap<Progress>>,
     wake_readers: Box<dyn Fn() + Send>,
 }
@@ -76,7 +81,7 @@ impl Follower {
             vault: vault.into(),
             has_leapt: Notify::new(),
             clock,
-            overdue_at: Cell::default(),
+            pace: RefCell::default(),
             progress,
             wake_readers,
         };
@@ -115,8 +120,8 @@ impl Follower {
         let failures = &RefCell::new(Vec::from_iter(sources.iter().map(|_| None)));
         let stand_by = |(at, source): (usize, _)| async move {
             loop {
-                while clock::mono() < self.overdue_at.get() {
-                    sleep(RETRY_AFTER.min(self.overdue_at.get() - clock::mono())).await;
+                while let Some(rest) = self.time_until_overdue() {
+                    sleep(RETRY_AFTER.min(rest)).await;
                 }
                 let outcome = self.follow(source).await;
                 failures.borrow_mut()[at] = outcome.err().map(|error| {
@@ -131,6 +136,11 @@ impl Follower {
         };
         select_all(sources.iter().enumerate().map(|it| Box::pin(stand_by(it)))).await;
         failures.take().into_iter().flatten().map(|it| it.1).collect()
+    }
+
+    fn time_until_overdue(&self) -> Option<Duration> {
+        let now = clock::mono();
+        Some(self.pace.borrow().overdue_at(now) - now).filter(|rest| !rest.is_zero())
     }
 
     fn note_failure(&self, source: &SourceConfig, error: &anyhow::Error) {
@@ -156,9 +166,13 @@ impl Follower {
             }
             if entry.numbers().end <= self.next() {
                 ensure!(wanted < self.next(), "it sent old blocks");
-                return Ok(());
+                if !self.pace.borrow().is_racing(clock::mono()) {
+                    return Ok(());
+                }
+                yield_now().await;
+                continue;
             }
-            let patience = entry.next_due_within();
+            let (patience, end) = (entry.next_due_within(), tip.end);
             let appended = self.vault.borrow_mut().append(entry, &self.venue.borrow().roster);
             self.note_write(matches!(appended, Err(VaultError::Disk(_))));
             if let Err(error) = appended {
@@ -171,7 +185,7 @@ impl Follower {
             }
             download.venue_time.inspect(|&it| self.clock.follow(it));
             wanted = self.next();
-            self.overdue_at.set(clock::mono() + patience);
+            self.pace.borrow_mut().handle_entry(clock::mono(), end, patience);
             self.announce_growth(Some(source));
             yield_now().await;
         }
@@ -329,6 +343,7 @@ impl Follower {
             sleep(SYNC_EVERY).await;
             let reader = self.vault.borrow().reader().clone();
             let unsynced = spawn_blocking(move || reader.sync()).await.ok().and_then(Result::err);
+            let unsynced = unsynced.map(anyhow::Error::from).or(self.keep_venue().err());
             let untended = self.vault.borrow_mut().tend(&self.venue.borrow().roster).err();
             unsynced.iter().for_each(|error| tracing::error!("the disk does not sync its blocks: {error}"));
             untended.iter().for_each(|why| tracing::error!("{why}"));
@@ -337,6 +352,12 @@ impl Follower {
                 (progress.fails_syncs, progress.synced_at) = (has_failed, Some(clock::mono()))
             });
         }
+    }
+
+    /// Writes its note of the venue again if that has been deleted, since it may have rosters that no other file has.
+    fn keep_venue(&self) -> anyhow::Result<()> {
+        let data_dir = &self.config.data_dir;
+        if kept_venue_file(data_dir).exists() { Ok(()) } else { keep_venue(data_dir, &self.venue.borrow()) }
     }
 
     async fn download(&self, source: &SourceConfig, wanted: Wanted) -> anyhow::Result<Download> {

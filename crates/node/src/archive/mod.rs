@@ -7,6 +7,7 @@
 //! | `api` | clients' connections |
 
 mod follower;
+mod pace;
 mod source;
 mod status;
 mod venue_clock;
@@ -68,13 +69,19 @@ fn claim(data_dir: &Path, venue: &Venue) -> anyhow::Result<File> {
     fs::create_dir_all(data_dir)?;
     let lock = File::open(data_dir)?;
     lock.try_lock().context("another archive is using it")?;
-    let kept = match &venue.chain {
-        Some(chain) => keep_chain(data_dir, chain),
-        None => keep_founding(data_dir, &venue.roster),
-    };
+    let kept = keep_venue(data_dir, venue);
     // A full disk must not keep it from serving what it has.
     kept.or_else(|error| if kept_venue_file(data_dir).exists() { Ok(()) } else { Err(error) })?;
     Ok(lock)
+}
+
+fn keep_venue(data_dir: &Path, venue: &Venue) -> anyhow::Result<()> {
+    fs::create_dir_all(data_dir)?;
+    match &venue.chain {
+        Some(chain) => keep_chain(data_dir, chain)?,
+        None => keep_founding(data_dir, &venue.roster)?,
+    }
+    Ok(())
 }
 
 struct Archive {

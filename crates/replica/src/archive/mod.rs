@@ -6,6 +6,7 @@
 
 mod contents;
 mod file;
+mod given_up;
 mod gleaner;
 mod holes;
 mod open;
@@ -20,7 +21,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use evencast_durable::{DurableFile, is_full, make_folder, read_around_errors, rename};
+use evencast_durable::{DurableFile, has_lost_name, is_full, make_folder, read_around_errors, rename};
 use evencast_tape::Ledger;
 use evencast_types::{Instant, Roster};
 
@@ -108,7 +109,8 @@ impl Archive {
         Ok(())
     }
 
-    /// After a failed sync, writes the last segment again as a new file, with its unsynced blocks from memory.
+    /// After a failed sync, writes the last segment again as a new file, with its unsynced blocks from memory. A file
+    /// that has been deleted is still open, so it loses nothing either.
     pub fn recover(&mut self) -> io::Result<()> {
         let last = self.reader.lock().last.as_ref().and_then(|it| Some((it.name, it.writer.clone()?)));
         let Some((name, poisoned)) = last.filter(|(_, writer)| writer.is_poisoned()) else { return Ok(()) };
@@ -116,7 +118,8 @@ impl Archive {
         let (mut bytes, failure) =
             read_around_errors(poisoned.file(), poisoned.end() - unsynced.len() as u64);
         bytes.extend(unsynced);
-        let writer = self.write_segment(name, &bytes, failure.is_some())?;
+        let is_replaced = has_lost_name(poisoned.file(), &self.reader.path(name), |_| false);
+        let writer = self.write_segment(name, &bytes, failure.is_some() || is_replaced)?;
         let mut contents = self.reader.lock();
         contents.renamings += 1;
         let last = contents.last.as_mut().expect("only this writer changes it");

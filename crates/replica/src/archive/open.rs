@@ -44,7 +44,11 @@ impl Archive {
         }
         let segments: Vec<_> = reader.lock().segments(0..u64::MAX).rev().collect();
         let last = segments.into_iter().find_map(|name| take_up(&reader, name).transpose()).transpose()?;
-        reader.lock().last = last;
+        let mut contents = reader.lock();
+        // An archive that has been cut back is opened again while others read it.
+        (contents.last, contents.renamings) = (last, contents.renamings + 1);
+        let _unindexed = std::mem::take(&mut contents.indexed);
+        drop(contents);
         let (share, looked_at, crowded_bytes, salvaged) = Default::default();
         let mut archive = Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted, salvaged };
         archive.take_up_share();
@@ -86,6 +90,8 @@ fn list(reader: &Reader, lacking: &Ranges) -> io::Result<Vec<Name>> {
     sizes.sort_unstable();
     let (mut contents, mut unclear) = (reader.lock(), Vec::new());
     contents.files.clear();
+    contents.doubted.clear();
+    contents.renamings += 1;
     let (mut next_segment, mut hides_end) = (None, false);
     for (name, bytes) in sizes.into_iter().rev() {
         let (end, is_unclear) = match name.kind {

@@ -34,7 +34,7 @@ pub enum ReadError {
 /// A view for any thread. Nobody holds its lock across a system call.
 #[derive(Clone)]
 pub struct Reader {
-    pub(super) dir: Arc<Path>,
+    pub(crate) dir: Arc<Path>,
     pub(super) disk: Arc<dyn Disk>,
     contents: Arc<Mutex<Contents>>,
 }
@@ -212,12 +212,12 @@ impl Reader {
     }
 
     /// Returns the number of the first block that may not be on disk. After a failure it fails until the writer has
-    /// put those blocks in another file.
+    /// put those blocks in another file. It fails too if the file has lost its name.
     pub fn sync(&self) -> io::Result<u64> {
-        let Some((writer, next)) = self.lock().last.as_ref().map(|it| (it.writer.clone(), it.next())) else {
-            return Ok(0);
-        };
-        writer.map_or(Ok(next), |it| it.sync().map(|_| next))
+        let last = self.lock().last.as_ref().map(|it| (it.name, it.writer.clone(), it.next()));
+        let Some((name, Some(writer), next)) = last else { return Ok(last.map_or(0, |it| it.2)) };
+        writer.sync()?;
+        writer.check_name(&self.path(name)).map(|()| next)
     }
 
     fn locate(&self, number: u64) -> Result<(Name, Found), ReadError> {

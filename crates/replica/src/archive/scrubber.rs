@@ -1,9 +1,10 @@
 //! Reads every file of the tape over and over, so that damage is found while peers still have the blocks.
 
-use std::io;
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::mpsc;
 use std::time::Duration;
+use std::{fs, io};
 
 use super::Reader;
 use super::file::Name;
@@ -14,6 +15,8 @@ const LATER_BYTES_PER_S: f64 = (1 << 20) as f64;
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(30);
 /// How often one of the files that have failed a read is read again.
 const DOUBT_EVERY: Duration = Duration::from_secs(1);
+/// How often it looks for files that have been deleted. A round over a long tape takes days.
+const LIST_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Scrubber {
     reader: Reader,
@@ -21,15 +24,16 @@ pub struct Scrubber {
     reached: Option<Name>,
     last_doubted: Option<Name>,
     bytes_per_s: f64,
-    /// What is left of the pause before the round's next file, and of that before the next doubted one.
+    /// What is left of the pauses before the round's next file, the next doubted one and the next look at the folder.
     rest: Duration,
     doubt_rest: Duration,
+    list_rest: Duration,
 }
 
 impl Scrubber {
     pub fn new(reader: Reader) -> Self {
-        let (reached, last_doubted, rest, doubt_rest) = Default::default();
-        Self { reader, reached, last_doubted, bytes_per_s: FIRST_BYTES_PER_S, rest, doubt_rest }
+        let (reached, last_doubted, rest, doubt_rest, list_rest) = Default::default();
+        Self { reader, reached, last_doubted, bytes_per_s: FIRST_BYTES_PER_S, rest, doubt_rest, list_rest }
     }
 
     /// Runs it on a thread of its own, until the result is dropped.
@@ -51,6 +55,10 @@ impl Scrubber {
             self.reader.does_disk_read();
             self.last_doubted.into_iter().for_each(|name| drop(self.reader.check(name)));
         }
+        if self.list_rest.is_zero() {
+            self.list_rest = LIST_EVERY;
+            self.check_deleted();
+        }
         if self.rest.is_zero() {
             self.reached = self.reader.lock().files.range(before(self.reached)).next_back().map(|it| *it.0);
             self.rest = match self.reached {
@@ -64,8 +72,27 @@ impl Scrubber {
                 }
             };
         }
-        let wait = self.rest.min(self.doubt_rest);
-        (self.rest, self.doubt_rest) = (self.rest - wait, self.doubt_rest - wait);
+        let wait = self.rest.min(self.doubt_rest).min(self.list_rest);
+        for rest in [&mut self.rest, &mut self.doubt_rest, &mut self.list_rest] {
+            *rest -= wait;
+        }
         wait
+    }
+
+    /// Checks each file that should hold blocks, and is not in the folder.
+    fn check_deleted(&self) {
+        let listed = match fs::read_dir(&self.reader.dir) {
+            Ok(files) => files.filter_map(|it| Name::parse(it.ok()?.file_name().to_str()?)).collect(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
+            Err(_) => return,
+        };
+        let contents = self.reader.lock();
+        let deleted =
+            contents.files.iter().filter(|(name, kept)| kept.held.end() > 0 && !listed.contains(name));
+        let deleted = Vec::from_iter(deleted.map(|it| *it.0));
+        drop(contents);
+        for name in deleted {
+            drop(self.reader.check(name));
+        }
     }
 }

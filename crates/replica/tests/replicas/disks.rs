@@ -307,3 +307,25 @@ fn disks_that_are_all_full_cost_no_block_even_across_a_start() {
     }
     venue.assert_all_whole();
 }
+
+/// 124.3.
+#[test]
+fn a_tape_that_is_deleted_or_replaced_under_a_node_loses_no_block_that_it_calls_synced() {
+    for mishap in ["deleted", "replaced"] {
+        let mut venue = Venue::new(2, 2);
+        venue.run(SECOND);
+        let (file, copy) = (files(&venue.path(0)).remove(0), venue.dir.path().join("copy"));
+        fs::copy(&file, &copy).unwrap();
+        venue.run(SECOND);
+        match mishap {
+            "deleted" => fs::remove_dir_all(venue.path(0)),
+            _ => fs::rename(&copy, &file),
+        }
+        .unwrap();
+        venue.run(3 * SECOND);
+        let synced = venue.nodes[0].reader.sync().unwrap();
+        venue.start(0);
+        let reader = &venue.nodes[0].reader;
+        assert_eq!((synced, reader.numbers(), unreadable(reader)), (100, 0..100, vec![]), "{mishap}");
+    }
+}
