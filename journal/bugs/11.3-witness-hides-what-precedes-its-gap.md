@@ -35,7 +35,18 @@ They no longer hide their past either, and the chain's `floor` and the word's `k
 A test for what was left showed more. A new disk also took a stray from a holder that was behind, though the tape's cut had told it of the jump. It showed that order, and then withdrew it. It now takes no batch that a final opening jumps over.
 `a_new_disk_takes_no_stray_that_the_tape_has_passed_over` in `crates/proto/tests/venue/holders.rs` failed without that.
 
+## A stray whose jump the cut no longer has
+
+The cut keeps 64 openings of each publisher, and two among 4,000. When the tape passes a chain's head, the node now notes in a word where its unproven tail begins, since a later start would not know. If it then takes a gap there, and the cut's openings do not reach back to the head, the log withholds that tail. Peers, replays, `final` and the search for a retried id all treat it as part of the gap, until a backfill shows that the next batch builds on it.
+
+- The note takes two numbers that format 3 wrote as zeros. Earlier releases ignore them, and the index keeps eight such words for each chain.
+- My first rule doubted any gap with a start in it that began over 2^18 numbers past the head. A busy publisher passes that in minutes, so the rule also asks whether the cut has an opening that the node has passed.
+- A replay first asked peers for the doubted batches too. Those came as refills in the middle of batches that the log held, and a read from the chain's start then skipped the earlier ones. The store's test caught that, and the hole now begins after them.
+
+**Cost.** If the tail was in fact final, the gap is wider by the orders that were waiting for a block when the node left.
+
+**Tests.** `a_new_disk_takes_no_stray_whose_jump_is_older_than_those_that_the_cut_keeps` in crates/proto/tests/venue/strays.rs failed without it, and `batches_that_may_have_been_abandoned_in_a_gap_are_given_to_nobody_until_a_hash_leads_to_them` is in crates/store/src/tests/gaps.rs.
+
 ## State
 
-- The hidden history is fixed, and so is a stray whose jump the tape has.
-- No fix is possible if the opening is in no log, and its jump is neither in the cut nor noted by the holder. That is so for a gap of release 0.2.0, or after more starts than the cut keeps. The holder's last batch is well signed and follows its chain, just as if it had been confirmed. To withhold every batch that might be a stray is the loss that this entry began with. `a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape` is expected to fail.
+No fix is possible where the holder never knew which of its batches were final. That is so for a gap that release 0.2.0 took, and for one of over 64 starts that a later release took before this fix, or that a node takes after it has lost its tape and kept its log. The holder's last batch is well signed and follows its chain, just as if it had been confirmed. To withhold every batch that might be a stray is the loss that this entry began with. `a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape` is expected to fail.

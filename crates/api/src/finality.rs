@@ -63,8 +63,7 @@ impl Finality {
 /// The tape's chain, which ends at `end`, may have passed over the position, or have taken another branch.
 fn is_on_the_tapes_chain(publisher: NodeId, next: Sequence, end: Sequence, log: &Reader) -> bool {
     let has_reached_it = || {
-        log.last(publisher).is_some_and(|it| it.header().end() >= end)
-            && log.jump_over(publisher, next).is_none()
+        log.last(publisher).is_some_and(|it| it.header().end() >= end) && !log.may_be_stray(publisher, next)
     };
     (end <= next || has_reached_it())
         && log.refused(publisher).is_none_or(|(it, _)| !(it.first..=it.end).contains(&next))

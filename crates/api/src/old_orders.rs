@@ -145,7 +145,7 @@ impl OldOrders {
         let (mut read_bytes, mut has_more) = (0, false);
         let read = self.log.read_back(self.me, *end, &mut |batch| {
             // What lies before a gap may have been abandoned in it.
-            let stands = || self.log.jump_over(self.me, batch.header().end()).is_none();
+            let stands = || !self.log.may_be_stray(self.me, batch.header().end());
             for order in batch.orders() {
                 let is_writers = order.conditions.writer.is_some();
                 if let Some(&bytes) = sought

@@ -94,7 +94,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         while !lacks_roster && let Some((_, link)) = self.tape.deferred.pop_first() {
             self.streams.settle::<S>(now, &mut self.context, &link);
         }
-        news.seams.iter().for_each(|&(publisher, seam)| self.streams.add_seam(publisher, seam));
+        self.streams.add_seams(&news.seams);
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);

@@ -24,6 +24,8 @@ pub(super) struct Settled {
     closure: Option<Closure>,
     /// Those that this node had not passed when it was told of them.
     seams: Vec<Seam>,
+    /// The cut that told of the first of those had none that this node had passed.
+    may_lack_seams: bool,
 }
 
 impl<L: Store> Streams<L> {
@@ -39,6 +41,7 @@ impl<L: Store> Streams<L> {
 
     /// True if `place` was in the tail.
     fn advance(&mut self, publisher: NodeId, place: Place) -> bool {
+        self.note_unproven(publisher, place.end);
         if place.end > self.final_head(publisher).end {
             let len = self.final_heads.len().max(self.streams.len()).max(publisher.index() + 1);
             self.final_heads.resize(len, Place::default());
@@ -119,13 +122,25 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    pub fn add_seam(&mut self, publisher: NodeId, seam: Seam) {
-        let head = self.streams.get(publisher.index()).map_or(Sequence::ZERO, |it| it.head.end);
-        let seams = &mut self.settled.entry(publisher).or_default().seams;
-        seams.retain(|it| it.next > head);
-        if seam.next > seams.last().map_or(head, |it| it.next) {
-            seams.push(seam);
+    /// Takes the seams that a cut keeps: each chain's latest, in order.
+    pub fn add_seams(&mut self, all: &[(NodeId, Seam)]) {
+        for kept in all.chunk_by(|a, b| a.0 == b.0) {
+            let (publisher, oldest) = kept[0];
+            let head = self.streams.get(publisher.index()).map_or(Sequence::ZERO, |it| it.head.end);
+            let Settled { seams, may_lack_seams, .. } = self.settled.entry(publisher).or_default();
+            seams.retain(|it| it.next > head);
+            if seams.is_empty() {
+                *may_lack_seams = oldest.next > head;
+            }
+            let known = seams.last().map_or(head, |it| it.next);
+            seams.extend(kept.iter().map(|it| it.1).filter(|it| it.next > known));
         }
+    }
+
+    /// The first seam past the head, if there may be earlier ones that no cut has told of.
+    pub(super) fn seam_past_unknown_ones(&self, publisher: NodeId) -> Option<Seam> {
+        let settled = self.settled.get(&publisher).filter(|it| it.may_lack_seams)?;
+        settled.seams.first().copied().filter(|it| it.next > self.head(publisher).end)
     }
 
     pub(super) fn seams(&self, publisher: NodeId) -> impl Iterator<Item = Seam> {

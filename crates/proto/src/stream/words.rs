@@ -1,13 +1,34 @@
 //! What the log notes of each publisher's gaps.
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
 use super::Streams;
+use crate::jumps::Jump;
+use crate::publish::publisher::MAX_UNCONFIRMED;
 use crate::store::{Record, Store, Word};
 
 impl<L: Store> Streams<L> {
     pub fn word(&self, publisher: NodeId) -> Word {
         self.words.get(&publisher).copied().unwrap_or(Word { publisher, ..Word::default() })
+    }
+
+    /// The chain's final head is about to move to `end`. If that passes over a tail, only a hash can still show that
+    /// the tail is final. The log notes where it began, since a later start would not know.
+    pub(super) fn note_unproven(&mut self, publisher: NodeId, end: Sequence) {
+        let from = self.final_head(publisher).end;
+        let head = self.streams.get(publisher.index()).map_or(Sequence::ZERO, |it| it.head.end);
+        if Sequence::ZERO < from && from < head && head < end {
+            self.give_word(Word { unproven: Jump { from, to: head + 1 }, ..self.word(publisher) });
+        }
+    }
+
+    /// The unproven tail, if the gap up to `end` may hold an opening older than those that the tape's cut keeps. Each
+    /// opening jumps farther than a tail is long.
+    pub(super) fn doubt_before_gap(&self, publisher: NodeId, end: Sequence) -> Jump {
+        let (unproven, head) = (self.word(publisher).unproven, self.head(publisher).end);
+        let seam = self.seam_past_unknown_ones(publisher);
+        let may_hide_opening = seam.is_some_and(|it| it.last.end.min(end).since(head) > MAX_UNCONFIRMED);
+        if unproven.to == head + 1 && may_hide_opening { unproven } else { Jump::default() }
     }
 
     pub fn give_word(&mut self, word: Word) {

@@ -92,6 +92,11 @@ impl Store for MemoryStore {
             self.chains.entry(*publisher).or_default().retain(|it| it.header().end() <= to.end);
             self.signed.retain(|it| it.header().publisher != *publisher || it.header().end() <= to.end);
         }
+        if let Record::Word(word) = &record
+            && let Some((doubt, chain)) = word.doubt().zip(self.chains.get_mut(&word.publisher))
+        {
+            chain.retain(|it| !doubt.strands(it.header().end()));
+        }
         if let Record::Signed(batch) = &record {
             self.signed.push(batch.clone());
         }

@@ -248,3 +248,34 @@ fn an_accepted_order_outlives_a_stray_though_the_venue_doubles() {
     }
     assert_all_follow(net, order, 16);
 }
+
+/// 11.3. The holder of the stray restarts too, after the tape has passed it and before it can take the gap.
+#[test]
+fn a_new_disk_takes_no_stray_whose_jump_is_older_than_those_that_the_cut_keeps() {
+    for (starts, restarts_holder) in [(3, false), (64, false), (64, true)] {
+        let (mut net, _) = confirm_past_a_stray(7, 1);
+        let held = net.handed_over(1, 0);
+        for _ in 0..starts {
+            net.kill(0);
+            net.start(0);
+            while net.core(0).health().refusal.is_some() {
+                net.run(ms(50));
+            }
+        }
+        let later = net.publish(0, 10, 10, ms(100));
+        net.run(ms(1000));
+        net.wrap_logs([0, 2, 3, 4, 5, 6], 3);
+        heal(&mut net);
+        if restarts_holder {
+            net.core(1).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Fetch { .. }))));
+            net.run(ms(5000));
+            assert_eq!(net.core(1).counters().gaps, 0);
+            net.kill(1);
+            net.start(1);
+        }
+        net.run(ms(10_000));
+        replace_disk(&mut net, 6);
+        net.run(ms(20_000));
+        assert_eq!((held.len(), net.handed_over(6, 0)), (2, [&held[..1], &later[7..]].concat()), "{starts}");
+    }
+}

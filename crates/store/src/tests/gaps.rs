@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 
 use super::damage::{damage_records, noted, settle};
-use super::script::{Script, Step};
+use super::script::{Script, Step, chain_back};
 use super::*;
 
 const PUBLISHER: NodeId = NodeId(1);
@@ -213,4 +213,58 @@ fn the_tape_fills_gaps_and_damage_with_no_peer_and_a_peers_late_copy_is_not_kept
     assert!(log.reader().lacking().is_empty() && log.reader().end() == end);
     assert!(batches_of(&drain(&mut log.reader().replay(|_| Sequence::ZERO)), PUBLISHER) == all);
     assert!(chain(&log, PUBLISHER, Sequence::ZERO) == all);
+}
+
+/// 11.3.
+#[test]
+fn batches_that_may_have_been_abandoned_in_a_gap_are_given_to_nobody_until_a_hash_leads_to_them() {
+    use evencast_batch::jumps::Jump;
+    use evencast_batch::store::Word;
+    let (whole, dir, mut all) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Script::default());
+    all.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 500, 50);
+    let (publisher, batches) = (NodeId(1), all.chain(NodeId(1)));
+    let (mut log, end) = (open(dir.path(), AMPLE_BYTES), |at: usize| batches[at].header().end());
+    for first in [0, 20, 40] {
+        all.records[first..first + 10].iter().for_each(|record| log.append(record.clone()));
+        if first < 40 {
+            let unproven = Jump { from: end(first + 6), to: end(first + 9) + 1 };
+            log.append(Record::Word(Word {
+                publisher,
+                whole_from: end(first + 19),
+                unproven,
+                ..Word::default()
+            }));
+        }
+    }
+    log.append(Record::Word(Word { publisher, whole_from: end(39), ..Word::default() }));
+    let resume = |log: &mut Log, peers: &Script| {
+        batches_of(
+            &follow_among(log.reader().replay(|_| Sequence::ZERO).asking_peers(), log, peers),
+            publisher,
+        )
+    };
+    for _ in 0..2 {
+        assert!(
+            resume(&mut log, &Script::default())
+                == [&batches[..7], &batches[20..27], &batches[40..]].concat()
+        );
+        assert!(chain(&log, publisher, Sequence::ZERO) == batches[..7]);
+        assert!(chain(&log, publisher, end(6)) == batches[20..27]);
+        assert!(chain_back(&log, publisher, end(29)) == batches[20..27]);
+        assert_eq!(
+            [6, 7, 9, 20].map(|it| log.reader().may_be_stray(publisher, end(it))),
+            [false, true, true, false]
+        );
+        let index = log.reader().shared.state.lock().index.clone();
+        let (checkpoint, salt) =
+            (crate::checkpoint::Checkpoint { position: 1 << 40, index }, crate::entry::Salt(0));
+        let empty = crate::index::Index::new(checkpoint.index.own.me, Sequence::ZERO);
+        let read = crate::checkpoint::Checkpoint::decode(salt, &checkpoint.encode(salt), empty).unwrap();
+        assert!(read.index.doubts == checkpoint.index.doubts);
+        drop(log);
+        log = open(dir.path(), AMPLE_BYTES);
+    }
+    assert!(resume(&mut log, &all) == batches);
+    assert!(chain(&log, publisher, Sequence::ZERO) == batches);
 }
