@@ -1,13 +1,15 @@
 //! The venue's time of day, which dates instants, expiries, leases and blocks alike. It is what the clerks' clocks say.
 //!
 //! An answer only bounds a clerk's clock, by its round trip, since the two directions may differ. So a member keeps
-//! its own clock unless the bounds prove it wrong. A clock that NTP keeps is then never made worse.
+//! its own clock unless the bounds prove it wrong, and then moves it by no more than they justify. A clock that NTP
+//! keeps is then never made worse. Nor does the host's raw clock prove anything, since its rate may be wrong.
 //!
 //! The time never falls. So a clerk whose clock goes back adds a *lead* to it, and the time that it tells goes on
 //! unbroken. While most clerks have a lead they let it fade, until their clocks have caught up. See
 //! `journal/one-time.md`.
 
 mod setting;
+mod slew;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +19,9 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::{Note, Offsets};
+use setting::Change;
 pub use setting::ClockSetting;
+use slew::Slews;
 
 const ASK_EVERY: Duration = Duration::from_secs(4);
 /// For clerks that have yet to answer, or whose clocks are moving.
@@ -43,7 +47,9 @@ struct Answer {
     low_ns: i64,
     high_ns: i64,
     lead_ns: i64,
-    /// The answer before it proved another time.
+    /// How far this host's wall clock has since moved against its raw one, where either may be the right one.
+    doubt_ns: i64,
+    /// The answer before it proved another time, or had a shorter lead.
     has_moved: bool,
     /// How long the last questions took to get there, by the venue's time as each end had it.
     delays_ns: Vec<i64>,
@@ -56,7 +62,10 @@ impl Answer {
 
     fn bounds_ns(&self, now: Instant) -> (i64, i64) {
         let (drift_ns, faded_ns) = (self.age_ns(now) / DRIFT, self.lead_ns.min(self.age_ns(now) / FADE));
-        (self.low_ns.saturating_sub(drift_ns + faded_ns), self.high_ns.saturating_add(drift_ns))
+        (
+            self.low_ns.saturating_add(self.doubt_ns.min(0) - drift_ns - faded_ns),
+            self.high_ns.saturating_add(self.doubt_ns.max(0) + drift_ns),
+        )
     }
 
     fn delay(&self) -> Duration {
@@ -71,6 +80,11 @@ pub struct VenueTime {
     next_ask: Instant,
     /// Until then, all are asked each time.
     eager_until: Instant,
+    /// Until then, the clerks' leads may still be growing, so they are nothing to go by.
+    moving_until: Instant,
+    slews: Slews,
+    /// The least width that the bounds have lately had, which is their width with no queue.
+    narrowest_ns: Option<i64>,
     setting: Option<ClockSetting>,
     /// What this node adds to its clock when it answers as a clerk.
     lead_ns: i64,
@@ -84,18 +98,19 @@ pub struct VenueTime {
 impl VenueTime {
     /// Goes on from a setting of the node's last run. After a reboot, only the wall clock can say how long ago that was.
     /// One that has gained half of the lead may have been slow until the reboot, so the lead is dropped.
+    /// `is_same_boot` says that both readings are of one raw clock.
     pub fn resume(host: Now, saved: ClockSetting, is_same_boot: bool) -> Self {
         if !is_same_boot && host.wall.nanos_after(saved.read.wall) >= saved.offset_ns / 2 {
             return Self::default();
         }
-        let moved_ns = if is_same_boot { saved.moved_ns(host) } else { 0 };
+        let moved_ns = if is_same_boot { saved.change(host).step_ns } else { 0 };
         let faded_ns = host.wall.nanos_after(saved.read.wall).saturating_sub(moved_ns).max(0) / FADE;
         let lead_ns = saved.offset_ns.saturating_sub(moved_ns).saturating_sub(faded_ns).max(0);
         Self { lead_ns, ..Self::default() }
     }
 
     fn setting(&self, host: Now) -> ClockSetting {
-        self.setting.unwrap_or(ClockSetting { read: host, offset_ns: self.lead_ns })
+        self.setting.unwrap_or(ClockSetting::new(host, self.lead_ns))
     }
 
     /// The clerks that are to be asked now.
@@ -134,14 +149,16 @@ impl VenueTime {
         }
         let last = self.answers.remove(&clerk);
         let bounds_ns = last.as_ref().map(|it| it.bounds_ns(now.mono));
-        let has_moved = bounds_ns.is_some_and(|it| !fits(it, it.0.clamp(low_ns, high_ns)));
+        let lead_ns = offsets.lead_ns.max(0);
+        let has_moved = bounds_ns.is_some_and(|it| !fits(it, it.0.clamp(low_ns, high_ns)))
+            || last.as_ref().is_some_and(|it| lead_ns - it.lead_ns > TOLERANCE_NS);
         let there_ns = WallTime::from_nanos(arrived).nanos_after(now.wall_at(Instant::from_nanos(asked)));
         let mut delays_ns = last.map_or(Vec::new(), |it| it.delays_ns);
         delays_ns
             .insert(0, there_ns.saturating_sub(offsets.error_ns).clamp(0, high_ns.saturating_sub(low_ns)));
         delays_ns.truncate(DELAYS);
-        let lead_ns = offsets.lead_ns.max(0);
-        self.answers.insert(clerk, Answer { at: now.mono, low_ns, high_ns, lead_ns, has_moved, delays_ns });
+        let answer = Answer { at: now.mono, low_ns, high_ns, lead_ns, doubt_ns: 0, has_moved, delays_ns };
+        self.answers.insert(clerk, answer);
     }
 
     /// How long a notice takes to reach all but the slowest clerks, of which there may be as many as may collude.
@@ -173,19 +190,16 @@ impl VenueTime {
     /// Sets the time anew. `host` is a reading of this host's clocks.
     pub fn review(&mut self, host: Now, me: NodeId, clerks: &[NodeId], tape_end: WallTime) -> ClockSetting {
         let last = self.setting(host);
-        let step_ns = last.step_ns(host).max(0) - last.fall_ns(host);
-        if step_ns != 0 {
-            // The clerks' clocks may have stepped too, or this host may have been suspended.
-            (self.next_ask, self.eager_until) = (host.mono, host.mono + ASK_EVERY);
-        }
+        let (moved_ns, doubt_ns) = self.follow_host(host, last);
         let faded_ns = self.venue_lead_ns.min(host.mono.nanos_after(last.read.mono) / FADE);
-        let unbroken_ns = last.offset_ns.saturating_sub(step_ns).saturating_sub(faded_ns);
         let behind_ns = tape_end.nanos_after(host.wall);
-        let has_fallen = step_ns < 0 && self.has_answered || behind_ns > LONGEST_FALL_NS;
+        let has_fallen = moved_ns < 0 && self.has_answered || behind_ns > LONGEST_FALL_NS;
         let leads = clerks.contains(&me) && (self.lead_ns > 0 || has_fallen);
+        // The clerks' answers correct any other time, but nothing would stop a lead that followed the raw clock.
+        let left_out_ns = if leads { moved_ns } else { moved_ns + doubt_ns };
+        let unbroken_ns = last.offset_ns.saturating_sub(left_out_ns).saturating_sub(faded_ns);
         self.lead_ns = if leads { unbroken_ns.max(behind_ns).max(0) } else { 0 };
-        // The others' leads may still be growing too, so they are nothing to go by yet.
-        let is_growing = self.lead_ns > 0 && host.mono < self.eager_until;
+        let is_growing = self.lead_ns > 0 && host.mono < self.moving_until;
         if leads && !is_growing {
             self.share_lead(host, me, clerks);
         }
@@ -197,10 +211,12 @@ impl VenueTime {
                 likeliest.rotate_left(is_growing.into());
                 // The bounds of two clerks span both of their clocks, so the other's word decides.
                 likeliest.sort_by_key(|&ns| !self.others_bounds_ns(host, clerks).any(|it| fits(it, ns)));
-                likeliest
-                    .into_iter()
-                    .find(|&ns| fits(bounds_ns, ns))
-                    .unwrap_or(bounds_ns.0.midpoint(bounds_ns.1))
+                let usual_ns = self.usual_width_ns(bounds_ns, last.age(host));
+                likeliest.into_iter().find(|&ns| fits(bounds_ns, ns)).unwrap_or_else(|| {
+                    let by_own_ns =
+                        corrected(bounds_ns, self.venue_lead_ns, bounds_ns.0.midpoint(bounds_ns.1), 0);
+                    corrected(bounds_ns, unbroken_ns, by_own_ns, usual_ns / 2)
+                })
             }
             None if leads => self.lead_ns,
             // Nobody can say which is right, and clocks are mostly stepped towards the truth.
@@ -208,7 +224,39 @@ impl VenueTime {
         };
         let offset_ns = if leads { offset_ns.max(behind_ns) } else { offset_ns };
         self.lead_ns = if leads { offset_ns.max(0) } else { 0 };
-        *self.setting.insert(ClockSetting { read: host, offset_ns })
+        let backed_ns =
+            if clerks == [me] { Some(offset_ns) } else { self.backed_ns(host, clerks, offset_ns) };
+        *self.setting.insert(ClockSetting { read: host, offset_ns, backed_ns })
+    }
+
+    /// `offset_ns`, or the latest other clerk's if that is surely less.
+    fn backed_ns(&self, host: Now, clerks: &[NodeId], offset_ns: i64) -> Option<i64> {
+        let (low_ns, high_ns) = self.others_bounds_ns(host, clerks).max_by_key(|it| it.1)?;
+        Some(if fits((i64::MIN, high_ns), offset_ns) { offset_ns } else { low_ns })
+    }
+
+    /// Returns how far the host's wall clock has been set since `last`, and the gap that may be either clock's fault.
+    fn follow_host(&mut self, host: Now, last: ClockSetting) -> (i64, i64) {
+        let Change { step_ns, gap_ns } = last.change(host);
+        let slew_ns = self.slews.count(gap_ns, last.age(host));
+        let moved_ns = step_ns + slew_ns;
+        if moved_ns != 0 {
+            // The clerks' clocks may have moved too, or this host may have been suspended.
+            (self.next_ask, self.moving_until) = (host.mono, host.mono + ASK_EVERY);
+        }
+        if step_ns != 0 || gap_ns != 0 {
+            self.eager_until = host.mono + ASK_EVERY;
+        }
+        for answer in self.answers.values_mut() {
+            answer.doubt_ns += last.moved_ns(host) - moved_ns;
+        }
+        (moved_ns, gap_ns - slew_ns)
+    }
+
+    fn usual_width_ns(&mut self, (low_ns, high_ns): (i64, i64), span: Duration) -> i64 {
+        let aged_ns =
+            self.narrowest_ns.map_or(i64::MAX, |it| it.saturating_add(span.as_nanos() as i64 / DRIFT));
+        *self.narrowest_ns.insert(aged_ns.min(high_ns.saturating_sub(low_ns)))
     }
 
     fn answers_of(&self, clerks: &[NodeId]) -> impl Iterator<Item = &Answer> {
@@ -260,6 +308,14 @@ fn most_false(clerks: &[NodeId]) -> usize {
 
 fn fits((low_ns, high_ns): (i64, i64), ns: i64) -> bool {
     (low_ns.saturating_sub(TOLERANCE_NS)..=high_ns.saturating_add(TOLERANCE_NS)).contains(&ns)
+}
+
+/// Moves `ns` towards `aim_ns`, and into the bounds by no more than they prove it wrong, or than `depth_ns`.
+/// A queue one way moves their middle by half of itself, and a time that was nearly right must not follow that.
+fn corrected((low_ns, high_ns): (i64, i64), ns: i64, aim_ns: i64, depth_ns: i64) -> i64 {
+    let proven_ns = ns.clamp(low_ns, high_ns).saturating_sub(ns).saturating_abs();
+    let most_ns = proven_ns.saturating_add(proven_ns.max(depth_ns));
+    aim_ns.clamp(ns.saturating_sub(most_ns), ns.saturating_add(most_ns))
 }
 
 fn lower_median(figures: impl Iterator<Item = i64>) -> i64 {

@@ -95,21 +95,29 @@ struct Venue {
     tape_end: WallTime,
     /// How long a question takes to each clerk. Every answer takes 2 ms.
     out_ms: Vec<i64>,
+    /// How fast each host's raw clock is, in ppm, and what it has gained, in ns.
+    raw: Vec<(i64, i64)>,
 }
 
 impl Venue {
     fn new(clerks: usize, error_ms: i64) -> Self {
-        let nodes = (0..=clerks).map(|_| (VenueTime::default(), error_ms)).collect();
-        let (out_ms, clerks) = (vec![40; clerks], (0..clerks as u16).map(NodeId).collect());
-        let mut venue = Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms };
+        let mut venue = Self::unstarted(clerks, error_ms);
         venue.run(2000);
         venue
     }
 
+    fn unstarted(clerks: usize, error_ms: i64) -> Self {
+        let raw = vec![(0, 0); clerks + 1];
+        let nodes = (0..=clerks).map(|_| (VenueTime::default(), error_ms)).collect();
+        let (out_ms, clerks) = (vec![40; clerks], (0..clerks as u16).map(NodeId).collect());
+        Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms, raw }
+    }
+
     fn host(&self, node: usize, later_ms: i64) -> Now {
         let ns = ((self.ms + later_ms) * MS) as u64;
-        let right =
-            Now { mono: Instant::from_nanos(ns), wall: WallTime::from_nanos(18 * 10u64.pow(17) + ns) };
+        let (ppm, gained_ns) = self.raw[node];
+        let mono = Instant::from_nanos(ns.saturating_add_signed(gained_ns + ppm * later_ms));
+        let right = Now { mono, wall: WallTime::from_nanos(18 * 10u64.pow(17) + ns) };
         right.shifted(self.nodes[node].1 * MS)
     }
 
@@ -131,8 +139,17 @@ impl Venue {
                 }
             }
             self.tape_end = self.tape_end.max(self.time(0, -100).wall);
-            self.ms += TURN_MS;
+            self.pass(TURN_MS);
         }
+    }
+
+    fn pass(&mut self, ms: i64) {
+        self.ms += ms;
+        self.raw.iter_mut().for_each(|it| it.1 += it.0 * ms);
+    }
+
+    fn saved(&self, node: usize) -> ClockSetting {
+        self.nodes[node].0.setting.and_then(ClockSetting::backed).unwrap()
     }
 
     fn set_all(&mut self, error_ms: i64) {
@@ -217,7 +234,7 @@ fn counts_a_stop(clerks: usize, is_same_boot: bool, is_set_first: bool) -> bool 
     venue.ms += 60_000;
     venue.set_all(0);
     for node in 0..clerks {
-        let saved = venue.nodes[node].0.setting.unwrap();
+        let saved = venue.saved(node);
         venue.nodes[node].0 = VenueTime::resume(venue.host(node, 0), saved, is_same_boot);
     }
     venue.run(9000);
@@ -308,17 +325,104 @@ fn one_of_two_clerks_that_starts_with_a_fast_clock_keeps_no_lead() {
     assert_eq!(venue.ahead_ms(), 0);
 }
 
+/// 110.3.
 #[test]
-#[should_panic(expected = "open bug 110.3")]
 fn nor_does_it_if_it_restarts_before_it_has_saved_the_step() {
     let mut venue = Venue::new(2, 0);
     venue.nodes[1] = (VenueTime::default(), 24 * HOUR_MS);
     venue.run(2000);
-    let saved = venue.nodes[1].0.setting.unwrap();
+    let saved = venue.saved(1);
     venue.nodes[1] = (VenueTime::resume(saved.read.shifted(-24 * HOUR_MS * MS), saved, true), 0);
     venue.nodes[0].1 = HOUR_MS;
     venue.run(6000);
     venue.set_all(0);
     venue.run(8000);
-    assert_eq!(venue.ahead_ms(), 0, "open bug 110.3");
+    assert_eq!(venue.ahead_ms(), 0);
+}
+
+#[test]
+fn nor_if_its_clock_is_set_right_while_it_is_stopped() {
+    let mut venue = Venue::new(2, 0);
+    venue.nodes[1] = (VenueTime::default(), 24 * HOUR_MS);
+    venue.run(TURN_MS);
+    assert!(venue.nodes[1].0.setting.unwrap().backed().is_none());
+    venue.run(2000);
+    let saved = venue.saved(1);
+    venue.pass(60_000);
+    venue.set_all(0);
+    assert_eq!(VenueTime::resume(venue.host(1, 0), saved, true).lead_ns, 0);
+}
+
+/// 123.1. The kernel lets a time daemon correct an oscillator by up to a tenth.
+#[test]
+fn right_clocks_are_followed_however_wrong_the_raw_clocks_rate() {
+    for ppm in [-100_000, -40_000, -2000, 2000, 3000, 40_000, 100_000] {
+        for (clerks, wrong) in [(1, 0..1), (2, 0..1), (4, 0..1), (4, 0..4), (4, 0..5), (4, 4..5)] {
+            let mut venue = Venue::unstarted(clerks, 0);
+            wrong.for_each(|node| venue.raw[node].0 = ppm);
+            for _ in 0..600 {
+                venue.run(TURN_MS);
+                assert_eq!(venue.ahead_ms(), 0, "{ppm} ppm, with {clerks} clerks");
+            }
+        }
+    }
+}
+
+#[test]
+fn raw_clocks_that_turn_fast_put_the_time_ahead_by_a_second_at_most_and_not_for_good() {
+    let mut venue = Venue::new(4, 0);
+    for spell in 0..21 {
+        venue.raw[..4].iter_mut().for_each(|it| it.0 = if spell % 2 == 0 { 40_000 } else { 0 });
+        venue.run(20_000);
+        assert!(venue.nodes[0].0.lead() <= Duration::from_secs(1), "{:?}", venue.nodes[0].0.lead());
+    }
+    venue.run(1_100_000);
+    assert_eq!(venue.ahead_ms(), 0);
+}
+
+/// An answer can pass an order once two members' times are 25 ms apart.
+#[test]
+fn a_member_follows_a_slew_that_outlasts_the_clerks_lead() {
+    let mut venue = Venue::new(4, 3000);
+    venue.out_ms.fill(2);
+    for turn in 0..1000 {
+        venue.nodes[..4].iter_mut().for_each(|it| it.1 = (it.1 - 4).max(0));
+        venue.run(TURN_MS);
+        let apart_ns = venue.time(4, 0).wall.nanos_after(venue.time(0, 0).wall);
+        assert!(apart_ns.abs() < 25 * MS, "{apart_ns} ns in turn {turn}");
+    }
+}
+
+#[test]
+fn a_fast_raw_clock_begins_no_lead_during_a_stall_or_a_stop() {
+    for restarts in [false, true] {
+        let mut venue = Venue::unstarted(1, 0);
+        venue.raw[0].0 = 40_000;
+        venue.run(5000);
+        venue.pass(HOUR_MS);
+        if restarts {
+            venue.nodes[0].0 = VenueTime::resume(venue.host(0, 0), venue.saved(0), true);
+        }
+        venue.run(5000);
+        assert_eq!(venue.ahead_ms(), 0);
+    }
+}
+
+/// 123.3.
+#[test]
+fn a_queue_one_way_never_makes_a_clock_worse() {
+    assert_eq!(offset_ms(-3, false, &[(0, 61, 1); 4]), 4);
+    assert_eq!(offset_ms(3, false, &[(0, 1, 61); 4]), -4);
+}
+
+#[test]
+fn nor_the_time_of_a_member_whose_own_clock_is_far_off() {
+    let mut venue = Venue::new(4, 0);
+    (venue.nodes[4].1, venue.out_ms) = (-HOUR_MS, vec![2; 4]);
+    venue.run(9000);
+    venue.out_ms.fill(62);
+    venue.nodes[..4].iter_mut().for_each(|it| it.1 = 8);
+    venue.run(9000);
+    let apart_ns = venue.time(4, 0).wall.nanos_after(venue.time(0, 0).wall);
+    assert!(apart_ns.abs() < 8 * MS, "{apart_ns} ns");
 }

@@ -21,9 +21,30 @@ pub fn mono() -> Instant {
     Instant::from_nanos(read(ClockId::CLOCK_MONOTONIC_RAW))
 }
 
-/// Two readings of [`mono`] can be compared only if this was the same for both. It is empty if the kernel hides it.
-pub fn boot_id() -> Vec<u8> {
-    std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+/// Where [`mono`] counts from. Two processes' readings can be compared only within one boot, and less their offsets.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    pub boot_id: Vec<u8>,
+    /// What this process's time namespace adds.
+    pub offset_ns: i64,
+}
+
+/// None if the kernel hides it.
+pub fn origin() -> Option<Origin> {
+    let offset_ns = match std::fs::read_to_string("/proc/self/timens_offsets") {
+        Ok(offsets) => monotonic_offset_ns(&offsets)?,
+        // This kernel has no time namespaces.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => 0,
+        Err(_) => return None,
+    };
+    let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|it| !it.is_empty())?;
+    Some(Origin { boot_id, offset_ns })
+}
+
+fn monotonic_offset_ns(offsets: &str) -> Option<i64> {
+    let mut figures = offsets.lines().find_map(|it| it.strip_prefix("monotonic"))?.split_whitespace();
+    let mut next = || figures.next()?.parse::<i64>().ok();
+    next()?.checked_mul(1_000_000_000)?.checked_add(next()?)
 }
 
 #[inline]
@@ -142,6 +163,12 @@ mod tests {
         let raw = || read(ClockId::CLOCK_MONOTONIC_RAW);
         let (before, at, after) = (raw(), mono().as_nanos(), raw());
         assert!((before..=after).contains(&at));
+    }
+
+    #[test]
+    fn a_time_namespaces_offset_is_read_with_its_sign() {
+        let offsets = "monotonic      -86400 250000000\nboottime            7         0\n";
+        assert_eq!(monotonic_offset_ns(offsets), Some(-86_399_750_000_000));
     }
 
     #[test]
