@@ -213,3 +213,13 @@ def test_a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still(
     assert (desk.sent_after(1), desk.turns.may_fence) == ([], False)
     desk.tape([])
     assert (len(desk.sent_after(0)), desk.turns.may_fence) == (1, True)
+
+
+def test_an_expiry_is_shortened_if_it_was_reckoned_before_the_nodes_time_fell(desk):
+    expiries_ns = []
+    desk.monkeypatch.setattr("evencast._conditions.encode", lambda at_ns, _: expiries_ns.append(at_ns))
+    desk.turns.add(Pending(7, b"quote", is_retry=False, now=desk.now, timeout_s=30, expires_in_s=25))
+    desk.sent_after(0)
+    desk.hear(_wire.Refusing(7, Refusal.CATCHING_UP), _wire.Skew(-20 * 10**9))
+    assert desk.sent_after(0.5)[0].data == b"quote"
+    assert expiries_ns[1] == pytest.approx(expiries_ns[0] - 20 * 10**9, abs=10**7)

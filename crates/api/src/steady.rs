@@ -4,6 +4,8 @@ use evencast_types::{Instant, Now, WallTime};
 
 /// A smaller change is not worth a frame.
 const LEAST_CHANGE_NS: i64 = 100_000;
+/// A smaller fall lengthens an expiry too little to be worth a new connection.
+const LEAST_FALL_NS: i64 = 10_000_000;
 
 /// It begins at the wall clock's time, and goes on by the monotonic clock.
 #[derive(Clone, Copy)]
@@ -26,6 +28,11 @@ impl SteadyClock {
     pub fn deadline(&self, deadline: WallTime) -> (Instant, WallTime) {
         let by_wall = WallTime::from_nanos(deadline.as_nanos().saturating_add_signed(self.skew_ns));
         (self.began.mono + (deadline - self.began.wall), by_wall)
+    }
+
+    /// Whether the wall clock is well behind what the client reckons, so that its expiries come out too long.
+    pub fn has_fallen(&self, now: Now) -> bool {
+        self.skew_ns.saturating_sub(now.wall.nanos_after(self.time(now))) > LEAST_FALL_NS
     }
 
     /// The skew, if the client must be told it anew. A fall would make orders that arrived before it seem fresh, so
@@ -79,11 +86,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug 116.3")]
-    fn a_client_reckons_by_the_venues_time_from_the_moment_that_the_node_learns_it() {
-        let (mut clock, now, life) =
-            (SteadyClock::new(at(0, 29_000)), at(1, 9001), Duration::from_millis(300));
-        clock.poll_skew(now, false);
-        assert_eq!(clock.deadline(clock.time(now) + life).1, now.wall + life, "open bug 116.3");
+    fn only_a_fall_of_over_ten_milliseconds_outdates_what_the_client_was_told() {
+        let clock = SteadyClock::new(at(0, 29_000));
+        let has_fallen = |wall_ms| clock.has_fallen(at(1, wall_ms));
+        assert_eq!([9001, 28_990, 28_992, 49_000].map(has_fallen), [true, true, false, false]);
     }
 }

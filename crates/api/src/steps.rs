@@ -1,5 +1,5 @@
-//! Notices that the wall clock has been set back, which lengthens the deadlines of clients that have not asked for
-//! a steady clock.
+//! Notices that the wall clock has been set back, which lengthens expiries, and the deadlines of clients that have
+//! not asked for a steady clock.
 
 use std::time::{Duration, Instant};
 

@@ -157,15 +157,20 @@ class Turns:
                     break
                 self.may_fence = not self._opening.standby
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
-                expires_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
-                send(self._opening_id, None, expires_ns, self._opening)
+                last_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
+                send(self._opening_id, None, last_ns, self._opening)
             elif turn := self._turn(next_turn):
                 fresh = turn.order if turn.order and now < turn.order._stale_at() else None
                 fresh = fresh if fresh and link.too_late < fresh._deadline else None
                 id = turn.id if fresh else _stand_in_for(turn.id)
                 if id != RENEWAL:
                     link.turns[id] = next_turn
-                send(id, fresh, turn.expires_ns, Turn(name, self.number, next_turn))
+                expires_ns = turn.expires_ns
+                if fresh and expires_ns is not None:
+                    # The first attempt may have gone by a node whose clock was fast.
+                    anew_ns = at_node_ns(fresh._submitted + fresh._expires_in_s) + link.skew_ns
+                    expires_ns = min(expires_ns, anew_ns)
+                send(id, fresh, expires_ns, Turn(name, self.number, next_turn))
                 link.sent = next_turn
             elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
                 turn = OpenTurn(order.id if order else RENEWAL, None, order)

@@ -80,9 +80,10 @@ pub struct Connection {
     acks: Acks,
     next_order: NextOrder,
     has_sent_terms: bool,
+    has_sent_expiry: bool,
     /// It began with the first heartbeat, and counts once the client asks for it.
     steady: SteadyClock,
-    /// Until then, its orders may have deadlines by a time that the clock has been set back from.
+    /// Until then, its orders may have deadlines or expiries by a time that the clock has been set back from.
     stale_until: Option<Instant>,
     /// The last order could not be decoded, which counts as a refusal.
     was_invalid: bool,
@@ -117,6 +118,7 @@ impl Connection {
             acks: Acks::default(),
             next_order: NextOrder::default(),
             has_sent_terms: false,
+            has_sent_expiry: false,
             steady: SteadyClock::new(context.clocks),
             stale_until: None,
             was_invalid: false,
@@ -306,17 +308,16 @@ impl Connection {
     }
 
     pub fn handle_step_back(&mut self, context: &mut Context) {
-        self.stale_until = self.is_streaming().then_some(context.now + LONGEST_TIMEOUT);
+        if self.is_streaming() && self.wire.steady.is_none_or(|it| it.has_fallen(context.clocks)) {
+            self.stale_until = Some(context.now + LONGEST_TIMEOUT);
+        }
         self.end_if_time_is_stale(context);
     }
 
     /// It sends its orders again on a new connection.
     fn end_if_time_is_stale(&mut self, context: &mut Context) {
-        if self.has_sent_terms
-            && self.wire.steady.is_none()
-            && self.is_streaming()
-            && Some(context.now) < self.stale_until
-        {
+        let goes_by_wall = self.has_sent_expiry || self.has_sent_terms && self.wire.steady.is_none();
+        if goes_by_wall && self.is_streaming() && Some(context.now) < self.stale_until {
             self.tell_outcomes(context);
             self.stop_streaming(context);
         }

@@ -218,6 +218,7 @@ impl Connection {
                 self.close(CloseReason::TapeOnly, context)
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
+                self.has_sent_expiry |= terms.conditions.expires.is_some();
                 if !self.next_order.add_terms(terms) {
                     self.reject("an order has one `writer`, and earlier `terms` named another", context);
                 }

@@ -367,12 +367,15 @@ impl Account for Turns {
                     let with_deadline =
                         |it: &Entry| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
                     let order = fresh.map(with_deadline).unwrap_or_default();
+                    // The first attempt may have gone by a node whose clock was fast.
+                    let anew = fresh.and_then(Entry::expires).map(|at| clock.at_venue(at));
+                    let expires = expires.map(|first| anew.map_or(first, |anew| first.min(anew)));
                     self.link.sent += 1;
                     let (id, turn) =
                         (fresh.map_or(stand_in_for(*id), |_| *id), self.settled + self.link.sent as u64);
 
                     self.link.turns.extend((id != RENEWAL).then_some((id, turn)));
-                    self.send(id, order, *expires, Act::Write { number, turn }, &mut send);
+                    self.send(id, order, expires, Act::Write { number, turn }, &mut send);
                 }
                 (Standing::Open(_), None) => {
                     let turn = match self.take_unsent(wall, now) {

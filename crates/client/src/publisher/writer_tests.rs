@@ -196,3 +196,16 @@ fn a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still() {
     desk.tape(Vec::new());
     assert_eq!(step(&mut desk), (1, true));
 }
+
+/// 116.3.
+#[test]
+fn an_expiry_is_shortened_if_it_was_reckoned_before_the_nodes_time_fell() {
+    let mut desk = Desk::open();
+    desk.add(Submission::new("quote").expires_in(SECOND));
+    let first = desk.sent_after(Duration::ZERO).remove(0);
+    desk.hear(Message::Refused { id: first.id, reason: Refusal::CatchingUp });
+    desk.hear(Message::Skew { skew_ns: -20_000_000_000 });
+    let again = desk.sent_after(SECOND / 2).remove(0);
+    assert_eq!(again.bytes, first.bytes);
+    assert!(again.conditions.expires <= Some(NODE_TIME - 19 * SECOND));
+}
