@@ -28,7 +28,7 @@ A lead fades by a millisecond a second. Faster would falsify the hold: at one pa
 
 Clerks that restarted during a lead first went on from the tape's end, so their stop did not count against expiries ([86.2](bugs/86.2-stale-quote-counts-after-most-clerks-restart.md)).
 Saving the lead alone would have missed the likeliest way to mend a fast clock, which is to stop the node, set the clock, and start it. So a node saves both clocks every 10 s, with the kernel's boot id, and the raw clock measures a stop within one boot.
-The raw clock drifts, and over a weekend that would pass for a step of seconds. The fade of one part in 1,000 goes on during the stop, and is twice the worst drift that the kernel corrects.
+The raw clock drifts, and over a weekend that would pass for a step of seconds. The fade of one part in 1,000 goes on during the stop, and I took it for twice the worst drift that the kernel corrects. That was wrong by a factor of 200 ([123.1](bugs/123.1-fast-raw-clock-runs-the-time-away.md)), and one boot can have several raw clocks ([123.2](bugs/123.2-another-time-namespace-moves-the-time.md)).
 
 ## A step of one host's clock
 

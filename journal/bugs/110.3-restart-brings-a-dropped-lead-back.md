@@ -1,4 +1,4 @@
-# 110.3: A restart brings back a lead that the clerk had dropped (open)
+# 110.3: A restart brings back a lead that the clerk had dropped
 
 A tester, a model, found this on real daemons at e639d2bf, in a random series that tested the fix of [98.3](98.3-two-clerks-that-are-fast-in-turn-set-the-time.md).
 
@@ -11,4 +11,7 @@ A tester, a model, found this on real daemons at e639d2bf, in a random series th
 
 The file is now saved as soon as the wall clock has stepped, which by the code shortens the window from 10 s to about 0.2 s. `a_step_of_the_wall_clock_is_saved_at_once_though_the_offset_stays` in `crates/node` holds that. The script then passed three runs of three, while the earlier build failed beside them, so it is deleted.
 
-A clerk that stops within that window, or whose clock is set right while it is stopped, still starts with the lead. `nor_does_it_if_it_restarts_before_it_has_saved_the_step` in `crates/replica` is expected to fail. Saving no later time than another clerk backs should close that, and is untried.
+A clerk that stopped within that window, or whose clock was set right while it was stopped, still started with the lead. So a node now saves no later time than another clerk's answer allows, and saves nothing while it hears no other clerk. The last file then still measures the stop. A lone clerk saves its own time.
+It saves the other's lower bound, since the upper one would begin a lead as long as the route there.
+
+`nor_does_it_if_it_restarts_before_it_has_saved_the_step` in `crates/replica` was the expected failure. It now saves what the node saves, and passes, as does the test after it. It is fixed.
