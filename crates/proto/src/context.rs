@@ -14,6 +14,7 @@ use crate::admission::cost::Cost;
 use crate::admission::intake::{Intake, Source};
 use crate::admission::ration::Rationer;
 use crate::admission::{Admission, Payer};
+use crate::leaps::Leaps;
 use crate::publish::link_use::LinkUse;
 use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
@@ -66,6 +67,7 @@ pub(crate) struct Context {
     pub has_greeted: bool,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
+    pub leaps: Leaps,
     pub admission: Admission,
     pub intake: Intake,
     /// How long datagrams are waiting here, or zero. A node that is behind sends less often.
@@ -101,6 +103,7 @@ impl Context {
             secret: rng.random(),
             rng,
             counters: Counters::default(),
+            leaps: Leaps::default(),
             admission: Admission::default(),
             intake: Intake::default(),
             lag: Duration::ZERO,

@@ -58,7 +58,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             let trial =
                 self.borrower.try_lenders(by_lenders, &self.context, &mut self.publisher.planner, instant);
             self.fleet.hauls.extend(trial);
-            let named = self.publisher.planner.stamp(now, instant).max(now.shifted(ahead_ns).wall);
+            let planner = &self.publisher.planner;
+            let signed = now.shifted(ahead_ns).wall - planner.clock_corrected;
+            let named = planner.stamp_by_host(now, instant).max(signed);
             let instant = Now { mono: instant, wall: named };
             self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);
         }

@@ -35,9 +35,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         if !self.fleet.has_posts() {
             self.fleet.clock.moved_us = micros(span_of(self.borrower.gained_ns));
         }
-        let wants_lenders = self.wants_lenders();
-        let lateness =
-            self.fleet.clock.observe(host).lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
+        self.context.leaps.observe(now);
+        let (wants_lenders, clock) = (self.wants_lenders(), self.fleet.clock.observe(host));
+        let lateness = clock.lateness().filter(|_| self.fleet.has_posts() || wants_lenders);
+        let corrected = Duration::from_micros(clock.ahead_us.into()).min(host.wall - now.wall);
         let now = self.by_lenders(now);
         let planner = &mut self.publisher.planner;
         let terms = lateness
@@ -45,6 +46,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             .and_then(|lateness| self.borrower.terms(now, lateness, self.way_out.queue));
         planner.offer_loans(now.mono, terms);
         planner.clock_lateness = lateness.unwrap_or_default();
+        planner.clock_corrected = corrected.min(planner.clock_lateness);
     }
 
     /// The time by which ticks are named. A slow clock would have peers read before the instant that was signed, so this is

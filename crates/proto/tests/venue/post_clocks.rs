@@ -229,3 +229,35 @@ fn posts_and_lenders_serve_whatever_the_venues_time_is() {
         assert!((line.soonest_after_instant_ns + 3_600_000_000_000).abs() < 1000 * FAIR_US);
     }
 }
+
+/// 123.4. A clerk vouches for no copy that comes 25 ms after its instant.
+#[test]
+fn a_step_ahead_that_the_venues_time_leaves_out_is_not_taken_off_the_instant_again() {
+    for mut line in [fleet(&BOTH), borrowing()] {
+        line.is_owners_step_known = true;
+        line.clock_steps.insert(OWNER, ms(30));
+        line.run(ms(10));
+        for _ in 0..2 {
+            line.soonest_after_instant_ns = i64::MAX;
+            assert_fair(line.try_out(OWNER));
+            let after_ns = line.soonest_after_instant_ns;
+            assert!((-500_000..1_000_000).contains(&after_ns), "{after_ns}");
+            line.run(ms(3000));
+        }
+    }
+}
+
+/// 123.5. An estimator takes a rise in every offset for a queue that points inward, which needs no margin.
+#[test]
+fn a_step_ahead_of_a_nodes_own_time_raises_no_offset() {
+    let (mut line, reader) = (fleet(&BOTH), FAR_PEERS[0]);
+    let offset_ns = |line: &mut Line| {
+        line.try_out(OWNER);
+        line.changes.lock().unwrap().offsets_ns[&reader]
+    };
+    let before_ns = offset_ns(&mut line);
+    line.run(ms(2000));
+    line.clock_steps.insert(reader, ms(40));
+    let risen_ns = offset_ns(&mut line) - before_ns;
+    assert!(risen_ns.abs() < 500_000, "{risen_ns}");
+}

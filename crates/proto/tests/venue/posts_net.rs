@@ -51,6 +51,8 @@ pub struct Changes {
     pub lead: Vec<u8>,
     /// Estimators know that every last link earns no credit.
     pub has_last_links: bool,
+    /// The offset of the last timed copy that each host's estimator was told of.
+    pub offsets_ns: BTreeMap<usize, i64>,
     revision: u64,
 }
 
@@ -75,6 +77,9 @@ impl Estimator for Halves {
     fn set_roster(&mut self, _: Instant, _: Arc<Roster>) {}
     fn handle_icmp(&mut self, _: Instant, _: &[u8]) {}
     fn handle_probe_sent(&mut self, _: ProbeId, _: Instant) {}
+    fn handle_arrival(&mut self, _: Instant, _: NodeId, _: u16, offset_ns: i64) {
+        self.changes.lock().unwrap().offsets_ns.insert(self.me, offset_ns);
+    }
     fn handle_timeout(&mut self, _: Instant) {}
     fn poll_timeout(&self) -> Option<Instant> {
         None
@@ -136,6 +141,8 @@ pub struct Line {
     pub venue_ahead: Duration,
     /// The owner's clock is this much behind, which the venue's time makes up for.
     pub owner_behind: Duration,
+    /// The venue's time makes up for the owner's entry in `clock_steps` too.
+    pub is_owners_step_known: bool,
     /// Both clocks of these hosts are behind by this much, as after a virtual machine has been moved.
     pub lost_time: BTreeMap<usize, Duration>,
     /// The far post sees this queue in its own link.
@@ -161,7 +168,7 @@ pub struct Line {
     pub passes: Filter,
     /// The owner gets two datagrams of junk in each tick, and has time to read only one datagram.
     pub is_owner_flooded: bool,
-    changes: Arc<Mutex<Changes>>,
+    pub changes: Arc<Mutex<Changes>>,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
     /// By when it is due, in the order of sending.
@@ -229,6 +236,7 @@ impl Line {
             clock_steps: BTreeMap::new(),
             venue_ahead: Duration::ZERO,
             owner_behind: Duration::ZERO,
+            is_owners_step_known: false,
             lost_time: BTreeMap::new(),
             queue: Duration::ZERO,
             hidden: None,
@@ -268,7 +276,8 @@ impl Line {
 
     pub fn clock(&self, host: usize) -> Now {
         let ahead = self.venue_ahead * u32::from(host < NODES) + self.behind(host);
-        self.host_clock(host).shifted(ahead.as_nanos() as i64)
+        let known = self.clock_steps.get(&host).filter(|_| host == OWNER && self.is_owners_step_known);
+        self.host_clock(host).shifted(ahead.as_nanos() as i64 - known.map_or(0, |it| it.as_nanos() as i64))
     }
 
     fn host_clock(&self, host: usize) -> Now {

@@ -384,7 +384,7 @@ impl<S: Suite> Borrower<S> {
         herald: Option<(Instant, Bytes)>,
     ) -> Option<Burst<S>> {
         self.counter += 1;
-        let (tick, print) = (tick_of(planner.stamp(now, instant)), print(*shares.first()?));
+        let (tick, print) = (tick_of(planner.stamp_by_host(now, instant)), print(*shares.first()?));
         let feed_time = |needs| feed::time(instant, needs + planner.clock_lateness + self.swing);
         let asked = self.audit.draw((now.mono, instant), context, print, &mut self.rng);
         let question = |peer| (instant + AUDIT_AFTER, peer, Frame::Audit { print }.to_bytes());
