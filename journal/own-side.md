@@ -12,7 +12,7 @@ A rise in every other publisher's offsets was taken for a queue that points inwa
 | **Count only a rise that came with the queue** | Built. It needs no word of the cause |
 
 Baselines are renewed while the checks find the link empty. A queue that has pointed outward does so until it ends, and a rise that the queue has no room for is left out from then on.
-The cost is that a queue which truly turns inward keeps the neighbours late until it ends. A step that falls between the last copies before a queue and its start still hides as much of it.
+The cost is that a queue which truly turns inward keeps the neighbours late until it ends. A step that falls between the last copies before a queue and its start still hid as much of it, until [123.5](bugs/123.5-a-step-just-before-a-queue-hides-it.md).
 
 I had thought that a standing inward queue is known for as long as it stands. A test showed that the allowance for drift ends that after 2 s, as it did before.
 

@@ -17,7 +17,6 @@ from evencast._node_clock import NodeClock
 
 MS = 1_000_000
 HOUR_MS = 3_600_000
-# The time of a node that has no peers follows its clock back by less than a second.
 FALL_MS = -900
 SHIM = ROOT / "tests/record/shim.c"
 
@@ -130,11 +129,25 @@ def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], Non
     return step
 
 
+class Falling(Venue):
+    """Node 0's time follows its clock back by `FALL_MS`, since the only other clerk's clock is there already."""
+
+    def __init__(self) -> None:
+        super().__init__(2)
+
+    def start(self, node: int) -> None:
+        with pytest.MonkeyPatch.context() as patch:
+            if node == 1:
+                (fault := self.directory / "fault").write_bytes(struct.pack("<q8x", FALL_MS * MS))
+                patch.setenv("FAULT_FILE", str(fault))
+            super().start(node)
+
+
 def test_an_idle_publisher_of_release_0_3_is_closed_as_soon_as_the_nodes_clock_is_set_back(
     step: Callable[[int], None],
 ) -> None:
     """It sends terms as it connects, and does not know `steady`."""
-    with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
+    with Falling() as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
         connection.send(frame(0x05, struct.pack("<qBB", -1, 0, 0)) + _wire.ask_time(0))
         messages, deadline = iter(connection.receive, None), time.monotonic() + PATIENCE_S
         assert any(isinstance(it, _wire.Time) for it in messages)
@@ -146,7 +159,7 @@ def test_an_idle_publisher_of_release_0_3_is_closed_as_soon_as_the_nodes_clock_i
 
 def test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back(step: Callable[[int], None]) -> None:
     with (
-        Venue(1) as venue,
+        Falling() as venue,
         Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher,
         closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection,
     ):
@@ -206,7 +219,7 @@ def test_an_order_that_waited_is_late_though_the_nodes_clock_has_just_been_set_f
 def test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_set_back(
     step: Callable[[int], None],
 ) -> None:
-    with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
+    with Falling() as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
         messages = iter(connection.receive, None)
         deadline_ns = next(it.time_ns for it in messages if isinstance(it, Heartbeat))
         step(FALL_MS)

@@ -91,7 +91,7 @@ pub struct VenueTime {
     /// The lead that most clerks have.
     venue_lead_ns: i64,
     is_known: bool,
-    /// Members go by what it has told them until they next ask.
+    /// Members go by what it has told them until they next ask, as its traders do if it is the only clerk.
     has_answered: bool,
 }
 
@@ -193,7 +193,8 @@ impl VenueTime {
         let (moved_ns, doubt_ns) = self.follow_host(host, last);
         let faded_ns = self.venue_lead_ns.min(host.mono.nanos_after(last.read.mono) / FADE);
         let behind_ns = tape_end.nanos_after(host.wall);
-        let has_fallen = moved_ns < 0 && self.has_answered || behind_ns > LONGEST_FALL_NS;
+        let is_alone = clerks == [me];
+        let has_fallen = moved_ns < 0 && (self.has_answered || is_alone) || behind_ns > LONGEST_FALL_NS;
         let leads = clerks.contains(&me) && (self.lead_ns > 0 || has_fallen);
         // The clerks' answers correct any other time, but nothing would stop a lead that followed the raw clock.
         let left_out_ns = if leads { moved_ns } else { moved_ns + doubt_ns };
@@ -224,8 +225,7 @@ impl VenueTime {
         };
         let offset_ns = if leads { offset_ns.max(behind_ns) } else { offset_ns };
         self.lead_ns = if leads { offset_ns.max(0) } else { 0 };
-        let backed_ns =
-            if clerks == [me] { Some(offset_ns) } else { self.backed_ns(host, clerks, offset_ns) };
+        let backed_ns = if is_alone { Some(offset_ns) } else { self.backed_ns(host, clerks, offset_ns) };
         *self.setting.insert(ClockSetting { read: host, offset_ns, backed_ns })
     }
 

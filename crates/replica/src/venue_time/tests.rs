@@ -426,3 +426,15 @@ fn nor_the_time_of_a_member_whose_own_clock_is_far_off() {
     let apart_ns = venue.time(4, 0).wall.nanos_after(venue.time(0, 0).wall);
     assert!(apart_ns.abs() < 8 * MS, "{apart_ns} ns");
 }
+
+/// 123.6. Its own traders go by its time.
+#[test]
+fn the_time_of_a_lone_node_does_not_fall_either() {
+    let mut venue = Venue::unstarted(1, 900);
+    venue.nodes.pop();
+    venue.run(2000);
+    venue.tape_end = WallTime::ZERO;
+    venue.set_all(0);
+    venue.run(TURN_MS);
+    assert_eq!(venue.ahead_ms(), 900);
+}
