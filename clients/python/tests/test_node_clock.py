@@ -130,7 +130,7 @@ def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], Non
 
 
 class Falling(Venue):
-    """Node 0's time follows its clock back by `FALL_MS`, since the only other clerk's clock is there already."""
+    """Node 0's time follows its clock back by `FALL_MS`, to where the only other clerk's clock is."""
 
     def __init__(self) -> None:
         super().__init__(2)
