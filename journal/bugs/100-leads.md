@@ -30,7 +30,7 @@ Four times the tape stopped until an absent clerk was started. Each followed ano
 ## Leads
 
 - `tip` in tests/record/tape_readers.py waits without limit at a node that has never caught up, so such a stall hangs the run instead of failing it.
-- `/v1/batch` gave the batch of that abandoned order, though its 404 says that it may not hold abandoned ones.
+- `/v1/batch` gave the batch of that abandoned order, though its 404 says that it may not hold abandoned ones. That is [124.4](124.4-batch-of-an-abandoned-order.md).
 - No series met 100.2. Its first node keeps every batch, and so probably hides any bug that needs all the logs to wrap.
 - The series have few abandonments, no delays, no power cuts and no restart of the tape. They overload a node only by starving it.
 - By reading, a subscriber's backfill may also give up if its own node is paused for over 3 s. One try did not show that.

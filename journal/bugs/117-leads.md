@@ -21,7 +21,7 @@ Each case ran once.
 
 ## Leads
 
-- If an archive's files are deleted while it runs, it goes on into a deleted file. After 8 s it was healthy and listed nothing as missing. We watched no longer.
+- If an archive's files are deleted while it runs, it goes on into a deleted file. After 8 s it was healthy and listed nothing as missing. We watched no longer. That is [124.3](124.3-tape-goes-on-into-a-deleted-file.md).
 - Just after a restart of the tape, an archive that held later blocks said only that its source had no new blocks. Its advice seems to wait until the new tape is longer than its own.
 - A member may be named `3`. `venue remove 3` then removes it and not node 3, though it does say which it removed.
 - `verify --roster 99` refuses a batch if there is no such roster, but judges a block's proof. `verify --config` does not take an archive's config.

@@ -160,8 +160,11 @@ impl Connection {
             }
             Route::Batch { publisher, sequence } => {
                 let batch = context.log.batch_after(publisher, Sequence(sequence));
+                let is_stray = |end| context.log.may_be_stray(publisher, end);
                 let (status, body) = match batch {
-                    Ok(Some(batch)) if batch.header().first <= Sequence(sequence) => {
+                    Ok(Some(batch))
+                        if batch.header().first <= Sequence(sequence) && !is_stray(batch.header().end()) =>
+                    {
                         (http::OK, format!("{}\n", evencast_client::SignedBatch(batch.bytes().to_vec())))
                     }
                     Ok(_) => (http::NOT_FOUND, NO_BATCH.into()),

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use evencast_client::{Connection, Event, Message, Request, Start, Subscriber};
-use evencast_proto::Store;
 use evencast_proto::batch::Batch;
-use evencast_types::WallTime;
+use evencast_proto::jumps::Jump;
+use evencast_proto::{Record, Store, Word};
+use evencast_types::{NodeId, Sequence, WallTime};
 
+use crate::guards::{HOST, status};
 use crate::rig::{Chain, Rig, handed_over, next_where, until};
 
 /// Spoils `batch` on disk, and waits until it has left memory. Over 4 MiB must follow it.
@@ -98,5 +100,20 @@ async fn a_replay_is_not_cut_off_whenever_the_disk_fails() {
                 other => assert_ne!(other, Message::Event(Event::Live), "orders are missing"),
             }
         }
+    }
+}
+
+/// 124.4.
+#[tokio::test]
+async fn the_batch_of_an_order_that_was_abandoned_in_a_gap_is_not_served() {
+    let (rig, mut chain) = (Rig::tcp(None), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    rig.append(handed_over(chain.clone().next([2], b"stray")));
+    chain.open(900, [3], b"past retention");
+    let (publisher, missed) = (NodeId(1), Jump { from: Sequence(101), to: Sequence(900) });
+    rig.append(Record::Word(Word { publisher, missed, whole_from: Sequence(901), ..Word::default() }));
+    rig.append(handed_over(chain.next([4], b"x")));
+    for (sequence, expected) in [(100, "200"), (101, "404"), (901, "200")] {
+        assert_eq!(status(&rig, &format!("/v1/batch/1/{sequence}"), HOST).await, expected, "{sequence}");
     }
 }

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::rig::{Rig, until};
 
 const CREDENTIAL: &str = "correct-horse-battery";
-const HOST: &str = "Host: localhost\r\n";
+pub const HOST: &str = "Host: localhost\r\n";
 const UPGRADE: &str = "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n\
                        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
 
@@ -25,7 +25,7 @@ async fn exchange(address: SocketAddr, request: &[u8]) -> Vec<u8> {
     answer
 }
 
-async fn status(rig: &Rig, path: &str, headers: &str) -> String {
+pub async fn status(rig: &Rig, path: &str, headers: &str) -> String {
     let answer = exchange(rig.address(), format!("GET {path} HTTP/1.1\r\n{headers}\r\n").as_bytes()).await;
     String::from_utf8_lossy(&answer[9..12]).into()
 }
