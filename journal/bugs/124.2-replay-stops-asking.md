@@ -5,7 +5,7 @@ A model found it by reading. A chain may have hundreds of gaps, and each took 3 
 | Option | Result |
 |---|---|
 | Count the vain asks for each chain | Not built. Peers have retired the oldest gaps and hold the newest, so one chain is enough for a false `gap` |
-| Ask at every gap, and wait each time | In virtual time, every gap took the whole wait: 3 s with a peer down, and 15 s with one that claims the range and gives nothing |
+| Ask at every gap, and wait each time | With a peer down, each of 20 gaps took 3.25 s in virtual time. By reading, each takes 15 s if a peer claims the range and gives nothing |
 | Ask at every gap, and wait once | Taken. With both such peers, the first of 20 gaps took 16.25 s and each later one 1.25 s, in virtual time |
 
 A peer that was waited for in vain is still asked at each later gap of that chain, and is waited for again once it answers. The excuse covers only gaps past the last one, within 10 s, so a new replay waits in full. I guessed that a later gap would take under a second, but a round and a fetch each wait 0.6 s for their answers. A shorter round would miss a far holder that has just returned.
