@@ -36,7 +36,7 @@ We first chained notices, so that a cheat could not send thousands and reveal on
 | While its witnesses ration it | 6 of 10 |
 | While it is behind on its own datagrams | 10 of 10 |
 
-So a node that was behind did without, and its orders were late. Whoever can flood a publisher until it gives notices up can thus cost it its place, by up to a slot and the grace.
+So a node that was behind did without, and its orders were late, until [83.5](bugs/83.5-flooded-publisher-loses-its-place.md) was fixed. Whoever can flood a publisher until it gives notices up can thus cost it its place, by up to a slot and the grace.
 
 ### Why 31 real clerks marked so many orders late
 

@@ -1,4 +1,4 @@
-# 83.5: A flooded or rationed publisher's orders lose their places (open)
+# 83.5: A flooded or rationed publisher's orders lose their places
 
 A model that read [an earlier account](../one-hold.md) found that it had no number. It showed again among seven real daemons on a starved machine, where a fifth of the batches had no vote, nearly all for want of a notice.
 
@@ -40,7 +40,7 @@ A ration takes over a third of the assessors, so junk at one node can only make 
 
 Followers looked right, since they are other hosts. But each rule failed a test, and a colluder could be a node's only follower. An honest overload has hardly any junk, so the last rule leaves it alone. A flood that is smaller than that is under a tenth of the node's work.
 
-`a_strained_publisher_gives_notice_if_junk_may_be_the_cause` in `crates/proto/tests/venue/holds.rs` holds that, and failed without it.
+That rule was in 475c4788.
 
 ## Every notice, at a lower capacity
 
@@ -58,8 +58,30 @@ At 120 the venue does recover from a pause, a partition and a spike. The fix was
 
 Twenty-eight daemons on eight virtual cores took 98% of 4,500 orders a second, and the tape marked 99.97% of them late. So a venue can lose its order of priority well before it refuses much.
 
+## The fix
+
+Every batch now has its notices, and the excess is refused at the door. `Rationer::is_strained` and its count of junk are gone. `a_rationed_publisher_gives_notice` and `a_strained_publisher_gives_notice_whether_or_not_junk_is_the_cause` in `crates/proto/tests/venue/holds.rs` hold that. At 475c4788 the first was expected to fail, and the second asserted the opposite.
+
+It costs a quarter of the capacity where every member is a clerk. Among 4,000, 31 notices are under 1% of a batch's datagrams. The tests' capacity was measured again by its definition: under 1% refused at it, and over 5% a fifth past it. All of these are simulated.
+
+| Capacity | Seeds of 25 that hold | Mean refused at it, and a fifth past it | The other tests |
+|---|---|---|---|
+| 115 | 14 | 0.03%, 6.4% | Not run |
+| **120** | 21 | 0.22%, 11% | Pass |
+| 125 | 22 | 0.63%, 16% | The test at twice the capacity fails |
+| 130 | 15 | 1.5%, 21% | Not run |
+
+The busy publishers' test gives 1,200 orders a second to hosts that can read about 400 unbatched, and needs 95% to be timely. I first lowered its load, and that was the wrong constant: it fails even at 500. Its hosts are now quicker by the same quarter, with a slowdown of 45 for 60. Its load and limits are as they were. Each row is one seed.
+
+| Slowdown | Orders a second | Timely |
+|---|---|---|
+| 60 | 800, 700, 600, 500 | 85%, 82%, 86%, 91% |
+| 50 | 1,200 | 87% |
+| **45** | 1,200 | 98.0% |
+| 40, 36 | 1,200 | 98.6%, 98.3% |
+
+So hosts as slow as before now show 9 to 18% of the orders over 100 ms late under such loads, or refuse them. Those orders have their notices, where before they had none.
+
 ## State
 
-Junk that a node drops no longer costs it its notices. Junk that it [cannot tell from parts of batches](83.14-junk-is-not-charged.md) still can.
-
-For a rationed publisher, real attempts failed, and `a_rationed_publisher_gives_notice` is expected to fail. Sending every notice is right, but it takes about a quarter off an overloaded venue's capacity, and at the old load that venue does not recover from a pause in time. It needs a cheaper notice first.
+It is fixed. A clerk's own backlog made orders late too, which is [121.1](121.1-a-clerk-reports-before-it-has-read.md).

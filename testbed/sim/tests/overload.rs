@@ -8,7 +8,7 @@ use evencast_world::{EstimatorName, Flow, RunOptions};
 const NODES: usize = 30;
 const SLOWDOWN: u32 = 150;
 /// In orders a second. The first test holds it to its definition.
-const CAPACITY: f64 = 160.0;
+const CAPACITY: f64 = 120.0;
 const RUNS: u64 = 25;
 
 /// Its length in seconds, its load as a multiple of the capacity, and any event.
@@ -138,7 +138,7 @@ fn at_twice_its_capacity_it_shows_fresh_orders_fairly_and_refuses_the_rest_evenl
 /// Unbatched, these hosts can read about 400 orders a second.
 #[test]
 fn busy_publishers_meet_their_rations_by_batching_and_then_refuse_hardly_any() {
-    let report = play(&[(7.0, 1.0, ""), (5.0, 1.0, "")], (100, 60), |options| options.rate = 1200.0);
+    let report = play(&[(7.0, 1.0, ""), (5.0, 1.0, "")], (100, 45), |options| options.rate = 1200.0);
     assert!(report.phases[1].timely_share > 0.95 && report.phases[1].refused * 100 < report.phases[1].orders);
 }
 

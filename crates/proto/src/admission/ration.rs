@@ -10,7 +10,6 @@ use evencast_types::{Instant, NodeId};
 
 use super::cost;
 use super::tape_room::TapeRoom;
-use crate::status::Counters;
 pub use crate::wire::Ration;
 
 /// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
@@ -37,8 +36,6 @@ const FLOW_MEMORY: Duration = Duration::from_secs(1);
 const KEPT_AT_ONSET: f32 = 0.2;
 /// Any host can take this many small batches a second. If it is slow with fewer, a ration would not help it.
 const FEWEST_BATCHES: f32 = 25.0;
-/// Junk that takes more than this part of the time that batches do may be why they wait.
-const MOST_JUNK: f32 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 struct Flow {
@@ -54,9 +51,6 @@ pub(crate) struct Rationer {
     flows: Vec<Flow>,
     /// The work of fetched batches, which fades as the flows do.
     repaired_us: f32,
-    /// The same for what was dropped as junk, and how many such datagrams there have ever been.
-    junk_us: f32,
-    junk_count: u64,
     /// The seconds over which the flows were counted.
     span: f32,
     ticked: Instant,
@@ -88,13 +82,6 @@ impl Rationer {
     /// free again, so a ration that left it out would bite only afterwards.
     pub fn handle_repaired(&mut self, batch_bytes: usize) {
         self.repaired_us += micros(cost::of_batch(batch_bytes));
-    }
-
-    pub fn count_junk(&mut self, it: &Counters) {
-        let unopened =
-            it.dropped_other_version + it.dropped_forged + it.dropped_replayed + it.dropped_no_session;
-        let count = unopened + it.dropped_malformed + it.dropped_unasked + it.dropped_over_rate;
-        self.junk_us += (count - std::mem::replace(&mut self.junk_count, count)) as f32 * micros(cost::FREE);
     }
 
     /// Call it after each group of datagrams.
@@ -150,19 +137,10 @@ impl Rationer {
 
     fn fade(&mut self, kept: f32) {
         self.span *= kept;
-        let other_work = [&mut self.repaired_us, &mut self.junk_us];
-        for work_us in self.flows.iter_mut().map(|flow| &mut flow.work_us).chain(other_work) {
+        for work_us in self.flows.iter_mut().map(|flow| &mut flow.work_us).chain([&mut self.repaired_us]) {
             // Numbers that fade for ever become subnormal, which is slow.
             *work_us = if *work_us < 0.1 { 0.0 } else { *work_us * kept };
         }
-    }
-
-    /// Batches keep waiting for longer than the target, though perhaps not yet for long enough to begin a ration.
-    /// A host that is flooded with junk cannot tell that of the venue.
-    pub fn is_strained(&self, now: Instant) -> bool {
-        self.strain > 0.0
-            && now < self.last.1 + LONGEST_TICK
-            && self.junk_us <= MOST_JUNK * self.flows.iter().map(|flow| flow.work_us).sum::<f32>()
     }
 
     /// The wait by which rations are now cut, or zero if there are none.
@@ -263,15 +241,6 @@ mod tests {
         play(&mut rationer, 9000..9010, 3000);
         play(&mut rationer, 9010..9100, 0);
         assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
-    }
-
-    #[test]
-    fn only_waits_past_the_target_are_a_strain_and_it_ends_with_the_flow() {
-        let mut rationer = Rationer::default();
-        play(&mut rationer, 5000..6000, 14);
-        assert!(!rationer.is_strained(at(6000)));
-        play(&mut rationer, 6000..6010, 30);
-        assert!(rationer.is_strained(at(6010)) && !rationer.is_strained(at(6300)));
     }
 
     #[test]

@@ -121,10 +121,6 @@ impl Throttle {
         (wait <= LONGEST_WAIT).then(|| now + wait)
     }
 
-    pub fn is_rationed(&self) -> bool {
-        self.ration.is_some()
-    }
-
     /// The part of a receiver's time that this node may take.
     fn rate(&self) -> Option<f32> {
         self.ration.map(|us_per_s| us_per_s * (1.0 - self.forgone) / 1e6)

@@ -114,21 +114,20 @@ fn strain(net: &mut Net, junk: usize) {
 }
 
 #[test]
-fn a_strained_publisher_gives_notice_if_junk_may_be_the_cause() {
+fn a_strained_publisher_gives_notice_whether_or_not_junk_is_the_cause() {
     for junk in [0, 2] {
         let mut net = holding();
         strain(&mut net, junk);
-        assert_eq!(gives_notice(&mut net), junk > 0);
+        assert!(gives_notice(&mut net), "{junk}");
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.5")]
 fn a_rationed_publisher_gives_notice() {
     let (mut net, ration) = (holding(), Frame::Ration { ration: Ration(10_000) }.to_bytes());
     [0, 1, 3].into_iter().for_each(|from| net.send_frames(from, 2, &ration));
     net.run(ms(400));
-    assert!(gives_notice(&mut net), "open bug 83.5");
+    assert!(gives_notice(&mut net));
 }
 
 #[test]
