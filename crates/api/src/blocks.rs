@@ -11,6 +11,8 @@ pub trait Blocks {
     fn entry(&self, number: u64) -> Result<Entry, ReadError>;
     fn has_come(&self, number: u64) -> bool;
     fn awaited(&self) -> Range<u64>;
+    /// The first block that it holds from this one on, or else where it ends.
+    fn next_held(&self, number: u64) -> u64;
 }
 
 impl Blocks for Reader {
@@ -32,6 +34,10 @@ impl Blocks for Reader {
 
     fn awaited(&self) -> Range<u64> {
         self.awaited()
+    }
+
+    fn next_held(&self, number: u64) -> u64 {
+        self.next_held(number)
     }
 }
 
@@ -92,6 +98,10 @@ pub mod stand_in {
 
         fn awaited(&self) -> Range<u64> {
             self.awaited.get().map_or(0..0, |it| it..it + 1)
+        }
+
+        fn next_held(&self, number: u64) -> u64 {
+            (number..self.end()).find(|&it| self.entry(it).is_ok()).unwrap_or(self.end())
         }
 
         fn start(&self) -> u64 {

@@ -26,6 +26,7 @@ mod passages;
 mod restarts;
 mod room;
 mod senders;
+mod roster_times;
 mod server;
 mod settings;
 mod shared;

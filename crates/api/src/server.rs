@@ -196,7 +196,8 @@ impl Server {
                 context.outcomes.keep(context.now, |kept| writer.try_send(kept).is_ok());
             }
         }
-        if std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end {
+        let has_grown = std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end;
+        if (is_tick || has_grown && context.writer_facts.expects_change()) && context.tape.is_open() {
             context.writer_facts.follow(&context.tape);
         }
         is_busy |= context.outcomes.take_turn(context.marks.confirmed);

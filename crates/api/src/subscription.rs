@@ -117,7 +117,7 @@ impl Subscription {
             read.iter_mut().for_each(|(it, end)| *end = unknown.get(it).map_or(0, |it| *it.min(end)));
         }
         let mut subscription = Self {
-            withheld: Withheld::new(Arc::clone(&context.writer_facts), read, unknown.is_some()),
+            withheld: Withheld::new(context, read, unknown.is_some()),
             log: log.clone(),
             clock: Arc::clone(&context.venue_clock),
             writer_facts: Arc::clone(&context.writer_facts),

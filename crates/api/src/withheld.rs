@@ -1,6 +1,8 @@
 //! A subscriber that cannot match the copies of a writer's order would skip the second as a repeat, and undo the order
 //! if the first were then abandoned. So it is not shown what may be a second copy until the first is on the tape or
 //! has been abandoned. The publisher's later orders wait behind that. See `journal/withholding-a-copy.md`.
+//!
+//! Any subscriber waits in the same way for a writer's order whose firm the node's tape has yet to show.
 
 use std::sync::Arc;
 
@@ -11,8 +13,10 @@ use evencast_store::Reader;
 use evencast_types::{Act, Arrival, NodeId, Sequence, WallTime, WriterName, WriterTag};
 use rustc_hash::FxHashMap;
 
+use crate::context::Context;
 use crate::feed::Feed;
-use crate::writer_facts::WriterFacts;
+use crate::tape::VenueClock;
+use crate::writer_facts::{Subject, WriterFacts};
 
 /// Each may take a few reads of the disk.
 const BATCHES_PER_TURN: usize = 16;
@@ -22,20 +26,27 @@ type Writer = (WriterName, u64);
 /// A publisher's orders before a position.
 type Doubt = (NodeId, u64);
 
+enum Wait {
+    FirstCopy(Doubt),
+    Firm(Subject),
+}
+
 pub struct Withheld {
     facts: Arc<WriterFacts>,
+    clock: VenueClock,
     /// What the subscriber read before it came, and cannot account for. Any of it may be a first copy.
     unknown: Vec<Doubt>,
     /// The last turn that each publisher has shown of a writer. None if the subscriber keeps track of that itself.
     shown: Option<FxHashMap<Writer, Vec<(Doubt, u64)>>>,
     /// The publishers that the log's tail does not serve, each with what it waits for, unless it is catching up.
-    held: FxHashMap<NodeId, Option<Doubt>>,
+    held: FxHashMap<NodeId, Option<Wait>>,
 }
 
 impl Withheld {
-    pub fn new(facts: Arc<WriterFacts>, unknown: Positions, matches_copies: bool) -> Self {
+    pub fn new(context: &Context, unknown: Positions, matches_copies: bool) -> Self {
         let shown = (!matches_copies).then(FxHashMap::default);
-        Self { facts, unknown: unknown.into_iter().collect(), shown, held: FxHashMap::default() }
+        let (facts, clock) = (Arc::clone(&context.writer_facts), Arc::clone(&context.venue_clock));
+        Self { facts, clock, unknown: unknown.into_iter().collect(), shown, held: FxHashMap::default() }
     }
 
     /// Whether a publisher has yet to catch up.
@@ -56,10 +67,17 @@ impl Withheld {
     }
 
     fn admit_batch(&mut self, batch: &Batch, feed: &Feed) -> bool {
-        if (self.unknown.is_empty() && self.shown.is_none()) || !batch.has_writers() {
+        if !batch.has_writers() {
             return true;
         }
-        let publisher = batch.header().publisher;
+        let (publisher, subject) = (batch.header().publisher, Subject::of(batch));
+        if self.facts.must_wait(subject, || (self.clock)().wall) {
+            self.held.insert(publisher, Some(Wait::Firm(subject)));
+            return false;
+        }
+        if self.unknown.is_empty() && self.shown.is_none() {
+            return true;
+        }
         let next = feed.position(publisher);
         let turns = || {
             batch.orders().filter_map(move |order| match order.conditions.writer? {
@@ -72,7 +90,7 @@ impl Withheld {
             })
         };
         if let Some(doubt) = turns().find_map(|(writer, turn, _)| self.first_copy(publisher, writer, turn)) {
-            self.held.insert(publisher, Some(doubt));
+            self.held.insert(publisher, Some(Wait::FirstCopy(doubt)));
             return false;
         }
         let Some(shown) = &mut self.shown else { return true };
@@ -114,7 +132,10 @@ impl Withheld {
             });
         }
         for awaited in self.held.values_mut() {
-            awaited.take_if(|it| new_end(*it) != Some(it.1));
+            awaited.take_if(|it| match *it {
+                Wait::FirstCopy(doubt) => new_end(doubt) != Some(doubt.1),
+                Wait::Firm(subject) => !self.facts.must_wait(subject, || (self.clock)().wall),
+            });
         }
     }
 

@@ -1,78 +1,124 @@
 //! What a subscriber is told with a writer's order, so that it knows the order's other copies: the publisher's firm at
 //! the time. See `journal/copies-of-an-order.md`.
 
+use std::mem::discriminant;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use evencast_client::{Event, writers_mark};
-use evencast_replica::ReadError;
-use evencast_types::{Act, Firms, NodeId, Roster, WallTime};
+use evencast_proto::batch::Batch;
+use evencast_types::{Act, NodeId, Roster, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::blocks::Blocks;
+use crate::roster_times::{Bounds, Lack, RosterTimes};
 use crate::shared::lock;
 
 const MOST_CACHED: usize = 1 << 16;
-
-/// Which roster was in force in one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Sample {
-    block: u64,
-    end: WallTime,
-    roster: u32,
-}
+/// A node's tape is not this far behind its orders in ordinary running.
+const FAR_BEHIND: Duration = Duration::from_secs(3);
+/// No order waits for what has come no nearer in this time, so a node whose tape has stopped still shows orders.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Only a wrong clock dates an order further ahead, and no tape would reach it soon.
+const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 
 /// A publisher, and the first and last of some rosters.
 type Span = (NodeId, u32, u32);
 
+/// What the firms of one batch's orders depend on.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    publisher: NodeId,
+    instant: WallTime,
+    /// The last block in which one of its writers says that it opened.
+    opened: Option<u64>,
+}
+
+impl Subject {
+    pub fn of(batch: &Batch) -> Self {
+        let opened = batch.orders().filter_map(|it| opened_in(it.conditions.writer?.act)).max();
+        Self { publisher: batch.header().publisher, instant: batch.header().instant, opened }
+    }
+}
+
 pub struct WriterFacts {
     roster: Arc<ArcSwap<Roster>>,
-    /// In order of block. Wherever a firm changed, it has the blocks on both sides, if the tape had them.
-    samples: ArcSwap<Vec<Sample>>,
+    times: ArcSwap<RosterTimes>,
+    /// The last lack of each kind that an order has waited for, and since when.
+    lacks: Mutex<Vec<(Lack, WallTime)>>,
     aliases: Mutex<FxHashMap<Span, Vec<NodeId>>>,
 }
 
 impl WriterFacts {
     pub fn new(roster: Arc<ArcSwap<Roster>>) -> Self {
-        Self { roster, samples: ArcSwap::default(), aliases: Mutex::default() }
+        Self { roster, times: ArcSwap::default(), lacks: Mutex::default(), aliases: Mutex::default() }
     }
 
-    /// Finds the blocks at which firms changed, by halving. While no change is unplaced, it reads nothing.
+    /// Call it at each tick, and at each block while [`Self::expects_change`].
     pub fn follow(&self, tape: &impl Blocks) {
-        let (roster, known) = (self.roster.load(), self.samples.load());
-        let firms = roster.firms();
-        let (earliest, latest) =
-            (known.first().map_or(0, |it| it.roster), known.last().map_or(0, |it| it.roster));
-        // A node with a new disk fetches the earlier blocks last.
-        let has_earlier =
-            known.first().is_some_and(|it| tape.start() < it.block) && firms.change_between(0, earliest);
-        if tape.end() == 0 || !has_earlier && !firms.change_between(latest, roster.number()) {
-            return;
+        let mut times = RosterTimes::clone(&self.times.load());
+        times.follow(tape, &self.roster.load());
+        self.times.store(Arc::new(times));
+    }
+
+    /// Whether the node's roster names a firm that its tape has yet to come to.
+    pub fn expects_change(&self) -> bool {
+        let roster = self.roster.load();
+        roster.firms().change_between(self.times.load().in_block(u64::MAX), roster.number())
+    }
+
+    /// Whether the batch must wait, because its firm is in doubt and the node is getting what will settle that.
+    pub fn must_wait(&self, subject: Subject, clock: impl FnOnce() -> WallTime) -> bool {
+        let Some(lack) = self.lack(subject) else { return false };
+        let (now, mut lacks) = (clock(), lock(&self.lacks));
+        if subject.instant > now + FARTHEST_AHEAD {
+            return false;
         }
-        let mut samples = Vec::clone(&known);
-        let ends = [(has_earlier || known.is_empty()).then(|| tape.start()), Some(tape.end() - 1)];
-        samples.extend(ends.into_iter().flatten().filter_map(|block| sample(tape, block)));
-        samples.sort_by_key(|it| it.block);
-        self.samples.store(Arc::new(refined(samples, firms, tape)));
+        let since = lacks.iter().find(|it| it.0 == lack).map_or(now, |it| it.1.min(now));
+        lacks.retain(|it| discriminant(&it.0) != discriminant(&lack));
+        lacks.push((lack, since));
+        now < since + PATIENCE
+    }
+
+    fn lack(&self, Subject { publisher, instant, opened }: Subject) -> Option<Lack> {
+        let (roster, times) = (self.roster.load(), self.times.load());
+        if opened.is_some_and(|it| times.in_block(it) > roster.number()) {
+            return Some(Lack::Roster(roster.number()));
+        }
+        // A node that was away may not know yet that it has missed a roster.
+        let is_far_behind = times.is_open() && times.last().is_none_or(|it| it.end + FAR_BEHIND < instant);
+        if is_far_behind && opened.is_some_and(|it| it >= times.unread()) {
+            return Some(Lack::LaterBlocks(times.unread()));
+        }
+        let (Bounds { mut rosters, lack }, firms) = (times.at(instant, roster.number()), roster.firms());
+        let first = firms.of(publisher, *rosters.start());
+        lack.filter(|_| {
+            firms.change_between(*rosters.start(), *rosters.end())
+                && rosters.any(|it| firms.of(publisher, it) != first)
+        })
     }
 
     /// Whether one writer, which opened in that block, may have written through both nodes.
     pub fn have_shared_a_firm(&self, [one, other]: [NodeId; 2], since: u64) -> bool {
         let roster = self.roster.load();
-        let first = roster_in(&self.samples.load(), since).min(roster.number());
+        let first = self.times.load().in_block(since).min(roster.number());
         (first..=roster.number()).any(|it| roster.firms().of(one, it) == roster.firms().of(other, it))
     }
 
-    /// Fills in a writer's order.
+    /// Fills in a writer's order, once it need not wait.
     pub fn complete(&self, mut event: Event) -> Event {
         let Event::Order(order) = &mut event else { return event };
         let Some(tag) = order.conditions.writer else { return event };
-        let (roster, samples) = (self.roster.load(), self.samples.load());
-        let at_instant = samples.iter().rfind(|it| it.end <= order.instant).or(samples.first());
-        let then = at_instant.map_or(roster.number(), |it| it.roster.min(roster.number()));
+        let (roster, times) = (self.roster.load(), self.times.load());
+        let Bounds { rosters, lack } = times.at(order.instant, roster.number());
+        // A doubt that remains must not yield a roster from before the writer opened, which no other copy would name.
+        let has_read_opening = opened_in(tag.act).is_some_and(|it| it < times.unread());
+        let is_past_tape = matches!(lack, Some(Lack::LaterBlocks(_)));
+        let then = if is_past_tape && has_read_opening { *rosters.start() } else { *rosters.end() };
         let firm = *order.firm.insert(roster.firms().of(order.publisher, then));
         if let Act::Write { number, .. } = tag.act {
-            let first = roster_in(&samples, number).min(then);
+            let first = times.in_block(number).min(then);
             // Only a mark tells two writers apart whose firms have since become one.
             let last = if writers_mark(order.id).is_some() { roster.number() } else { then };
             if roster.firms().change_between(first, last) {
@@ -89,46 +135,16 @@ impl WriterFacts {
     }
 }
 
-/// The roster in force in that block, or an earlier one.
-fn roster_in(samples: &[Sample], block: u64) -> u32 {
-    samples.iter().rfind(|it| it.block <= block).map_or(0, |it| it.roster)
-}
-
-/// Of that block, or of the first after it that the tape still has.
-fn sample(tape: &impl Blocks, number: u64) -> Option<Sample> {
-    match tape.entry(number) {
-        Err(ReadError::TooOld { first }) if first > number => sample(tape, first),
-        entry => {
-            let block = entry.ok()?.certified.blocks.into_iter().find(|it| it.number == number)?;
-            Some(Sample { block: number, end: block.end, roster: block.roster.number })
-        }
-    }
-}
-
-/// Adds the samples that narrow each change down, and drops those that are beside none.
-fn refined(mut samples: Vec<Sample>, firms: &Firms, tape: &impl Blocks) -> Vec<Sample> {
-    let mut at = 0;
-    while let Some(&[low, high]) = samples.get(at..at + 2) {
-        let has_change = firms.change_between(low.roster, high.roster);
-        let middle =
-            (has_change && low.block + 1 < high.block).then(|| sample(tape, low.block.midpoint(high.block)));
-        if let Some(middle) = middle.flatten().filter(|it| it.block < high.block) {
-            samples.insert(at + 1, middle);
-        } else if at > 0 && !firms.change_between(samples[at - 1].roster, high.roster) {
-            samples.remove(at);
-        } else {
-            at += 1;
-        }
-    }
-    samples
+fn opened_in(act: Act) -> Option<u64> {
+    if let Act::Write { number, .. } = act { Some(number) } else { None }
 }
 
 #[cfg(test)]
 mod tests {
     use evencast_client::Order;
-    use evencast_proto::batch::{Batch, Draft, Header, Place};
+    use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::{Production, SecretKey};
-    use evencast_types::{Arrival, Conditions, OrderId, Sequence, WriterTag};
+    use evencast_types::{Arrival, Conditions, Firms, OrderId, Sequence, WriterTag};
 
     use super::*;
     use crate::blocks::stand_in::{Tape, roster};
@@ -156,7 +172,7 @@ mod tests {
         let (mut firms, tape) = (Firms::default(), Tape::default());
         firms.name(1, &[NodeId(1), NodeId(2)]);
         firms.name(2, &[NodeId(1), NodeId(3)]);
-        (0..300).for_each(|block| tape.push(WallTime::from_nanos(block), block as u32 / 100, &[]));
+        (0..300).for_each(|block| tape.push(WallTime::from_nanos(block + 1), block as u32 / 100, &[]));
         let roster = roster().with_firms(firms).with_history(2, Vec::new());
         let facts = WriterFacts::new(Arc::new(ArcSwap::from_pointee(roster)));
         for first in [250, 0, 290] {
@@ -174,5 +190,94 @@ mod tests {
             assert_eq!(order.firm, Some(NodeId(firm)), "{at}");
             assert_eq!(Vec::from_iter(order.other_firms.iter().map(|it| it.0)), others, "{at}");
         }
+    }
+
+    /// Block `n` covers second `n`. Nodes 1 and 2 become a firm in block 100, by roster 1.
+    struct Node {
+        facts: WriterFacts,
+        tape: Tape,
+    }
+
+    const SECOND: u64 = 1_000_000_000;
+
+    impl Node {
+        fn new(roster_number: u32, blocks: u64) -> Self {
+            let facts = WriterFacts::new(Arc::new(ArcSwap::from_pointee(roster())));
+            let node = Self { facts, tape: Tape::default() };
+            node.take_roster(roster_number);
+            node.grow(blocks);
+            node
+        }
+
+        fn take_roster(&self, number: u32) {
+            let mut firms = Firms::default();
+            (1..=number).for_each(|it| firms.name(it, &[NodeId(1), NodeId(2)]));
+            self.facts.roster.store(Arc::new(roster().with_firms(firms).with_history(number, Vec::new())));
+        }
+
+        fn grow(&self, blocks: u64) {
+            for block in (&self.tape).end()..blocks {
+                self.tape.push(WallTime::from_nanos((block + 1) * SECOND), u32::from(block >= 100), &[]);
+            }
+            self.facts.follow(&&self.tape);
+        }
+
+        /// Of an order in second `at`, when it is second `now`. None while it waits.
+        fn firm(&self, publisher: u16, [opened, at, now]: [u64; 3]) -> Option<u16> {
+            let batch = batch(publisher, MARKED, opened, at * SECOND);
+            let waits = self.facts.must_wait(Subject::of(&batch), || WallTime::from_nanos(now * SECOND));
+            shown(&self.facts, &batch).firm.map(|it| it.0).filter(|_| !waits)
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_catching_up_gives_a_firm_only_once_it_has_the_change_and_its_roster() {
+        for roster_number in [0, 1] {
+            let node = Node::new(roster_number, 0);
+            for blocks in [0, 50, 100] {
+                node.grow(blocks);
+                assert_eq!(node.firm(2, [110, 120, 120]), None);
+            }
+            node.grow(111);
+            assert_eq!(node.firm(2, [110, 120, 120]), (roster_number == 1).then_some(1));
+            node.take_roster(1);
+            assert_eq!([[110, 120, 120], [10, 99, 120]].map(|it| node.firm(2, it)), [Some(1), Some(2)]);
+        }
+    }
+
+    #[test]
+    fn a_live_order_waits_only_if_its_own_firm_is_about_to_change() {
+        // The writer may have opened in a block that is still on its way here.
+        assert_eq!(Node::new(0, 50).firm(2, [50, 51, 51]), Some(2));
+        assert_eq!(Node::new(1, 150).firm(2, [150, 151, 151]), Some(1));
+        // The clerks have been down for a minute.
+        assert_eq!(Node::new(1, 150).firm(2, [110, 210, 210]), Some(1));
+        // The node lacks a roster, and the writer is older than that.
+        assert_eq!(Node::new(0, 150).firm(3, [10, 151, 151]), Some(3));
+        let node = Node::new(1, 99);
+        assert_eq!([1, 2, 3].map(|it| node.firm(it, [10, 100, 100])), [Some(1), None, Some(3)]);
+        node.grow(101);
+        assert_eq!(node.firm(2, [10, 100, 101]), Some(1));
+    }
+
+    #[test]
+    fn a_change_that_the_node_has_leapt_over_is_placed_when_its_block_comes() {
+        let node = Node::new(1, 0);
+        node.tape.awaited.set(Some(100));
+        node.grow(201);
+        let firms = || [99, 100, 102].map(|at| node.firm(2, [10, at, 300]));
+        assert_eq!(firms(), [Some(2), None, Some(1)]);
+        node.tape.awaited.set(None);
+        node.grow(201);
+        assert_eq!(firms(), [Some(2), Some(1), Some(1)]);
+    }
+
+    #[test]
+    fn no_order_waits_for_a_tape_that_has_stopped_or_for_a_date_far_ahead() {
+        let node = Node::new(1, 50);
+        assert_eq!([120, 129, 130].map(|now| node.firm(2, [110, 120, now])), [None, None, Some(1)]);
+        assert_eq!(node.firm(2, [10, 120, 130]), Some(2));
+        node.grow(51);
+        assert_eq!([120, 140].map(|at| node.firm(2, [110, at, 131])), [None, Some(1)]);
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use evencast_client::{Act, Connection, Event, Message, NodeId, Request, Start, Subscriber, WriterTag};
 use evencast_proto::batch::Batch;
-use evencast_types::{Firms, Roster};
+use evencast_types::{Firms, Now, Roster, WallTime};
 
-use crate::rig::{Chain, PATIENCE, Rig, handed_over, next_order, next_where};
+use crate::rig::{Chain, INSTANT_NS, PATIENCE, Rig, handed_over, next_order, next_where};
 
 fn firm_of_two() -> Rig {
     let (mut rig, mut firms) = (Rig::unix(), Firms::default());
@@ -38,6 +38,29 @@ async fn it_is_withdrawn_only_with_its_last_copy_wherever_the_subscriber_stops()
         subscriber =
             Subscriber::connect(rig.target.clone(), Start::At(subscriber.into_cursor())).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn an_order_whose_firm_is_in_doubt_waits_alone_and_comes_once_that_is_settled() {
+    let mut rig = Rig::unix();
+    rig.settings.tape.clock = Arc::new(|| Now { wall: WallTime::from_nanos(INSTANT_NS), ..Now::default() });
+    rig.restart();
+    let name_firm_in = |number| {
+        let mut firms = Firms::default();
+        firms.name(number, &[NodeId(1), NodeId(2)]);
+        let roster = Roster::clone(&rig.settings.roster).with_firms(firms).with_history(1, Vec::new());
+        rig.core().link().set_roster(&Arc::new(roster));
+    };
+    // No tape says whether roster 1 is in force yet.
+    name_firm_in(1);
+    let mut subscriber = Subscriber::connect(rig.target.clone(), Start::Now).await.unwrap();
+    for publisher in [2, 3] {
+        write(&rig, &mut Chain::new(publisher), 1);
+    }
+    assert_eq!(next_order(&mut subscriber).await.publisher, NodeId(3));
+    name_firm_in(0);
+    let order = next_order(&mut subscriber).await;
+    assert_eq!((order.publisher, order.firm), (NodeId(2), Some(NodeId(1))));
 }
 
 fn write(rig: &Rig, chain: &mut Chain, turn: u64) -> Batch {

@@ -1,0 +1,126 @@
+//! Which roster was in force when, as far as this node's tape shows it and a firm depends on it.
+
+use std::ops::{Range, RangeInclusive};
+
+use evencast_types::{Roster, WallTime};
+
+use crate::blocks::Blocks;
+
+/// Which roster was in force in one block.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub block: u64,
+    pub end: WallTime,
+    pub roster: u32,
+}
+
+#[derive(Clone, Default)]
+pub struct RosterTimes {
+    /// In order of block: the first that was held, the last that was read, and the nearest on both sides of each change.
+    samples: Vec<Sample>,
+    /// The blocks that the node was still fetching. None until its tape is open.
+    awaited: Option<Range<u64>>,
+}
+
+/// What the tape shows of the roster at one instant.
+pub struct Bounds {
+    /// The firms are those of one of these rosters.
+    pub rosters: RangeInclusive<u32>,
+    /// What would narrow that down, if the node can expect it.
+    pub lack: Option<Lack>,
+}
+
+/// Something that the node has yet to get, with a number that changes as long as it is coming.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    /// The first block that has not been read.
+    LaterBlocks(u64),
+    /// How far apart the first and last awaited blocks are.
+    EarlierBlocks(u64),
+    /// The number of the node's own roster.
+    Roster(u32),
+}
+
+impl RosterTimes {
+    pub fn is_open(&self) -> bool {
+        self.awaited.is_some()
+    }
+
+    pub fn last(&self) -> Option<Sample> {
+        self.samples.last().copied()
+    }
+
+    pub fn unread(&self) -> u64 {
+        self.last().map_or(0, |it| it.block + 1)
+    }
+
+    /// Reads the tape's ends if they have moved, and finds the blocks at which firms changed, by halving.
+    pub fn follow(&mut self, tape: &impl Blocks, roster: &Roster) {
+        // Read first, so that a block which comes meanwhile is not taken for lost.
+        self.awaited = Some(tape.awaited());
+        let end = tape.end();
+        self.samples.retain(|it| it.block < end);
+        if end > self.unread() {
+            self.samples.extend(sample(tape, end - 1..end));
+        }
+        // A node with a new disk fetches the earlier blocks last.
+        if let Some(first) = self.samples.first().filter(|it| may_differ(roster, 0, it.roster)) {
+            self.samples.splice(..0, sample(tape, tape.start()..first.block));
+        }
+        let mut at = 0;
+        while let Some(&[low, high]) = self.samples.get(at..at + 2) {
+            let has_change = may_differ(roster, low.roster, high.roster);
+            if let Some(middle) = has_change.then(|| middle(tape, low.block + 1..high.block)).flatten() {
+                self.samples.insert(at + 1, middle);
+            } else if at > 0 && !may_differ(roster, self.samples[at - 1].roster, high.roster) {
+                self.samples.remove(at);
+            } else {
+                at += 1;
+            }
+        }
+    }
+
+    /// The roster in force in that block, or an earlier one.
+    pub fn in_block(&self, block: u64) -> u32 {
+        self.samples.iter().rfind(|it| it.block <= block).map_or(0, |it| it.roster)
+    }
+
+    /// The node's own roster is the `newest`.
+    pub fn at(&self, instant: WallTime, newest: u32) -> Bounds {
+        let (before, after) = self.samples.split_at(self.samples.partition_point(|it| it.end <= instant));
+        let (unknown, low) = before.last().map_or((0, 0), |it| (it.block + 1, it.roster));
+        let (low, high, lack) = match after.first() {
+            None => (low, newest, Some(Lack::LaterBlocks(unknown))),
+            Some(next) if next.block == unknown => (next.roster, next.roster, None),
+            Some(next) => {
+                let awaited = self.awaited.as_ref().filter(|it| it.start < next.block && unknown < it.end);
+                (low, next.roster, awaited.map(|it| Lack::EarlierBlocks(it.end - it.start)))
+            }
+        };
+        Bounds { rosters: low.min(newest)..=high.min(newest), lack }
+    }
+}
+
+/// Any roster that the node lacks may name a firm.
+fn may_differ(roster: &Roster, low: u32, high: u32) -> bool {
+    roster.firms().change_between(low, high) || (low..high).contains(&roster.number())
+}
+
+/// Of the first of those blocks that the tape holds.
+fn sample(tape: &impl Blocks, blocks: Range<u64>) -> Option<Sample> {
+    let number = Some(tape.next_held(blocks.start)).filter(|it| blocks.contains(it))?;
+    let block = tape.entry(number).ok()?.certified.blocks.into_iter().find(|it| it.number == number)?;
+    Some(Sample { block: number, end: block.end, roster: block.roster.number })
+}
+
+/// Of one of those blocks, which is as near their middle as the tape's holes allow.
+fn middle(tape: &impl Blocks, mut blocks: Range<u64>) -> Option<Sample> {
+    while !blocks.is_empty() {
+        let half = blocks.start.midpoint(blocks.end - 1);
+        if let Some(sample) = sample(tape, half..blocks.end) {
+            return Some(sample);
+        }
+        blocks.end = half;
+    }
+    None
+}
