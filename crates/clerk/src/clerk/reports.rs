@@ -27,8 +27,8 @@ struct Listener {
     /// It has been sent every report before this slot.
     next: Slot,
     asked: Option<Instant>,
-    /// When it was last sent several at once.
-    paged: Option<Instant>,
+    /// When it was last sent several at once, and the slot from which those lately sent are on their way.
+    paged: Option<(Instant, Slot)>,
 }
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Reports {
         for (&id, listener) in &mut self.listeners {
             let is_asking = listener.asked.is_some_and(|it| now < it + ASKER_LISTENS);
             if (is_asking || leaders.contains(&id)) && links.is_live(id, now) {
-                listener.send(self.own.from(taped), id, links, now);
+                listener.send(&self.own, taped, id, links, now);
             }
         }
     }
@@ -70,10 +70,12 @@ impl Reports {
         let listener = self.listeners.entry(to).or_default();
         if listener.asked.is_none_or(|it| now >= it + ASK_EVERY / 2) {
             listener.asked = Some(now);
-            if listener.paged.is_none_or(|it| now >= it + PAGE_AGAIN_AFTER) {
+            // Reports that went to a clerk as it stopped are lost, and no page that it was sent on its return has them.
+            if listener.on_its_way(now).is_none_or(|it| first < it) {
                 listener.next = listener.next.min(first);
+                listener.paged = listener.paged.map(|(at, _)| (at, 0));
             }
-            listener.send(self.own.from(first), to, links, now);
+            listener.send(&self.own, first, to, links, now);
         }
     }
 
@@ -91,16 +93,14 @@ pub fn stride(links: &Links) -> usize {
 }
 
 impl Listener {
-    /// Sends what it has not had of the first page of `reports`.
-    fn send<'a>(
-        &mut self,
-        reports: impl Iterator<Item = &'a Report>,
-        to: NodeId,
-        links: &mut Links,
-        now: Instant,
-    ) {
-        let (mut rows, mut sent) = (0, 0);
-        for report in reports.take(PAGE * stride(links)) {
+    fn on_its_way(&self, now: Instant) -> Option<Slot> {
+        self.paged.filter(|it| now < it.0 + PAGE_AGAIN_AFTER).map(|it| it.1)
+    }
+
+    /// Sends what it has not had of the page of `reports` that begins at `first`.
+    fn send(&mut self, reports: &Series, first: Slot, to: NodeId, links: &mut Links, now: Instant) {
+        let (mut rows, mut sent, from) = (0, 0, first.max(self.next));
+        for report in reports.from(first).take(PAGE * stride(links)) {
             if report.sighting.slot >= self.next {
                 links.send(to, Message::Report(report.clone()).encode(), now);
                 (self.next, sent) = (report.sighting.slot + 1, sent + 1);
@@ -111,7 +111,7 @@ impl Listener {
             }
         }
         if sent > 1 {
-            self.paged = Some(now);
+            self.paged = Some((now, self.on_its_way(now).map_or(from, |it| it.min(from))));
         }
     }
 }

@@ -48,6 +48,23 @@ fn so_do_they_if_one_that_stayed_is_heard_a_moment_after_the_other() {
     assert_eq!(late, 0, "open bug 77.5");
 }
 
+/// 121.2. The leader has lost what it was sent as it stopped. One witness has just sent it a page of later reports when it asks.
+#[test]
+fn so_do_they_if_the_leader_returns_first_and_must_ask_for_reports_that_it_was_sent() {
+    for gap_ms in (230..310).step_by(20) {
+        let delay_ms = Box::new(|a: NodeId, b: NodeId| 20.0 + 5.0 * f64::from(a.0 % 4 + b.0 % 4));
+        let mut venue = warm(Venue::new(Plan { loss: 0.0, delay_ms, hold_ms: 82, ..plan(77, 4, 4) }));
+        venue.run(1000);
+        [2, 3].into_iter().for_each(|at| venue.kill(at));
+        venue.run(4000);
+        venue.start(2);
+        venue.run(gap_ms);
+        venue.start(3);
+        assert_live(&mut venue, 15_000);
+        assert_eq!(late(&venue), 0, "{gap_ms} ms apart");
+    }
+}
+
 /// 77.8. The other publishers' orders in the same slots are on time at every clerk.
 #[test]
 fn so_do_those_that_only_a_third_had_on_time_of_whom_one_is_far() {
