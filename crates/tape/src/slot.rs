@@ -30,6 +30,11 @@ pub const HEARTBEAT: Slot = 10;
 /// A tape that is so many slots behind the clock is stuck.
 pub const STUCK: Slot = 40;
 
+/// When the last batch that can be on time in that slot has come.
+pub fn due(slot: Slot) -> WallTime {
+    end(slot) + GRACE
+}
+
 /// The first slot that a clerk cannot yet report on.
 pub fn open(now: WallTime) -> Slot {
     of(now - GRACE)

@@ -59,6 +59,8 @@ pub struct Host {
     pub side: u8,
     /// Its node gives its clerk no batches, not even those that it had before a restart.
     pub is_deaf: bool,
+    /// Notices and batches wait so long in its node, which tells its clerk how far it has read. Set it only once.
+    pub backlog_ms: u64,
     /// Its node takes no block, as when it cannot get their batches.
     pub drops_blocks: bool,
     /// The node's tape, and how many of its stretches are synced.
@@ -99,6 +101,7 @@ impl Host {
             skew_ms: 0,
             side: 0,
             is_deaf: false,
+            backlog_ms: 0,
             drops_blocks: false,
             tape: Vec::new(),
             synced: 0,

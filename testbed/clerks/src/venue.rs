@@ -8,7 +8,7 @@ use bytes::Bytes;
 use evencast_clerk::{Clerk, Input, Output, Setup, Standing, Status, wiretap};
 use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_sys::host::clock::thread_cpu_time;
-use evencast_tape::{Certified, Hash, Rejection};
+use evencast_tape::{Certified, Hash, Rejection, slot};
 use evencast_types::{NodeId, Now, Roster, Sequence, TapeRules};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -256,6 +256,7 @@ impl Venue {
                     }
                     self.repair(at);
                 }
+                self.tell_backlog(at);
                 self.step(at);
             }
         }
@@ -265,6 +266,15 @@ impl Venue {
         self.posted += 1;
         if self.hosts[at].is_up() {
             self.hosts[at].inbox.insert((when, self.posted), event);
+        }
+    }
+
+    fn tell_backlog(&mut self, at: usize) {
+        let host = &self.hosts[at];
+        let read_until = host.clocks(self.now.saturating_sub(host.backlog_ms)).wall;
+        if host.backlog_ms > 0 && slot::open(read_until) != slot::open(read_until - Duration::from_millis(1))
+        {
+            self.post(at, self.now, Event::Input(Input::ReadUntil(read_until)));
         }
     }
 
@@ -333,12 +343,13 @@ impl Venue {
             if !is_censored && !self.rng.random_bool(self.plan.loss) {
                 notice = notice.max(self.now + 1);
                 let arrived = self.hosts[at].clocks(notice).wall;
-                self.post(at, notice, Event::Input(Input::Notice { publisher: id, instant, seal, arrived }));
+                let read = notice + self.hosts[at].backlog_ms;
+                self.post(at, read, Event::Input(Input::Notice { publisher: id, instant, seal, arrived }));
             }
             // A node hands a publisher's batches over in sequence, so a lost copy holds up those behind it.
             let handed = &mut self.hosts[at].handed[id.index()];
             handed.1 = handed.1.max(body);
-            let when = handed.1;
+            let when = handed.1 + self.hosts[at].backlog_ms;
             self.post(at, when, Event::Batch(id, index));
         }
         hash
@@ -443,7 +454,8 @@ impl Venue {
             }
             Event::Batch(..) if host.is_deaf => {}
             Event::Batch(id, index) => {
-                let (arrived, handed) = (host.clocks(when).wall, &mut host.handed[id.index()].0);
+                let (arrived, handed) =
+                    (host.clocks(when.saturating_sub(host.backlog_ms)).wall, &mut host.handed[id.index()].0);
                 let unseen = self.publishers[id.index()].chain[..=index].iter().skip(*handed);
                 inputs.extend(unseen.map(|it| Input::Batch { batch: it.batch.clone(), arrived }));
                 *handed = (*handed).max(index + 1);

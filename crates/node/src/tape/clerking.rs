@@ -293,7 +293,7 @@ impl Clerking {
         let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
         let running = conveyor.get_or_insert_with(|| Conveyor::new(log, ledger));
         running.follow(ledger);
-        let outcome = running.pass_on(&**office.clerk);
+        let outcome = running.pass_on(&**office.clerk, desk.read_until());
         if outcome == Err(Halt::Lapsed) {
             *conveyor = None;
         }

@@ -1,7 +1,7 @@
 //! Gives the clerk the log's batches.
 //!
 //! The tape's thread replays those that are past the cut. From then on the core thread passes each one on as it comes,
-//! because a batch that reaches the clerk after its report is late, whenever it reached the node.
+//! because the clerk's report waits for it. Whichever thread reaches the log's end tells the clerk how far the node has read.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use evencast_clerk::Input;
 use evencast_proto::Record;
 use evencast_store::{Halt, Reader, Tail};
 use evencast_tape::Ledger;
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Sequence, WallTime};
 
 use super::machine::Clerk;
 
@@ -22,12 +22,14 @@ pub(super) struct Conveyor {
     /// tape, and was acted on long ago.
     begun: (BTreeSet<NodeId>, u64),
     records: Vec<Record>,
+    /// What the clerk last got as [`Input::ReadUntil`].
+    told: Option<WallTime>,
 }
 
 impl Conveyor {
     pub fn new(log: &Reader, ledger: &Ledger) -> Self {
         let cursor = |id| if ledger.cut().has_begun(id) { ledger.cut().end(id) } else { Sequence::MAX };
-        Self { tail: log.replay(cursor), begun: Default::default(), records: Vec::new() }
+        Self { tail: log.replay(cursor), begun: Default::default(), records: Vec::new(), told: None }
     }
 
     pub fn follow(&mut self, ledger: &Ledger) {
@@ -38,12 +40,15 @@ impl Conveyor {
     }
 
     /// Whether there is something new, and little enough for the core thread.
-    pub fn is_at_hand(&self) -> bool {
-        (1..=MOST_DIRECT_BYTES).contains(&self.tail.behind_bytes()) && self.tail.is_in_memory()
+    pub fn is_at_hand(&self, read_until: Option<WallTime>) -> bool {
+        match self.tail.behind_bytes() {
+            0 if self.tail.is_caught_up() => self.told != read_until,
+            bytes => (1..=MOST_DIRECT_BYTES).contains(&bytes) && self.tail.is_in_memory(),
+        }
     }
 
-    /// True if there is more at once.
-    pub fn pass_on(&mut self, clerk: &dyn Clerk) -> Result<bool, Halt> {
+    /// The log already has every batch that came before `read_until`. True if there is more at once.
+    pub fn pass_on(&mut self, clerk: &dyn Clerk, read_until: Option<WallTime>) -> Result<bool, Halt> {
         let outcome = self.tail.read(&mut self.records);
         for record in self.records.drain(..) {
             let Record::Batch { batch, arrived, .. } = record else { continue };
@@ -51,6 +56,12 @@ impl Conveyor {
                 clerk.tell(Input::Batch { batch, arrived });
             }
         }
-        outcome.map(|()| !self.tail.is_caught_up())
+        outcome?;
+        let has_more = !self.tail.is_caught_up();
+        if let Some(time) = read_until.filter(|&it| !has_more && self.told != Some(it)) {
+            self.told = read_until;
+            clerk.tell(Input::ReadUntil(time));
+        }
+        Ok(has_more)
     }
 }

@@ -16,7 +16,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -30,8 +30,8 @@ use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
 use evencast_replica::Reader;
 use evencast_store::Log;
 use evencast_sys::host::clock;
-use evencast_tape::Certified;
-use evencast_types::{Instant, NodeId, Now, Roster, Sequence};
+use evencast_tape::{Certified, slot};
+use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use crate::shared::Shared;
 
@@ -103,6 +103,8 @@ struct Desk {
     clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
     /// Present once the clerk has caught up.
     conveyor: Mutex<Option<conveyor::Conveyor>>,
+    /// In nanoseconds, or zero. The clerk has every notice that came before then, and the log every batch.
+    read_until: AtomicU64,
     status: ArcSwap<TapeStatus>,
     pace: ArcSwap<TapePace>,
 }
@@ -110,7 +112,23 @@ struct Desk {
 impl Desk {
     fn new(inputs: mpsc::Sender<Input>, wake_core: Box<dyn Fn() + Send + Sync>) -> Self {
         let (notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status, pace) = Default::default();
-        Self { wake_core, inputs, notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status, pace }
+        Self {
+            read_until: AtomicU64::new(0),
+            wake_core,
+            inputs,
+            notes_in,
+            notes_out,
+            has_notes_out,
+            terms,
+            clerk,
+            conveyor,
+            status,
+            pace,
+        }
+    }
+
+    fn read_until(&self) -> Option<WallTime> {
+        Some(self.read_until.load(Ordering::Acquire)).filter(|&it| it > 0).map(WallTime::from_nanos)
     }
 
     fn carry(&self, output: Output) {
@@ -178,11 +196,26 @@ impl Tape {
         })
     }
 
-    /// True if there may be more to do at once.
+    /// When the clerk's next report falls due, so that the core must look at its socket.
+    pub fn next_report(&self, now: Now) -> Instant {
+        if self.desk.clerk.load().is_none() {
+            return Instant::NEVER;
+        }
+        let open = self.desk.read_until().map_or(0, slot::open).min(slot::open(now.wall));
+        now.mono + (slot::due(open) - now.wall)
+    }
+
+    /// Whether the clerk could report one more slot, once the core has taken in what came before `time`.
+    pub fn awaits(&self, time: WallTime) -> bool {
+        self.desk.read_until().map(slot::open) != Some(slot::open(time)) && self.desk.clerk.load().is_some()
+    }
+
+    /// The core has taken in all that came before `read_until`. True if there may be more to do at once.
     pub fn exchange(
         &mut self,
         core: &mut Core<Production, Log>,
         link: &evencast_api::Link,
+        read_until: Option<WallTime>,
         now: Now,
     ) -> bool {
         let news = core.store().has_room().then(|| self.finals.try_recv().ok()).flatten();
@@ -215,12 +248,15 @@ impl Tape {
                 _ => {}
             }
         }
+        if let Some(time) = read_until {
+            desk.read_until.store(time.as_nanos(), Ordering::Release);
+        }
         if let Some(clerk) = &*desk.clerk.load()
             && let Ok(mut conveyor) = desk.conveyor.try_lock()
-            && let Some(conveyor) = conveyor.as_mut().filter(|it| it.is_at_hand())
+            && let Some(conveyor) = conveyor.as_mut().filter(|it| it.is_at_hand(desk.read_until()))
         {
             // The tape's thread meets a failure again, and deals with it.
-            let _ = conveyor.pass_on(&***clerk);
+            let _ = conveyor.pass_on(&***clerk, desk.read_until());
         }
         core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);

@@ -1,6 +1,7 @@
 //! The real engine under faults, on fixed seeds.
 
 mod auctions;
+mod backlogs;
 mod batches;
 mod calm;
 mod changes;

@@ -1,0 +1,36 @@
+# 121.1: A clerk reported before it had read its backlog
+
+A study by a model found it at 475c4788. A real clerk under an even 20,000 orders a second marked 9 to 95% of them `late`, with no datagram dropped. It is fixed.
+
+**Cause.** A batch is on time by when it reached the host. But the clerk's thread wrote each report by the clock, while batches that had come in time still waited for the core thread.
+
+## The rule
+
+The core tells the clerk how far it has read, once for each slot, and the report waits for that. The time is the earlier of when the socket was last seen empty and when the oldest queued datagram came. It travels behind the batches, through whichever thread reaches the log's end.
+
+The study's trial had the core speak only while its intake had a backlog. That misses a core thread that is waiting for a processor, whose datagrams are still in the socket.
+
+## A flood at a clerk
+
+**It must not stall the tape.** A source that floods takes turns in the intake, and those datagrams do not count. A clerk that is over 400 ms behind does not wait at all.
+
+I first had such a clerk wait the full 400 ms, as the trial did. A flooded leader must also fetch its batches, and the two delays together had the others vote it out. A clerk also judged a leader's lateness by its own clock, though it was as far behind itself, and now allows for its backlog. This is the tape's worst lag in 15 s, among seven clerks in virtual time, on one seed:
+
+| Clerks, and their backlog | No wait | Always wait, up to 400 ms | Wait only if that is enough |
+|---|---|---|---|
+| 7, 390 ms | 250 ms, and 1,627 batches late | 650 ms, none late | 650 ms, none late |
+| 3, 390 ms | | | 600 ms |
+| 3, 1,500 ms | 550 ms | 1,700 ms | 550 ms |
+| 7, 1,500 ms | 250 ms | | 250 ms |
+
+Before the allowance for a leader, the first row reached 1,750 ms, in a run of 30 s. So a flood that holds over a third of the clerks just under the limit delays finality by 400 ms. One that puts over two thirds past it still makes honest orders late, and about half of their reactions then come first.
+
+**It must not backdate.** Only the kernel's times of arrival make a batch timely. Three other things did depend on when the desk looked:
+
+- A publisher can leave a rival notice unanswered, or fork, to choose late whether its batch is on time. A waiting report would have lengthened that last look by 400 ms. Now only what arrived before the report was due counts.
+- A batch that was read after its slot's report still counted as timely at the desk, which then waited for that slot's block before it named the batch as late. A reaction was named at once. With a wait that was too short for the backlog, reactions won 136 races of 166, against 66 of 148 with no wait. Such a batch is now late at once.
+- A notice and its batch that are read in one turn can reach the clerk by two threads, in either order. The desk now takes them in either.
+
+## Tests
+
+`testbed/clerks/tests/clerks/backlogs.rs`, whose first test had 1,627 late batches with no wait, and the last three tests of `crates/tape/tests/rules/desks.rs`. The core thread's part is covered only by tests on real daemons, and by the benchmark.
