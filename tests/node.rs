@@ -68,3 +68,30 @@ fn the_benchmark_sees_every_order_and_copy_by_each_way_onto_the_wire() {
         assert!(node["orders"]["from_peers"].as_u64().unwrap() > 100 && copies >= 519, "{node}");
     }
 }
+
+/// The JSON that a benchmark wrote. It fails by itself if an order is lost or wrong.
+fn benchmark(kind: &str, options: &str) -> Value {
+    let out = tempfile::tempdir().unwrap();
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_evencast"));
+    let output =
+        bench.args(["bench", kind]).args(options.split(' ')).arg("--out").arg(out.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    serde_json::from_slice(&std::fs::read(out.path().join(format!("{kind}.json"))).unwrap()).unwrap()
+}
+
+#[test]
+fn played_clerks_confirm_a_nodes_orders_and_the_forwarder_passes_every_order_on() {
+    let json = benchmark("node", "--role busiest --nodes 100 --rate 100 --seconds 1 --clerks 4 --floor");
+    let node = &json["nodes"][0];
+    assert!(node["is_clerk"] == false && node["orders"]["own"].as_u64() > Some(20), "{node}");
+    for floor in node["floors"].as_array().unwrap() {
+        assert!(floor["hand_over_us"]["max"].is_number(), "{floor}");
+    }
+}
+
+#[test]
+fn real_clerks_tape_the_orders_of_played_publishers() {
+    let figures =
+        &benchmark("venue", "--nodes 200 --rate 100 --seconds 1 --clerks 2 --followers 8")["figures"];
+    assert!(figures["orders"].as_u64() > Some(100) && figures["daemons"][1]["is_clerk"] == true, "{figures}");
+}
