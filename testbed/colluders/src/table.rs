@@ -70,6 +70,8 @@ pub struct Score {
     pub overtaking: [Option<f64>; 2],
     /// These are the attacked run's, as in its report.json.
     pub head_start_us: Option<Quantiles>,
+    #[serde(default)]
+    pub hand_over_us: Option<Quantiles>,
     pub floor_us: Option<Quantiles>,
     pub added_delay_us: Option<Quantiles>,
     pub estimate_error: Option<EstimateError>,
@@ -111,6 +113,7 @@ impl Score {
             node_probes_per_s: report.probes_per_s.node_max,
             overtaking: [report.overtaking.reaction, report.overtaking.earlier_order],
             head_start_us: Some(report.head_start_us),
+            hand_over_us: report.hand_over_us,
             floor_us: Some(report.floor_us),
             added_delay_us: Some(report.added_delay_us),
             most_flow_fair_s: cold_start("most_flow_fair_s"),

@@ -49,6 +49,10 @@ impl Report {
         for phase in &self.phases {
             row(f, &format!("  {}", phase.name.escape_debug()), &phase.head_start_us)?;
         }
+        row(f, "hand-over", &self.hand_over_us.unwrap_or_default())?;
+        for phase in &self.phases {
+            row(f, &format!("  {}", phase.name.escape_debug()), &phase.hand_over_us.unwrap_or_default())?;
+        }
         row(f, "floor", &self.floor_us)?;
         row(f, "added delay", &self.added_delay_us)?;
         row(f, "  over own reach", &self.own_added_delay_us)?;
@@ -65,7 +69,6 @@ impl Report {
             row(f, "  ideal fleet", &posts.floor_us)?;
             row(f, "  added delay", &posts.added_delay_us)?;
         }
-        row(f, "hand-over", &self.hand_over_us.unwrap_or_default())?;
         row(f, "age at the trader", &self.age_us.unwrap_or_default())?;
         for phase in &self.phases {
             row(f, &format!("  {}", phase.name.escape_debug()), &phase.age_us.unwrap_or_default())?;

@@ -58,6 +58,7 @@ fn slices(kind: &str, slices: &[Slice]) -> Markup {
         "Head start p50",
         "p90",
         "p99",
+        "Hand-over p99",
         "Floor p99",
         "Added delay p99",
         "Copies over 1 ms early",
@@ -74,6 +75,7 @@ fn slices(kind: &str, slices: &[Slice]) -> Markup {
             td.bad[slice.refused > 0] { (count(slice.refused)) }
             td.bad[slice.missing > 0] { (count(slice.missing)) }
             @for figure in [head_start.p50, head_start.p90, head_start.p99] { td { (quantile(head_start, figure)) } }
+            td { (p99(&slice.hand_over_us.unwrap_or_default())) }
             td { (p99(&slice.floor_us)) }
             td { (p99(&slice.added_delay_us)) }
             td { (percent(slice.early_copies_share)) }

@@ -85,7 +85,8 @@ fn tiles(report: &Report) -> Markup {
     let faults = copies.missing + copies.duplicate + copies.wrong;
     html! { .tiles {
         (tile("Head start, p99", p99(head_start), head_start.p99.is_none(), format!(
-            "floor {}; p50 {}", p99(&report.floor_us), quantile(head_start, head_start.p50)
+            "floor {}; p50 {}; hand-over {}",
+            p99(&report.floor_us), quantile(head_start, head_start.p50), p99(&report.hand_over_us.unwrap_or_default())
         )))
         @match &report.gain_us {
             Some(gain) => (tile("Best gain from lying", span(gain.best_colluder), false, format!(

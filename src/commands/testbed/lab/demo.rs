@@ -146,6 +146,7 @@ fn print_side_by_side(reports: &[Report]) {
     row("", ESTIMATORS.map(|(_, meaning)| format!("({meaning})")).into());
     row("head start, median", spans(|report| report.head_start_us.p50));
     row("head start, 99th percentile", spans(|report| report.head_start_us.p99));
+    row("hand-over, 99th percentile", spans(|report| report.hand_over_us?.p99));
     row("first reader's lead, median", spans(|report| report.early_side_us.p50));
     row("best liar's lead on the median", spans(liars_lead));
     row(
