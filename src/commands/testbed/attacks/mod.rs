@@ -98,6 +98,9 @@ pub struct Attacks {
     /// Say what each attack and each of its forms does, and run nothing
     #[arg(long, exclusive = true)]
     list: bool,
+    /// Print the attack of each row, as --attack takes it, and run nothing
+    #[arg(long)]
+    names: bool,
 }
 
 impl Command {
@@ -105,6 +108,10 @@ impl Command {
         let Self::Attacks(attacks) = self;
         if attacks.list {
             list();
+            return Ok(ExitCode::SUCCESS);
+        }
+        if attacks.names {
+            attacks.attacks().iter().for_each(|attack| println!("{attack}"));
             return Ok(ExitCode::SUCCESS);
         }
         if let Some(dir) = &attacks.out {
@@ -202,7 +209,7 @@ impl Attacks {
         Ok(table)
     }
 
-    fn rows(&self) -> Vec<Row> {
+    fn attacks(&self) -> Vec<Attack> {
         let catalogue = Tactic::CATALOGUE.iter().map(|&tactic| Attack::new([tactic]));
         let catalogue = catalogue.chain(Attack::bundles().map(|(_, bundle)| bundle));
         let mut attacks = if self.attack.is_empty() { catalogue.collect() } else { self.attack.clone() };
@@ -212,7 +219,11 @@ impl Attacks {
         if self.each_form {
             attacks = attacks.iter().flat_map(Attack::each_form).collect();
         }
-        let mut rows = Vec::new();
+        attacks
+    }
+
+    fn rows(&self) -> Vec<Row> {
+        let (attacks, mut rows) = (self.attacks(), Vec::new());
         for &profile in &self.profile {
             for attack in &attacks {
                 let row = |&estimator| Row { attack: attack.clone(), profile, estimator, scores: Vec::new() };
