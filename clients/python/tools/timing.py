@@ -24,7 +24,7 @@ from typing import Any
 from zlib import crc32
 
 import timing_parts
-from timing_parts import BINARY, END, RELEASE, Tally
+from timing_parts import BINARY, END, RUST_PARTS, Tally
 from venue import Venue
 
 import evencast
@@ -59,10 +59,12 @@ def write_orders(file: Path, rate: int, seconds: float, fixed_size: int | None) 
 
 
 @contextmanager
-def started(part: str, *arguments: str) -> Iterator[Process]:
+def started(part: str, *arguments: str, cue: int = subprocess.DEVNULL) -> Iterator[Process]:
     is_python = part.endswith(("python", "command"))
-    program = [sys.executable, timing_parts.__file__] if is_python else [str(RELEASE / "examples/timing")]
-    with subprocess.Popen([*program, part, *arguments], stdout=subprocess.PIPE, text=True) as process:
+    program = [sys.executable, timing_parts.__file__] if is_python else [str(RUST_PARTS)]
+    with subprocess.Popen(
+        [*program, part, *arguments], stdin=cue, stdout=subprocess.PIPE, text=True
+    ) as process:
         try:
             yield process
         finally:

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
@@ -19,6 +20,7 @@ from venue import ROOT
 import evencast
 
 RELEASE = ROOT / "target/release"
+RUST_PARTS = Path(os.environ.get("EVENCAST_TIMING", RELEASE / "examples/timing"))
 BINARY = Path(os.environ.get("EVENCAST_BIN", RELEASE / "evencast"))
 END = "end"
 
@@ -33,6 +35,8 @@ class Tally:
     refused: int = 0
     wrong: int = 0
     took_s: float = 0
+    read: int = 0
+    crc: int = 0
 
     def note_since(self, sent: float) -> None:
         self.latencies_us[round((time.monotonic() - sent) * 1e6)] += 1
@@ -80,7 +84,7 @@ def subscribe_command(endpoint: str) -> Tally:
         return tally
 
 
-def publish_python(endpoint: str, orders: Orders) -> Tally:
+def publish_python(publisher: evencast.Publisher, orders: Orders) -> Tally:
     submitted: SimpleQueue[tuple[float, evencast.Pending]] = SimpleQueue()
     tally = Tally()
 
@@ -94,7 +98,7 @@ def publish_python(endpoint: str, orders: Orders) -> Tally:
                 tally.refused += 1
 
     (collector := Thread(target=collect)).start()
-    with evencast.Publisher(endpoint) as publisher:
+    with publisher:
         for order in paced(orders, tally):
             submitted.put((time.monotonic(), publisher.submit(order)))
     collector.join()
@@ -122,11 +126,46 @@ def publish_command(endpoint: str, orders: Orders) -> Tally:
     return tally
 
 
+def digest(orders: Iterable[bytes], count: int) -> Tally:
+    read = crc = 0
+    for order in islice(orders, count):
+        read, crc = read + 1, crc32(order, crc)
+    return Tally(read=read, crc=crc)
+
+
+def replay_python(endpoint: str, count: int) -> Tally:
+    with evencast.Subscriber(endpoint, start="beginning") as subscriber:
+        return digest((order.data for order in subscriber.orders()), count)
+
+
+def tape_python(endpoint: str, count: int) -> Tally:
+    with evencast.Tape(endpoint, start=0) as tape:
+        return digest((order.data for block in tape for order in block.orders), count)
+
+
+def read_by_command(arguments: str, endpoint: str, count: int) -> Tally:
+    """An order has one space, and ends its line. Parsing JSON here would take longer than printing it."""
+    command = [str(BINARY), *arguments.split(), "--api", endpoint, "--count", str(count)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        lines = process.stdout or ()
+        tally = digest((line[line.rindex(b" ", 0, line.rindex(b" ")) + 1 : -1] for line in lines), count)
+        _, messages = process.communicate()
+    if process.returncode:
+        sys.exit(messages.decode())
+    return tally
+
+
+def await_cue() -> None:
+    print("ready", flush=True)
+    sys.stdin.read()
+
+
 def read_orders(file: str) -> Orders:
     lines = (line.partition(b" ") for line in Path(file).read_bytes().splitlines())
     orders = [(int(at_us) / 1e6, order) for at_us, _, order in lines]
     # The list is the benchmark's own, and a client's garbage collections should not have to walk it.
     gc.freeze()
+    await_cue()
     return orders
 
 
@@ -137,9 +176,20 @@ def main() -> None:
         case ["subscribe-command", endpoint]:
             tally = subscribe_command(endpoint)
         case ["publish-python", endpoint, file]:
-            tally = publish_python(endpoint, read_orders(file))
+            orders = read_orders(file)
+            tally = publish_python(evencast.Publisher(endpoint), orders)
+        case ["publish-writer-python", endpoint, file]:
+            writer = evencast.Writer("timed", endpoint, lease_s=60)
+            tally = publish_python(writer, read_orders(file))
         case ["publish-command", endpoint, file]:
             tally = publish_command(endpoint, read_orders(file))
+        case ["replay-python" | "tape-python" as part, endpoint, count]:
+            await_cue()
+            tally = (tape_python if part == "tape-python" else replay_python)(endpoint, int(count))
+        case ["replay-command" | "tape-command" as part, endpoint, count]:
+            await_cue()
+            arguments = "tape --from 0" if part == "tape-command" else "subscribe --from beginning"
+            tally = read_by_command(arguments, endpoint, int(count))
         case _:
             sys.exit("no part takes those arguments")
     print(json.dumps(vars(tally)))

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use evencast_client::{Event, Pending, PublishError, Publisher, Start, Submission, Subscriber, Target};
+use evencast_client::{Event, Pending, PublishError, Publisher, Start, Submission, Subscriber, Tape, Target};
 use tokio::sync::mpsc;
 
 use crate::tally::{END, Orders, Outcome, Tally};
@@ -69,4 +69,30 @@ async fn read(endpoint: &str) -> Outcome<Tally> {
             _ => {}
         }
     }
+}
+
+pub fn replay(endpoint: &str, orders: usize) -> Outcome<Tally> {
+    run(async {
+        let mut subscriber = Subscriber::connect(Target::new(endpoint.parse()?), Start::Beginning).await?;
+        let mut tally = Tally::default();
+        while tally.read < orders {
+            if let Event::Order(order) = subscriber.next().await? {
+                tally.digest(&order.bytes);
+            }
+        }
+        Ok(tally)
+    })
+}
+
+pub fn tape(endpoint: &str, orders: usize) -> Outcome<Tally> {
+    run(async {
+        let mut tape = Tape::connect(Target::new(endpoint.parse()?), Some(0)).await?;
+        let mut tally = Tally::default();
+        while tally.read < orders {
+            for order in tape.next().await?.orders {
+                tally.digest(&order.bytes);
+            }
+        }
+        Ok(tally)
+    })
 }

@@ -21,6 +21,9 @@ pub struct Tally {
     wrong: usize,
     /// How long the publisher took to submit all its orders.
     pub took_s: f64,
+    /// How many stored orders were read, and the CRC-32 of all their bytes in turn.
+    pub read: usize,
+    crc: u32,
     #[serde(skip)]
     next_number: usize,
 }
@@ -28,6 +31,12 @@ pub struct Tally {
 impl Tally {
     pub fn note(&mut self, latency: Duration) {
         *self.latencies_us.entry(latency.as_micros() as u64).or_default() += 1;
+    }
+
+    pub fn digest(&mut self, order: &[u8]) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.crc);
+        hasher.update(order);
+        (self.read, self.crc) = (self.read + 1, hasher.finalize());
     }
 
     pub fn see(&mut self, text: &str, arrived_ns: u64) {

@@ -19,6 +19,13 @@ struct Heard<'a> {
     text: &'a str,
     #[serde(default)]
     arrived_ns: u64,
+    #[serde(default, borrow)]
+    orders: Vec<Taped<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Taped<'a> {
+    text: &'a str,
 }
 
 fn open(address: &str) -> Outcome<WebSocket<TcpStream>> {
@@ -80,4 +87,31 @@ pub fn subscribe(address: &str) -> Outcome<Tally> {
             _ => {}
         }
     }
+}
+
+pub fn replay(address: &str, orders: usize) -> Outcome<Tally> {
+    read_stored(address, r#"{"type":"subscribe","from":"beginning"}"#, orders)
+}
+
+pub fn tape(address: &str, orders: usize) -> Outcome<Tally> {
+    read_stored(address, r#"{"type":"tape","from":0}"#, orders)
+}
+
+fn read_stored(address: &str, request: &str, orders: usize) -> Outcome<Tally> {
+    let (mut socket, mut tally) = (open(address)?, Tally::default());
+    socket.send(Message::text(request))?;
+    while tally.read < orders {
+        let message = socket.read()?;
+        match serde_json::from_str(message.to_text()?)? {
+            Heard { r#type: "order", text, .. } => tally.digest(text.as_bytes()),
+            Heard { r#type: "block", orders, .. } => {
+                orders.iter().for_each(|it| tally.digest(it.text.as_bytes()))
+            }
+            Heard { r#type: "closed" | "too_old" | "unreadable", .. } => {
+                return Err(message.to_string().into());
+            }
+            _ => {}
+        }
+    }
+    Ok(tally)
 }
