@@ -12,5 +12,9 @@
 
 **Test.** `a_queue_that_comes_and_goes_on_the_way_to_one_post_makes_its_peers_late_only_once` in crates/proto/tests/venue/post_links.rs. Without the fix, 42 of 430 orders were late, and the owner was `degraded` at the end.
 
+**Why it was taken back.** A second tester put one queue of 150 ms on the way to a post, for 0.3 s. For a minute afterwards that post's host could read each order 157 ms early, and the hold rose from 64 to 209 ms, all under `fair`. An early read is worse than the lateness that this cured. A second attempt, 0d8f987b, changed the verdict alone. It passed `no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes`, where 515 orders otherwise go under `fair`, but it let busy members degrade a publisher, as [112.1](112.1-fair-between-two-polls.md) tells.
+
+**Fix, for the verdict.** A post also calls itself late while bursts that are over 5 ms late [recur](../stragglers.md). Nothing but the verdict reads that, so no post is fed sooner. `no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes` passes.
+
 ## State
-It is open, since the attempt was taken back. A second tester put one queue of 150 ms on the way to a post, for 0.3 s. For a minute afterwards that post's host could read each order 157 ms early, and the hold rose from 64 to 209 ms, all under `fair`. An early read is worse than the lateness that this cured. A second attempt, 0d8f987b, changed the verdict alone. It passed `no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes`, where 515 orders otherwise go under `fair`, but it let busy members degrade a publisher, as [112.1](112.1-fair-between-two-polls.md) tells.
+The wrong `fair` is fixed. It is open for the lateness itself: each pulse still makes some orders late at that post, and the owner now says `degraded`.

@@ -1,4 +1,4 @@
-# 112.1: a publisher keeps going back to `fair` while a route makes half its peers late (open)
+# 112.1: a publisher keeps going back to `fair` while a route makes half its peers late
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
@@ -15,11 +15,13 @@
 
 **Cause, by reading.** Each poll replaces `Pollster::missed_by`, so one quiet poll ends the doubt, where a spread needs a calm minute. The question crosses the same lossy route as the copies, and a member that never gets it counts as having missed nothing. `Misses` also forgets a spell of loss after 32 batches. It counts no copy that came late, and `Floor` goes by the quickest, so nothing shows a pulsed queue to a publisher that has no posts or lenders.
 
-**Scripts.** tests/open_bugs/fairness_finds has fair-while-a-route-loses-its-copies.py for the first row, and fair-while-a-fault-comes-and-goes.py for the next two.
+**Scripts.** At 475c4788, tests/open_bugs/fairness_finds has fair-while-a-route-loses-its-copies.py for the first row, and fair-while-a-fault-comes-and-goes.py for the next two.
 
 **Fix, for loss.** A member that meets a second spell of misses within 30 s goes on saying so until 30 s after the last. A publisher whose misses return within a minute holds its doubt for 8 s without a word, since questions get lost too. Both forget when the posts that serve change. `no_publisher_is_fair_between_spells_of_loss` in crates/proto/tests/venue/audits.rs tests it.
 
 **What failed.** Holding every doubt for four polls broke three tests in which a node must be `fair` within seconds of a single fault. For queues, 0d8f987b counted a copy as missed if it came 5 ms behind the quickest of its span. That broke `stalls_that_delay_most_copies_to_half_of_the_members_do_not_make_a_publisher_uneven`: a member cannot tell a queue on the route from its own busy host or link, so busy members would make every publisher `degraded`.
 
+**Fix, for a queue.** A member counts late copies again, but reports them only with [proof that they were held up before its own link](../stragglers.md). On real daemons and Linux routers, the queue's script had 150 late orders under `fair` at 475c4788, and has none of 151 now. Its control has all 498 orders under `fair`. `no_publisher_is_fair_while_a_queue_to_a_town_comes_and_goes` was an expected failure, and passes.
+
 ## State
-It is open for a queue that comes and goes, after that attempt. A publisher can also say `fair` once between the first spells of loss.
+It is fixed. That entry gives the queues that no member can prove. A publisher can also say `fair` once between the first two spells of a fault, since nothing yet shows that it will return.

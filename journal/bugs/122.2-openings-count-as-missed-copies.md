@@ -24,6 +24,8 @@ In the run with 9 at 70 ms (seed 19), one node gave the very reason, with no ord
 
 **Fix.** A batch with no orders is neither a hit nor a miss. A node whose head is its own offered opening waits for the tape.
 
+With the fix, five such runs at 70 ms had no further opening and no such reason. The fault was rare there before, so that shows little.
+
 **Tests.** Both are in crates/proto/tests/venue/openings.rs. Without the fix, `a_node_that_has_its_opening_from_a_peer_before_its_block_signs_no_other` saw 30 openings in place of 2, and in `openings_have_no_timed_copies_for_members_to_miss` all six peers reported misses.
 
 ## State

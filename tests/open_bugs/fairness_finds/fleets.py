@@ -15,7 +15,7 @@ import threading
 import time
 from pathlib import Path
 
-from rig import BINARY, end, need
+from rig import BINARY, need
 from routers import ask, box, carry, link, sh
 
 SITES, RUNNING, READS, CLAIMS, CLOCKED = {}, {}, {}, [], {1}
@@ -165,19 +165,6 @@ def settle(is_ready=lambda: True):
         if sum(fair for _, fair in rows) > 5 and max(lags(rows).values()) < 4 and is_ready():
             return
     need(False, f"the venue did not become fair: {lags(rows)}\n{ask(1, 'status')}{ask(1, 'posts')}")
-
-
-def judge(peers, seconds):
-    """The bug shows if all of `peers` read 25 orders over 15 ms late under `fair`, within so many seconds."""
-    rows, wrong, stop_at = [], [], time.time() + seconds
-    while len(wrong) < 25 and time.time() < stop_at:
-        rows += watch(4)
-        wrong = [(lag, fair) for lag, fair in rows if fair and all(lag.get(n, 1e3) > 15 for n in peers)]
-    fair = sum(fair for _, fair in rows)
-    saw = (
-        f"of {len(rows)} orders, {fair} went under `fair`, and nodes {peers} read {len(wrong)} of those late"
-    )
-    end(int(len(wrong) >= 25), f"{saw}. The median lags in ms were {lags(rows)}")
 
 
 def lend(eastern):

@@ -116,11 +116,6 @@ def start(n, host=None):
         subprocess.Popen(words, stderr=log)
 
 
-def firewall(ns, rule, hook="input"):
-    chain = f"add chain ip rig {hook} {{ type filter hook {hook} priority 0; }}"
-    sh(f"nft 'add table ip rig; {chain}; add rule ip rig {hook} {rule}'", ns)
-
-
 def ask(n, command, **more):
     return sh(f"$E {command} --api unix:/run/w/{n}.sock", check=False, **more)
 

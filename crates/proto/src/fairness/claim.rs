@@ -58,7 +58,7 @@ pub(crate) struct Grounds<'a> {
     pub peers: usize,
     /// Those that run, and that this node's datagrams do not reach.
     pub unreached: usize,
-    /// So many random peers say that its copies often do not come.
+    /// So many random peers say that its copies often come late or not at all.
     pub missed_by: usize,
     /// What receivers report.
     pub spread: Spread,
@@ -152,8 +152,8 @@ impl fmt::Display for Reason {
             Self::Missed(peers) => {
                 return write!(
                     out,
-                    "{peers} of the members that it asked miss over a tenth of its copies, and get those orders late; \
-                     look for loss or a filter on the routes from it and from its posts"
+                    "{peers} of the members that it asked miss over a tenth of its copies or keep getting them late; \
+                     look for loss, a queue or a filter on the routes from it and from its posts"
                 );
             }
             Self::Spread { us, uses_posts } => {

@@ -30,6 +30,10 @@ impl Floor {
         }
     }
 
+    pub fn least(&self) -> Option<i32> {
+        self.0.iter().map(|span| span.least_us).min()
+    }
+
     /// The median of the three, if all began within `age`.
     pub fn get(&self, now: Instant, age: Duration) -> Option<i32> {
         let spans = self.0.first_chunk::<3>().filter(|all| all.iter().all(|it| now <= it.began + age))?;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use evencast_types::Instant;
 
+use crate::fairness::spells::{Spells, share_of};
+
 /// A burst that leaves this much after it could have is late.
 pub(super) const MOVED_AFTER: Duration = Duration::from_millis(1);
 /// So many of the latest bursts are judged, and none that is older than this.
@@ -41,6 +43,7 @@ pub(super) struct Punctuality {
     bursts: VecDeque<Sent>,
     last: Instant,
     last_late: Instant,
+    overdue: Spells,
 }
 
 impl Punctuality {
@@ -53,7 +56,18 @@ impl Punctuality {
         self.bursts.push_front(Sent { after, left });
     }
 
+    /// The latest burst left so late that its readers count it as late. A few of those matter if they keep coming.
+    pub fn note_overdue(&mut self) {
+        if let Some(burst) = self.bursts.front() {
+            self.overdue.add(self.last, share_of(burst.after));
+        }
+    }
+
     pub fn is_late(&self, now: Instant) -> bool {
+        self.is_often_late(now) || self.overdue.recur(now, Duration::MAX)
+    }
+
+    fn is_often_late(&self, now: Instant) -> bool {
         let (mut judged, mut weight, mut age, mut latest) = (0_usize, 0, Duration::ZERO, None);
         // The longest silence so far before the latest late burst, and the longest that followed another.
         let (mut silence, mut between) = (Duration::ZERO, Duration::ZERO);

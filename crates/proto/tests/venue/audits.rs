@@ -214,19 +214,17 @@ fn no_publisher_is_fair_between_spells_of_loss() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 112.1")]
 fn no_publisher_is_fair_while_a_queue_to_a_town_comes_and_goes() {
     let mut line = alone_on_even_routes();
     let queue = |line: &mut Line, is_on: bool| line.slow_town = ms(if is_on { 40 } else { 0 });
-    assert_eq!(fair_orders_in_spells(&mut line, [300, 800], queue), 0, "open bug 112.1");
+    assert_eq!(fair_orders_in_spells(&mut line, [300, 800], queue), 0);
 }
 
 #[test]
-#[should_panic(expected = "open bug 109.2")]
 fn no_owner_is_fair_while_a_queue_to_one_post_comes_and_goes() {
     let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true).started();
     let queue = |line: &mut Line, is_on: bool| line.slow_haul = ms(if is_on { 40 } else { 0 });
-    assert_eq!(fair_orders_in_spells(&mut line, [300, 2900], queue), 0, "open bug 109.2");
+    assert_eq!(fair_orders_in_spells(&mut line, [300, 2900], queue), 0);
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub struct Net {
     pub places_us: Vec<u64>,
     /// How much slower than half the round trip the way in to each node is, and how much quicker the way out.
     pub lopsided_us: Vec<u64>,
+    /// When a datagram comes out of any queue on its way, given its sender, its receiver and when it would have come.
+    pub queued_until: Box<dyn Fn(usize, usize, Instant) -> Instant>,
     /// If set, it says in place of `passes` whether clerks and replicas hear each other.
     pub tape_passes: Option<Box<dyn Fn(usize, usize) -> bool>>,
     /// Both are there from the first start on.
@@ -147,6 +149,7 @@ impl Net {
             rng: ChaCha8Rng::seed_from_u64(seed),
             places_us: (0..nodes).map(|node| [0, 40_000, 0, 120_000, 7_000, 0, 75_000][node % 7]).collect(),
             lopsided_us: vec![0; nodes],
+            queued_until: Box::new(|_, _, at| at),
             tape_passes: None,
             tape: None,
             newest_roster: None,
@@ -347,6 +350,7 @@ impl Net {
             Event::Leave { to, datagram } if (self.passes)(node, to) && !self.rng.random_bool(self.loss) => {
                 let lean = |node: usize| Duration::from_micros(self.lopsided_us[node]);
                 let at = self.now + (self.delay(node, to) + lean(to)).saturating_sub(lean(node));
+                let at = (self.queued_until)(node, to, at);
                 if self.rng.random_bool(self.duplication) {
                     let again = at + Duration::from_micros(self.rng.random_range(0..10_000));
                     self.schedule(again, to, Event::Arrive { datagram: datagram.clone() });

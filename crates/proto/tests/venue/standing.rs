@@ -6,7 +6,7 @@ use evencast_distance::Readiness;
 use evencast_proto::fairness::{Finding, Standing};
 use evencast_proto::wire::Frame;
 use evencast_proto::{Conduct, Output, Production};
-use evencast_types::Now;
+use evencast_types::{Instant, Now};
 
 use crate::net::{Net, id, ms};
 
@@ -194,4 +194,67 @@ fn stalls_that_delay_most_copies_to_half_of_the_members_do_not_make_a_publisher_
         }
     }
     assert_eq!(net.core(0).spread().reports, 11);
+}
+
+/// Answers each poll by saying that it misses the publisher's copies.
+struct Complain;
+
+impl Conduct<Production> for Complain {
+    fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        if let Output::Frames { frames, .. } = &mut output
+            && let Some(Frame::Fairness { note: [3, note @ ..] }) = Frame::decode(&mut &frames[..])
+        {
+            let (serial, _): (u32, _) = postcard::take_from_bytes(note).unwrap();
+            *frames = Frame::Fairness { note: &postcard::to_allocvec(&(7u8, serial)).unwrap() }.to_bytes();
+        }
+        out.push(output);
+    }
+}
+
+/// In each 1.1 s a queue holds datagrams for 40 ms, for 0.3 s, and then drains.
+fn pulsed_queue(at: Instant) -> Instant {
+    let phase = Duration::from_nanos(at.as_nanos() % 1_100_000_000);
+    at + ms(40).saturating_sub(phase.saturating_sub(ms(300)))
+}
+
+/// In each 1.1 s a host stands still for 0.2 s.
+fn stall(at: Instant) -> Instant {
+    at + ms(200).saturating_sub(Duration::from_nanos(at.as_nanos() % 1_100_000_000))
+}
+
+/// Twenty members in one metro, of which the last three collude.
+fn metro_with_complainers() -> Net {
+    let mut net = Net::new(20, 5);
+    net.places_us.fill(0);
+    let mut net = net.started();
+    (0..20).for_each(|node| net.core(node).set_clock_error(TIGHT));
+    (17..20).for_each(|node| net.core(node).set_conduct(Box::new(Complain)));
+    net
+}
+
+#[test]
+fn members_own_queues_and_stalls_do_not_degrade_a_publisher_although_colluders_pass_them() {
+    for hold in [pulsed_queue, stall] {
+        let mut net = metro_with_complainers();
+        net.queued_until = Box::new(move |from, to, at| if to >= 8 && from < 17 { hold(at) } else { at });
+        assert_eq!(trade(&mut net, 40), [Readiness::Fair; 40]);
+    }
+}
+
+#[test]
+fn a_pulsed_queue_on_its_own_routes_degrades_a_publisher_until_it_has_gone() {
+    let mut net = metro_with_complainers();
+    net.queued_until = Box::new(|from, to, at| if to >= 8 && from == 0 { pulsed_queue(at) } else { at });
+    assert_eq!(trade(&mut net, 40)[20..], [Readiness::Degraded; 20]);
+    net.queued_until = Box::new(|_, _, at| at);
+    assert_eq!(trade(&mut net, 40)[35..], [Readiness::Fair; 5]);
+}
+
+#[test]
+fn a_publishers_clock_that_is_set_back_now_and_then_makes_no_stragglers() {
+    let mut net = line(8, TIGHT);
+    for _ in 0..3 {
+        net.nodes[0].clock_step_ns -= 50_000_000;
+        assert_eq!(trade(&mut net, 14), [Readiness::Fair; 14]);
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
+use evencast_types::{Instant, LATE_AFTER, NodeId, Now, Roster, WallTime};
 use rand::Rng;
 
 use self::echoes::Echoes;
@@ -423,6 +423,7 @@ impl<S: Suite> Service<S> {
             &mut counters.dropped_clock_in_doubt
         } else if instant + STALE_AFTER <= now.wall {
             self.punctuality.add(now.mono, Left::Late);
+            self.punctuality.note_overdue();
             &mut counters.dropped_past_instant
         } else if batch.header().publisher != self.context.me
             || instant - now.wall > 2 * roster.rules().max_delay + Duration::from_secs(1)
@@ -439,10 +440,14 @@ impl<S: Suite> Service<S> {
             self.held = Some(wanted - now.mono);
             self.counters.batches_sent += 1;
             // `wanted` is never in the past, so a batch that came after its instant is later than it shows.
-            let is_moved = (burst.instant - wanted) + (now.wall - instant) > MOVED_AFTER;
+            let late = (burst.instant - wanted) + (now.wall - instant);
+            let is_moved = late > MOVED_AFTER;
             self.counters.batches_moved += u64::from(is_moved);
             let cause = if is_in_time { Left::Crowded } else { Left::Late };
             self.punctuality.add(now.mono, if is_moved { cause } else { Left::OnTime });
+            if late > LATE_AFTER {
+                self.punctuality.note_overdue();
+            }
             return Some(Burst { post: Some(number), ..burst });
         };
         *refused += 1;
