@@ -13,8 +13,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 ID = r"\d+\.\d+"
 PAGE = "docs/known-issues.md"
-OPEN, UNTESTED = " (open)", " (open, no test in CI)"
-# The README describes every bug in these sections of the page.
+OPEN, UNTESTED, LIMIT = " (open)", " (open, no test in CI)", " (a limit)"
+# The README covers every bug in these sections of the page, and names them in comments beside its lines.
 GRAVE = ["Orders can be lost", "A member can read early", "A client can get a wrong answer", "Security"]
 
 
@@ -25,33 +25,36 @@ def section(text: str, heading: str) -> str:
     return rest.partition("\n## ")[0]
 
 
-def cited(text: str) -> set[str]:
-    return {bug for bugs in re.findall(rf"\(({ID}(?:, {ID})*)\)", text) for bug in bugs.split(", ")}
+def cited(text: str, opening: str = r"\(", closing: str = r"\)") -> set[str]:
+    lists = re.findall(rf"{opening}({ID}(?:, {ID})*){closing}", text)
+    return {bug for bugs in lists for bug in bugs.split(", ")}
 
 
-def expected_failures() -> Iterator[str]:
-    """The bugs that are named by a test that CI runs and expects to fail."""
+def expected_failures(kind: str) -> Iterator[str]:
+    """The bugs that are named, as an "open bug" or a "limit", by a test that CI runs and expects to fail."""
     for top in ("src", "crates", "testbed", "tests"):
         for file in (ROOT / top).rglob("*.rs"):
             for attributes in re.findall(r"(?:^ *#\[.*\n)+", file.read_text(), re.MULTILINE):
                 if "#[ignore" not in attributes:
-                    yield from re.findall(rf'should_panic\(expected = "open bug ({ID})', attributes)
+                    yield from re.findall(rf'should_panic\(expected = "{kind} ({ID})', attributes)
     for file in (ROOT / "clients/python/tests").glob("test_*.py"):
         for arguments in re.findall(r"mark\.xfail\((.*?)\)\n", file.read_text(), re.DOTALL):
             if "strict=True" in arguments:
-                yield from re.findall(rf"open bug ({ID})", arguments)
+                yield from re.findall(rf"{kind} ({ID})", arguments)
     for file in (ROOT / "tests/open_bugs").glob("*/*.py"):
-        if os.access(file, os.X_OK) and "\nNot in CI:" not in file.read_text():
+        if kind == "open bug" and os.access(file, os.X_OK) and "\nNot in CI:" not in file.read_text():
             yield from re.findall(rf"Bug ({ID})", file.read_text())[:1]
 
 
 def faults() -> Iterator[str]:
     files = (ROOT / "journal/bugs").glob("*.md")
     titles = [(it.name.partition("-")[0], it.read_text().partition("\n")[0]) for it in files]
-    tested, untested = ({bug for bug, title in titles if title.endswith(it)} for it in (OPEN, UNTESTED))
-    journal, held, page = tested | untested, set(expected_failures()), (ROOT / PAGE).read_text()
-    readme = cited(section((ROOT / "README.md").read_text(), "Known issues"))
-    grave = {bug for heading in GRAVE for bug in cited(section(page, heading))}
+    tested, untested, limits = (
+        {bug for bug, title in titles if title.endswith(it)} for it in (OPEN, UNTESTED, LIMIT)
+    )
+    journal, held, page = tested | untested, set(expected_failures("open bug")), (ROOT / PAGE).read_text()
+    readme = cited(section((ROOT / "README.md").read_text(), "Known issues"), "<!-- ", " -->")
+    grave = {bug for heading in GRAVE if f"\n## {heading}\n" in page for bug in cited(section(page, heading))}
     unmarked = f'but no title in journal/bugs marks it "{OPEN.strip()}"'
     for bugs, fault in [
         (journal - cited(page), f"is open in the journal, but {PAGE} leaves it out"),
@@ -61,6 +64,10 @@ def faults() -> Iterator[str]:
         (tested - held, "is open, but CI runs no test of it that is expected to fail"),
         (untested & held, f'has a test in CI now, so its title must end in "{OPEN.strip()}"'),
         (held - journal, f"has a test that is expected to fail, {unmarked}"),
+        (
+            limits ^ set(expected_failures("limit")),
+            f'needs both the mark "{LIMIT.strip()}" and a test that shows it',
+        ),
     ]:
         yield from (f"FAILED bug {bug} {fault}" for bug in sorted(bugs))
 

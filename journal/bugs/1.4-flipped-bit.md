@@ -1,4 +1,4 @@
-# 1.4 One flipped bit hid 300,000 orders that peers held (open)
+# 1.4 One flipped bit hid 300,000 orders that peers held (a limit)
 
 **Found by** the tester of disks, a model.
 

@@ -1,4 +1,4 @@
-# 11.3: A witness that has taken a gap says that all before it is past retention, though it holds it (open)
+# 11.3: A witness that has taken a gap says that all before it is past retention, though it holds it (a limit)
 
 Found by the third core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 2.4.
 

@@ -1,4 +1,4 @@
-# 13.7: Damage to the batch just before a gap is never mended, though peers hold that batch (open)
+# 13.7: Damage to the batch just before a gap is never mended, though peers hold that batch (a limit)
 
 The third tester of the operator's tools, a model, found it. Its grade is Loss.
 

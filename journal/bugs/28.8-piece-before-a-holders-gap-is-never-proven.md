@@ -1,4 +1,4 @@
-# 28.8: A new disk cannot prove a piece that begins under an ended key and ends at its holder's gap (open)
+# 28.8: A new disk cannot prove a piece that begins under an ended key and ends at its holder's gap (a limit)
 
 The eighth core tester, a model, found it, in random histories of real daemons. Its grade is Loss, and it is fixed. Unlike 28.4, it needs no peer to be down.
 

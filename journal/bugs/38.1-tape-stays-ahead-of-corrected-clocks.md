@@ -1,4 +1,4 @@
-# 38.1: Once the clerks' clocks have been fast, every order is late, and nothing says so (open)
+# 38.1: Once the clerks' clocks have been fast, every order is late, and nothing says so (a limit)
 
 The tape's first tester, a model, found it. Its grade is Wrong. Orders are now on time again within seconds. A small part cannot be fixed, as the last section says.
 

@@ -1,4 +1,4 @@
-# 4.4 A revocation exited with 0 and revoked nothing (open)
+# 4.4 A revocation exited with 0 and revoked nothing (a limit)
 
 **Found by** the testers of the operator's tools and of disks, both models.
 

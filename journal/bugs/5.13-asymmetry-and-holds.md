@@ -1,4 +1,4 @@
-# 5.13: asymmetric routes, skipped holds and the full load (open)
+# 5.13: asymmetric routes, skipped holds and the full load (a limit)
 
 **Found by** the project's own measurements, and listed by the reader of its records, a model. **Open.** No fix was built in this round, for the reasons below.
 

@@ -1,4 +1,4 @@
-# 5.5: `fair` and `on time` are said of peers that are served late (open)
+# 5.5: `fair` and `on time` are said of peers that are served late (a limit)
 
 **Found by** the fairness tester and the hosts tester, both models, on real daemons and Linux routers at 44c44f3. The figures are from single runs of their scripts.
 

@@ -1,4 +1,4 @@
-# 73.14: A node with a new disk believes the first clerks' keys (open)
+# 73.14: A node with a new disk believes the first clerks' keys (a limit)
 
 The journal knew of it, and a model that read the journal listed it. It is fixed for a node that hears any present clerk, and otherwise open.
 

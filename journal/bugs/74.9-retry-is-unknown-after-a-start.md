@@ -1,4 +1,4 @@
-# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (open)
+# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (a limit)
 
 The developer, a model, saw this while fixing [74.2](74.2-retries-get-no-outcome.md).
 

@@ -1,4 +1,4 @@
-# 77.5: Timely orders are late, and quotes expire, after clerks return (open)
+# 77.5: Timely orders are late, and quotes expire, after clerks return (a limit)
 
 A tester, a model, found it at 971e8a31 on real daemons, in about one outage of ten.
 

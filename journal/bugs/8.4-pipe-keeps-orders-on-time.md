@@ -1,4 +1,4 @@
-# 8.4: orders that wait in the pipe of `evencast subscribe` stay `on_time` (open)
+# 8.4: orders that wait in the pipe of `evencast subscribe` stay `on_time` (a limit)
 
 The clients tester, a model, found it. Its grade is Wrong.
 

@@ -1,4 +1,4 @@
-# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (open)
+# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (a limit)
 
 A tester of the core, a model, found it. It is fixed for a running node.
 

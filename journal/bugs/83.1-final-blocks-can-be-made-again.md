@@ -1,4 +1,4 @@
-# 83.1: Final blocks can be made again (open)
+# 83.1: Final blocks can be made again (a limit)
 
 A model that read [an earlier account](../tape-clerk-recovery.md) found that it had no number.
 

@@ -1,4 +1,4 @@
-# 83.10: A reused id is told `confirmed` (open)
+# 83.10: A reused id is told `confirmed` (a limit)
 
 A model that read [an earlier account](../steady-clocks.md) found that it had no number.
 

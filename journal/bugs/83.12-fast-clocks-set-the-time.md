@@ -1,4 +1,4 @@
-# 83.12: Three fast clocks of seven can set the time (open)
+# 83.12: Three fast clocks of seven can set the time (a limit)
 
 A model that read [an earlier account](../one-answer.md) found that it had no number.
 

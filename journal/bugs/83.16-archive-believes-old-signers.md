@@ -1,4 +1,4 @@
-# 83.16: An archive believes the signers' old keys (open)
+# 83.16: An archive believes the signers' old keys (a limit)
 
 A model that read [an earlier account](../archive.md) found that it had no number.
 

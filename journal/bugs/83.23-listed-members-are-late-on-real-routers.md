@@ -1,4 +1,4 @@
-# 83.23: Listed members were late on real routers (open)
+# 83.23: Listed members were late on real routers (a limit)
 
 A model that read [an earlier account](../scarce-errors.md) found that it had no number.
 

@@ -1,4 +1,4 @@
-# 83.7: A slow clock wins priority (open)
+# 83.7: A slow clock wins priority (a limit)
 
 A model that read [an earlier account](../one-hold.md) found that it had no number.
 

@@ -1,4 +1,4 @@
-# 83.8: Auctions leave a gain on outside news (open)
+# 83.8: Auctions leave a gain on outside news (a limit)
 
 A model that read [an earlier account](../auctions.md) found that it had no number.
 

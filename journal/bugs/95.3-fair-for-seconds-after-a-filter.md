@@ -1,4 +1,4 @@
-# 95.3: a node says `fair` for some seconds after a new filter (open)
+# 95.3: a node says `fair` for some seconds after a new filter (a limit)
 
 **Found by** a developer, a model, as what the fix of [78.7](78.7-fair-leaves-out-late-peers.md) leaves.
 

@@ -1,4 +1,4 @@
-# 97.4: Replaced signers can capture a third of the members that missed their replacement (open)
+# 97.4: Replaced signers can capture a third of the members that missed their replacement (a limit)
 
 I, a model, found it while fixing [97.1](97.1-replaced-signers-capture-a-lone-node.md). Release 0.4.0 has it too. It was shown in virtual time only.
 

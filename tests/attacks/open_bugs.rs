@@ -92,17 +92,17 @@ fn sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.13")]
+#[should_panic(expected = "limit 5.13")]
 fn peers_read_together_on_asymmetric_routes_without_posts() {
     let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, ..options("slow-replies") };
     let report =
         run(&RunOptions { profile: ProfileName::Routed, ..listed }, Variant::Honest, |_| ()).0.report;
     let head_start_us = report.head_start_us.p99.unwrap();
-    assert!(head_start_us <= MOST_HEAD_START_US, "open bug 5.13: {head_start_us} us");
+    assert!(head_start_us <= MOST_HEAD_START_US, "limit 5.13: {head_start_us} us");
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.13")]
+#[should_panic(expected = "limit 5.13")]
 fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
     let options = RunOptions { flow: Flow::Even, ..options("skip-hold") };
     let overtaken = |variant| {
@@ -114,7 +114,7 @@ fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
             .unwrap()
     };
     let (held, unheld) = (overtaken(Variant::Honest), overtaken(Variant::Attacked));
-    assert!(unheld <= held + 0.05, "open bug 5.13: {held} of peers when held, and {unheld} when not");
+    assert!(unheld <= held + 0.05, "limit 5.13: {held} of peers when held, and {unheld} when not");
 }
 
 #[test]

@@ -259,7 +259,7 @@ fn an_archive_takes_no_roster_that_another_source_contradicts() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.16")]
+#[should_panic(expected = "limit 83.16")]
 fn an_archive_takes_no_false_roster_from_its_only_source() {
-    assert!(!takes_a_false_roster(&["false"]), "open bug 83.16");
+    assert!(!takes_a_false_roster(&["false"]), "limit 83.16");
 }

@@ -433,7 +433,7 @@ def test_only_the_first_order_that_waits_in_the_pipe_stays_on_time(node: StandIn
     assert arrivals_behind_a_stale_line(node, 10) == ["on_time"] + ["late"] * 9
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="open bug 8.4")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="limit 8.4")
 def test_nor_does_that_one(node: StandIn) -> None:
     if "on_time" in arrivals_behind_a_stale_line(node, 2):
-        pytest.fail("open bug 8.4")
+        pytest.fail("limit 8.4")

@@ -418,16 +418,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug 74.9")]
+    #[should_panic(expected = "limit 74.9")]
     fn an_outcome_outlasts_both_its_block_and_the_nodes_disk() {
         let tape = Tape::default();
         (0..2).for_each(|it| tape.push(EXPIRY, 0, &[quote(it)]));
         tape.first.set(1);
-        assert_eq!(
-            ask(&mut started(&tape), &mut Search::default(), 0),
-            Ok(Outcome::Confirmed),
-            "open bug 74.9"
-        );
+        assert_eq!(ask(&mut started(&tape), &mut Search::default(), 0), Ok(Outcome::Confirmed), "limit 74.9");
     }
 
     #[test]

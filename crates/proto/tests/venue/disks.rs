@@ -221,7 +221,7 @@ fn a_new_disk_is_not_caught_up_while_its_fetches_stall() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 1.4")]
+#[should_panic(expected = "limit 1.4")]
 fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     let mut net = Net::new(4, 13).started();
     net.publish(0, 1, 10, ms(1000));
@@ -238,7 +238,7 @@ fn accepted_orders_outlive_the_loss_of_an_unconfirmed_one_before_them() {
     net.start(0);
     net.run(ms(60_000));
     assert_eq!(net.core(0).health().refusal, None);
-    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "open bug 1.4");
+    assert!(net.handed_over(1, 0).ends_with(&orders[2..]), "limit 1.4");
 }
 
 #[test]

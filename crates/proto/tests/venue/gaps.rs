@@ -75,9 +75,9 @@ fn a_publisher_that_restarts_is_waited_for_by_a_node_that_has_just_started() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 80.7")]
+#[should_panic(expected = "limit 80.7")]
 fn a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started() {
-    assert!(outlasts_the_publishers_stop(60_000, true), "open bug 80.7");
+    assert!(outlasts_the_publishers_stop(60_000, true), "limit 80.7");
 }
 
 #[test]

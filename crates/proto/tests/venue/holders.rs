@@ -576,7 +576,7 @@ fn a_new_disk_takes_no_stray_that_the_tape_has_passed_over() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 11.3")]
+#[should_panic(expected = "limit 11.3")]
 fn a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape() {
     let (mut net, stray) = retire_the_opening_past_a_stray();
     heal(&mut net);
@@ -590,11 +590,11 @@ fn a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape() {
     replace_disk(&mut net, LATE);
     net.run(ms(20_000));
     assert!(net.core(LATE).health().caught_up);
-    assert!(!net.handed_over(LATE, 0).contains(&stray), "open bug 11.3");
+    assert!(!net.handed_over(LATE, 0).contains(&stray), "limit 11.3");
 }
 
 #[test]
-#[should_panic(expected = "open bug 28.8")]
+#[should_panic(expected = "limit 28.8")]
 fn a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to() {
     let mut net = Net::new(NODES, 3).started();
     let piece = net.publish(0, 20, 1000, ms(4));
@@ -607,7 +607,7 @@ fn a_new_disk_gets_a_piece_under_an_ended_key_that_no_hash_leads_to() {
     replace_disk(&mut net, LATE);
     net.run(ms(30_000));
     assert!(net.handed_over(KEEPER, 0).starts_with(&piece) && net.core(LATE).health().caught_up);
-    assert!(net.handed_over(LATE, 0).starts_with(&piece), "open bug 28.8");
+    assert!(net.handed_over(LATE, 0).starts_with(&piece), "limit 28.8");
 }
 
 #[test]

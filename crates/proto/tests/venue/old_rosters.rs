@@ -163,7 +163,7 @@ fn assert_joiners_get_a_leavers_orders(founding: Arc<Roster>, history: impl Fn(u
 }
 
 #[test]
-#[should_panic(expected = "open bug 4.4")]
+#[should_panic(expected = "limit 4.4")]
 fn a_revocation_withdraws_what_a_thief_had_published() {
     let mut net = Net::new(5, 8).started();
     // The thief runs the member's key on a disk of its own.
@@ -174,7 +174,7 @@ fn a_revocation_withdraws_what_a_thief_had_published() {
     replace_disk(&mut net, 0);
     net.wait_until_open();
     net.run(ms(5000));
-    assert!(net.core(1).store().jump_over(id(0), stolen.0 + 1).is_some(), "open bug 4.4");
+    assert!(net.core(1).store().jump_over(id(0), stolen.0 + 1).is_some(), "limit 4.4");
 }
 
 #[test]

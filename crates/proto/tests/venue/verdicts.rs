@@ -174,16 +174,16 @@ fn peers_that_run_and_are_not_reached_are_late_and_those_that_are_off_are_not() 
 }
 
 #[test]
-#[should_panic(expected = "open bug 95.3")]
+#[should_panic(expected = "limit 95.3")]
 fn a_node_is_not_fair_from_the_moment_that_running_peers_stop_getting_its_datagrams() {
     let mut net = venue(Account::default());
     let now = net.now;
     net.core(0).review_reach(now, |peer| if peer.index() > NODES / 2 { Reach::Silent } else { Reach::Whole });
-    assert_ne!(net.core(0).claim(), Claim::Fair, "open bug 95.3");
+    assert_ne!(net.core(0).claim(), Claim::Fair, "limit 95.3");
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.5")]
+#[should_panic(expected = "limit 5.5")]
 fn a_node_is_not_fair_while_one_honest_peer_is_late() {
-    assert!(!is_fair(short(1, ms(30))), "open bug 5.5");
+    assert!(!is_fair(short(1, ms(30))), "limit 5.5");
 }

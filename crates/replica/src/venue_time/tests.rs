@@ -49,21 +49,17 @@ fn three_fast_clocks_of_seven_yield_unless_two_right_ones_are_down() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.12")]
+#[should_panic(expected = "limit 83.12")]
 fn three_fast_clocks_of_seven_yield_to_two_right_ones() {
-    assert_eq!(
-        offset_ms_beside(2, 0, false, &[900, 900, 900, 0, 0].map(|it| (it, 1, 1))),
-        0,
-        "open bug 83.12"
-    );
+    assert_eq!(offset_ms_beside(2, 0, false, &[900, 900, 900, 0, 0].map(|it| (it, 1, 1))), 0, "limit 83.12");
 }
 
 /// The two members get the very same answers, at the same times by their own clocks.
 #[test]
-#[should_panic(expected = "open bug 83.7")]
+#[should_panic(expected = "limit 83.7")]
 fn a_slow_clock_is_told_from_a_lopsided_route() {
     assert_eq!(offset_ms(0, false, &[(0, 60, 20); 4]), 0);
-    assert_eq!(offset_ms(-20, false, &[(0, 40, 40); 4]), 20, "open bug 83.7");
+    assert_eq!(offset_ms(-20, false, &[(0, 40, 40); 4]), 20, "limit 83.7");
 }
 
 #[test]
@@ -249,9 +245,9 @@ fn the_time_counts_a_stop_of_any_clerks_whose_clocks_were_fast() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 38.1")]
+#[should_panic(expected = "limit 38.1")]
 fn the_time_counts_a_reboot_in_which_the_clocks_are_set_back() {
-    assert!(counts_a_stop(4, false, false), "open bug 38.1");
+    assert!(counts_a_stop(4, false, false), "limit 38.1");
 }
 
 /// 98.1.

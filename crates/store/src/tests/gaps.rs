@@ -98,13 +98,13 @@ fn without_a_note(dir: &Path, steps: &[Step], victim: usize) -> Script {
 }
 
 #[test]
-#[should_panic(expected = "open bug 13.7")]
+#[should_panic(expected = "limit 13.7")]
 fn one_peer_is_enough_before_a_gap_that_has_no_note() {
     let dir = tempfile::tempdir().unwrap();
     let script = without_a_note(dir.path(), &[EXTEND, EXTEND, EXTEND, AFRESH, EXTEND], 2);
     // As under an ended key, nothing vouches for the batch that the peer gives.
     let (records, _) = replay_beside_one_peer(dir.path(), &Script::of(&script.records[..3]));
-    assert_eq!(records.len(), 5, "open bug 13.7");
+    assert_eq!(records.len(), 5, "limit 13.7");
 }
 
 #[test]

@@ -120,10 +120,10 @@ fn a_batch_that_is_damaged_in_both_copies_takes_no_other_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 1.4")]
+#[should_panic(expected = "limit 1.4")]
 fn own_batches_outlive_the_loss_of_all_three_files() {
     let dir = tempfile::tempdir().unwrap();
     let script = written(dir.path(), 100, false);
     CHECKPOINTS.iter().for_each(|name| fs::remove_file(dir.path().join(name)).unwrap());
-    assert!(chain(&open(dir.path(), SMALL_BYTES), ME, Sequence::ZERO) == script.chain(ME), "open bug 1.4");
+    assert!(chain(&open(dir.path(), SMALL_BYTES), ME, Sequence::ZERO) == script.chain(ME), "limit 1.4");
 }

@@ -44,7 +44,7 @@ fn in_auctions_a_cheat_still_wins_on_outside_news_that_comes_during_the_hold() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.8")]
+#[should_panic(expected = "limit 83.8")]
 fn in_auctions_every_answer_to_outside_news_ties() {
-    assert_eq!(race(300, News::Outside).won, 0, "open bug 83.8");
+    assert_eq!(race(300, News::Outside).won, 0, "limit 83.8");
 }

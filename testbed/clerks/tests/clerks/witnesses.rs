@@ -38,14 +38,14 @@ fn so_do_those_that_four_of_ten_had() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 77.5")]
+#[should_panic(expected = "limit 77.5")]
 fn so_do_they_if_one_that_stayed_is_heard_a_moment_after_the_other() {
     let [late, _] = late_after_a_return(4, 4, |venue| {
         venue.hosts[3].side = 1;
         venue.run(2000);
         venue.hosts[3].side = 0;
     });
-    assert_eq!(late, 0, "open bug 77.5");
+    assert_eq!(late, 0, "limit 77.5");
 }
 
 /// 121.2. The leader has lost what it was sent as it stopped. One witness has just sent it a page of later reports when it asks.

@@ -106,9 +106,9 @@ fn a_route_that_enters_a_border_by_a_longer_link_is_credited_in_full() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.23")]
+#[should_panic(expected = "limit 83.23")]
 fn the_venue_that_had_a_late_member_on_real_routers_has_none() {
-    assert_eq!(errors(41019, 8), [""; 0], "open bug 83.23");
+    assert_eq!(errors(41019, 8), [""; 0], "limit 83.23");
 }
 
 /// The signers list the slowness of the hop below that router, which must not come off the router's own round trip.
@@ -118,9 +118,9 @@ fn the_router_of_a_listed_subnet_with_no_member_is_not_timed_as_an_anchor() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.23")]
+#[should_panic(expected = "limit 83.23")]
 fn a_silent_spine_on_the_route_to_a_gateway_costs_its_members_nothing() {
     let errors = errors(41010, 20);
     assert!(errors.iter().all(|it| it.starts_with("late") && it.contains("Silent")), "{errors:#?}");
-    assert!(errors.is_empty(), "open bug 83.23: {errors:#?}");
+    assert!(errors.is_empty(), "limit 83.23: {errors:#?}");
 }

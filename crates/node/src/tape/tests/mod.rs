@@ -186,7 +186,7 @@ fn a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.1")]
+#[should_panic(expected = "limit 83.1")]
 fn no_block_is_made_again_when_every_disk_that_had_it_is_restored_from_a_backup() {
     let mut venue = Venue::found(0, 4, AMPLE);
     let backups = Vec::from_iter(venue.hosts.iter().map(|it| it.back_up()));
@@ -197,6 +197,6 @@ fn no_block_is_made_again_when_every_disk_that_had_it_is_restored_from_a_backup(
     venue.run(10_000);
     assert!(
         shown.iter().all(|(number, hash)| venue.shown.get(number).is_none_or(|it| it == hash)),
-        "open bug 83.1"
+        "limit 83.1"
     );
 }
