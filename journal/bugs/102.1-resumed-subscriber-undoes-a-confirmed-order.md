@@ -1,4 +1,4 @@
-# 102.1: A subscriber that resumes is told to undo a writer's confirmed order (open)
+# 102.1: A subscriber that resumes is told to undo a writer's confirmed order
 
 A tester, a model, found it at 311b138f on real daemons. It is a part of [74.5](74.5-confirmed-writers-order-is-undone.md) that the fix left.
 
@@ -23,6 +23,10 @@ That mends only one run, since `--after` saves no cursor, and a later run does n
 
 **A second fix.** We had called a brief cursor impossible to serve, since it does not say which order had the lost number. It need not. The library now names what it cannot account for, and the node [withholds the second copy](../withholding-a-copy.md). That also serves bare positions, and a file of handled lines that begins after the first copy. Those two held the order twice until the abandonment. They still get the second copy with no `repeat` mark, which is 3.1.
 
-## State
+## Where it stood at 475c4788
 
 It is fixed for a subscriber that reads the second copy under this release. What is left is one that read both under 0.4.0, so that nothing remains to withhold. No fix is possible for its brief cursor, which is the same whether the lost order was that copy or a plain order, and the two need opposite answers. A whole cursor has both ids but not their firms, so any member could pass for the second.
+
+## State
+
+Fixed. A cursor that has no record of the abandoned orders fails as `diverged`, and is not told to undo them. See [Only exact ways to resume](../exact-ways-to-resume.md).

@@ -13,5 +13,5 @@ Each case ran once.
 ## Leads
 
 - If a writer's first copy is abandoned before the second comes, plain lines do not print the order again. Standard error gives its id, but says that a writer has sent it again, and not that it stands again. A program that obeyed `abandoned` and ignored that line lost the order in four runs of four. With `--json` it kept the order.
-- Nothing seems to shorten `FILE.repeats`.
+- Nothing seems to shorten `FILE.repeats`. [That file is gone](../exact-ways-to-resume.md), and standard error now says that a repeat stands, and gives its whole line.
 - The fixes of 102.2, 102.3 and 106.1 were only read, in part.

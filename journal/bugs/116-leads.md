@@ -17,5 +17,5 @@ Each record ran once.
 ## Leads
 
 - A second `terms` replaces the first in silence, even an invalid one. A client that sends its expiry and `follows` in two messages so publishes with no expiry. I saw that once. It is now [125.3](125.3-second-terms-drop-the-first.md).
-- By reading, `--output` learns no `final` from its lines after a crash. A `diverged` just then could withdraw confirmed orders, which would come again as repeats.
+- By reading, `--output` learns no `final` from its lines after a crash. A `diverged` just then could withdraw confirmed orders, which would come again as repeats. It is now [125.4](125.4-fork-after-a-crash-withdraws-confirmed-orders.md).
 - I did not try TLS, tokens, nginx or HAProxy, a WebSocket behind a proxy, or a step of a client's own clock.

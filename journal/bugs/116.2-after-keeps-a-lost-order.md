@@ -1,4 +1,4 @@
-# 116.2: `subscribe --after` says to keep an order of which no copy stands (open)
+# 116.2: `subscribe --after` says to keep an order of which no copy stands
 
 A tester, a model, found it at 5e0ff512 on real daemons. It lies in the fix of [102.1](102.1-resumed-subscriber-undoes-a-confirmed-order.md).
 
@@ -10,6 +10,10 @@ A tester, a model, found it at 5e0ff512 on real daemons. It lies in the fix of [
 
 **Script.** `tests/open_bugs/operator_finds/after-keeps-a-lost-order.py`. It showed the bug in three runs of three, and in neither of two controls.
 
-## State
+## Where it stood at 475c4788
 
 It is open, and no fix has been tried. The file could record `superseded` too, and `recall` could apply it. The last test in `src/commands/trade/subscribe/repeats.rs` is expected to fail.
+
+## State
+
+Fixed, by deleting plain lines from `--after`, and `FILE.repeats` with them. JSON lines have `superseded`. See [Only exact ways to resume](../exact-ways-to-resume.md).

@@ -1,4 +1,4 @@
-# 3.1: subscribers missed confirmed orders in silence (open)
+# 3.1: subscribers missed confirmed orders in silence
 
 The testers of release 0.2.0's clients, who were models, found it. The project's own campaigns had shown the last part.
 
@@ -85,6 +85,10 @@ A record of clients under faults met the unmarked repeats with `save(brief=True)
 
 The tests are `a_brief_cursor_keeps_just_the_orders_that_can_come_again` in both libraries, and the last case of `clients/python/tests/test_every_client.py`.
 
-## State
+## Where it stood at 475c4788
 
 Missed orders and brief cursors are fixed. For bare positions no fix is possible. One subscriber saw an order and its abandonment, and another saw neither. Both then save the same number, and the retry is a repeat only for the first.
+
+## State
+
+Fixed, by taking the form away. The libraries no longer start from bare positions. See [Only exact ways to resume](../exact-ways-to-resume.md).

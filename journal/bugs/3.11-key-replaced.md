@@ -1,4 +1,4 @@
-# 3.11: `key_replaced` was left out, early or doubled (open)
+# 3.11: `key_replaced` was left out, early or doubled
 
 The testers of release 0.2.0's clients and storage, who were models, found it.
 
@@ -55,6 +55,10 @@ It costs a second announcement to `subscribe --after` with plain lines, on stand
 
 `a_node_that_lacks_the_openings_announces_after_the_gap_and_once_wherever_the_subscriber_stops` shows it.
 
-## State
+## Where it stood at 475c4788
 
 It is fixed for every subscriber that sends `history`, as the libraries and the command do. For bare positions no fix is possible. The node cannot tell whether the gap hides the old holder's orders or the new one's. If it comes first, a subscriber that stops after it has the same number as one that was told, and one of them is then told twice or never.
+
+## State
+
+Fixed. The gap always comes first, and a subscriber with no `history` is told of its holder again whenever it resumes. See [Only exact ways to resume](../exact-ways-to-resume.md).

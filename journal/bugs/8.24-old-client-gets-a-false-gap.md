@@ -1,4 +1,4 @@
-# 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have (open)
+# 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have
 
 The second clients tester, a model, found it. Its grade is Wrong.
 
@@ -43,6 +43,10 @@ No epoch is lost [once it has been shown](../one-answer.md). Only positions from
 
 The only other answer to those positions is silence, which would hide orders from a subscriber that really lacks them. No new position can lie there. `a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap` bounds it.
 
-## State
+## Where it stood at 475c4788
 
 It is fixed for every position that a node with the tape has given out. For older bare positions no fix is possible, and a real attempt failed. The lost epoch may have branched off before the confirmed orders or after them, and the position is the same number in both histories.
+
+## State
+
+Fixed. Such a position is told `diverged`, and no `gap`. See [Only exact ways to resume](../exact-ways-to-resume.md).

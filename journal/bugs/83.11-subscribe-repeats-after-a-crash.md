@@ -1,4 +1,4 @@
-# 83.11: `subscribe --cursor` repeats orders after a crash (open)
+# 83.11: `subscribe --cursor` repeats orders after a crash
 
 A model that read [an earlier account](../resuming-the-command.md) found that it had no number.
 
@@ -12,6 +12,10 @@ A model that read [an earlier account](../resuming-the-command.md) found that it
 
 **Tests.** `test_a_crash_forgets_no_order_that_can_come_again_and_the_cursor_keeps_no_other` in `clients/python/tests/test_subscribe.py` fails without the fix. The test after it plays the first history, and is expected to fail.
 
-## State
+## Where it stood at 475c4788
 
 Unmarked retries are fixed. For lines that come again, no fix is possible unless the reader keeps the record, as with `--after`.
+
+## State
+
+Fixed. `--cursor` now needs `--output`, or `--json` and `--after`. See [Only exact ways to resume](../exact-ways-to-resume.md).

@@ -37,7 +37,10 @@ fn a_venue_of_the_first_release_goes_on_from_its_files() {
     let replay = "subscribe --api unix:nyc.sock --json --until-live";
     assert_eq!(orders(&before).len(), 5);
     assert_eq!(orders(&venue.ok(&format!("{replay} --from beginning"))), orders(&before));
-    assert_eq!(orders(&venue.ok(&format!("{replay} --cursor cursor.json"))), orders(&before)[3..]);
+    assert_eq!(
+        orders(&venue.ok(&format!("{replay} --cursor cursor.json --after nothing-handled"))),
+        orders(&before)[3..]
+    );
 
     venue.stop("fra", "TERM");
     fs::remove_dir_all(venue.path("fra")).unwrap();
@@ -74,7 +77,10 @@ fn a_signed_venue_of_the_second_release_goes_on_from_its_files() {
     assert_eq!(orders(&before).len(), 8);
     assert_eq!(orders(&replayed), orders(&before));
     assert_eq!(replayed.matches("key_replaced").count(), 1);
-    assert_eq!(orders(&venue.ok(&format!("{replay} --cursor cursor.json"))), orders(&before)[3..]);
+    assert_eq!(
+        orders(&venue.ok(&format!("{replay} --cursor cursor.json --after nothing-handled"))),
+        orders(&before)[3..]
+    );
 
     venue.stop("nyc", "TERM");
     fs::remove_dir_all(venue.path("nyc")).unwrap();
@@ -153,7 +159,7 @@ fn third_release(folder: &str, names: &[&str], orders_in_all: usize, orders_save
     assert_eq!(orders(&fs::read_to_string(venue.path("appended.jsonl")).unwrap()), orders(&before));
     venue.shell(r#"echo "{\"version\":1,\"cursor\":$(cat positions.json)}" >bare.json"#);
     for cursor in ["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"] {
-        let resumed = venue.ok(&format!("{replay} --cursor {cursor}"));
+        let resumed = venue.ok(&format!("{replay} --cursor {cursor} --after nothing-handled"));
         assert_eq!(orders(&resumed), orders(&before)[orders_saved..], "{cursor}");
     }
     venue
@@ -266,7 +272,7 @@ fn a_venue_of_the_third_release_with_cut_logs_and_a_node_behind_keeps_every_conf
         assert_eq!(texts(&whole) != all, whole.contains(r#""type":"abandoned""#), "{name}");
         for cursor in ["cursor.json", "python-cursor.json", "python-brief.json", "bare.json", "stray.json"] {
             venue.shell(&format!("cp {cursor} place.json"));
-            let resumed = venue.ok(&format!("{replay} --cursor place.json"));
+            let resumed = venue.ok(&format!("{replay} --cursor place.json --after nothing-handled"));
             let told = ["gap", "abandoned"].map(|kind| resumed.contains(&format!(r#""type":"{kind}""#)));
             assert_eq!(
                 texts(&resumed),
@@ -341,7 +347,11 @@ fn goes_on_from_its_tape(release: &str, cursors: &[&str]) {
     for cursor in
         cursors.iter().chain(&["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"])
     {
-        assert_same(&venue.ok(&format!("{replay} --cursor {cursor}")), &resumed, cursor);
+        assert_same(
+            &venue.ok(&format!("{replay} --cursor {cursor} --after nothing-handled")),
+            &resumed,
+            cursor,
+        );
     }
     let written = orders(&read(&venue, "output.jsonl"));
     venue.ok(&format!("{replay} --cursor output-cursor.json --output output.jsonl"));

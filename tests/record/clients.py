@@ -245,12 +245,12 @@ def command_trader(note, r, n):
 
 
 def command_reader(note, r, name, home):
-    """`evencast subscribe --cursor`. It is stopped every few seconds, and with no home it resumes at
+    """`evencast subscribe --after`. It is stopped every few seconds, and with no home it resumes at
     another node."""
     while not is_set("over"):
         note("at", n := home or any_member(r))
         run, rest, move_at = (
-            command(n, "subscribe", "--from", "beginning", "--cursor", name),
+            command(n, "subscribe", "--from", "beginning", "--cursor", name, "--after", f"{name}.handled"),
             b"",
             now() + r.uniform(2, 12),
         )
@@ -262,6 +262,8 @@ def command_reader(note, r, name, home):
             if not (chunk := os.read(run.stdout.fileno(), 1 << 18)):
                 break
             *lines, rest = (rest + chunk).split(b"\n")
+            with open(f"{name}.handled", "ab") as handled:
+                handled.writelines(line + b"\n" for line in lines)
             for line in lines:
                 message = from_json(line)
                 if json.loads(line).get("repeat"):

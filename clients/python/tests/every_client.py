@@ -63,6 +63,8 @@ class Client:
 def lines_of(*command):
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=2 * PATIENCE_S)
     print(done.stderr, end="")
+    if done.returncode and "diverged:" in done.stderr:
+        raise evencast.Diverged(int(re.findall(r"orders of node (\d+)", done.stderr)[-1]))
     if done.returncode and not done.stdout:
         assert re.search("Forbidden|Unauthorized|lacks a scope|credential is missing or wrong", done.stderr)
         raise TurnedAway
@@ -95,7 +97,13 @@ class Commands(Client):
         return told
 
     def events(self, node):
-        return self.run(node, "subscribe", "--from", "beginning", "--until-live", "--cursor", self.cursor)
+        output = self.cursor.with_suffix(".jsonl")
+        self.run(
+            node, "subscribe", "--from=beginning", "--until-live", "--cursor", self.cursor, "--output", output
+        )
+        events = [json.loads(it) for it in output.read_text().splitlines()]
+        output.unlink()
+        return events
 
 
 class Python(Client):
@@ -108,6 +116,8 @@ class Python(Client):
         try:
             with kind(self.api(node), **terms) as client:
                 yield client
+        except evencast.Diverged:
+            raise
         except evencast.Rejected as error:
             assert re.search("forbidden|unauthorized", str(error))
             raise TurnedAway from error

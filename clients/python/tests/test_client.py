@@ -69,7 +69,9 @@ def test_a_saved_cursor_resumes_on_another_node(venue: Venue, is_bare: bool) -> 
         with Subscriber(venue.unix(1)) as first:
             publish(publisher, b"seen")
             take(first, 1)
-            saved = json.dumps(first.cursor if is_bare else first.save())
+            saved = json.dumps({"version": 1, "cursor": first.cursor} if is_bare else first.save())
+            with pytest.raises(ValueError, match=r"Subscriber\.save"):
+                Subscriber(venue.unix(2), start=first.cursor)
         with Subscriber(venue.unix(2)) as witness:
             publish(publisher, b"missed")
             wait_for(witness, lambda event: isinstance(event, Order) and event.data == b"missed")

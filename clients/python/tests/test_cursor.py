@@ -18,6 +18,11 @@ def order(sequence: int, id: int, second: int = 0, data: bytes = b"x") -> Order:
     )
 
 
+def beginning_at(next: int) -> Cursor:
+    (cursor := Cursor({})).positions = {7: next}
+    return cursor
+
+
 def is_new(cursor: Cursor, event: Order) -> bool:
     return cursor.admit(event) and not event.repeat
 
@@ -27,7 +32,7 @@ def reopened(cursor: Cursor, brief: bool = False) -> Cursor:
 
 
 def test_a_retry_of_an_abandoned_order_is_marked() -> None:
-    cursor = Cursor({7: 10})
+    cursor = beginning_at(10)
     assert [is_new(cursor, order(n, n)) for n in range(9, 13)] == [False, True, True, True]
     cursor.admit(Abandoned(7, 11, 13))
     assert not cursor.must_resubscribe
@@ -37,13 +42,13 @@ def test_a_retry_of_an_abandoned_order_is_marked() -> None:
 
 
 def test_an_order_that_stands_again_is_shown() -> None:
-    cursor, retry = Cursor({7: 10}), order(500, 1)
+    cursor, retry = beginning_at(10), order(500, 1)
     assert all(cursor.admit(it) for it in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 500), retry))
     assert retry.repeat
 
 
 def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
-    cursor = Cursor({7: 100})
+    cursor = beginning_at(100)
     cursor.admit(Restart(7, 5000))
     cursor.admit(Abandoned(7, 110, 5000))
     assert cursor.must_resubscribe
@@ -52,7 +57,7 @@ def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
 
 @pytest.mark.parametrize("brief", [False, True])
 def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bool) -> None:
-    cursor = Cursor({7: 100})
+    cursor = beginning_at(100)
     cursor.admit(Restart(7, 5000))
     is_new(cursor, order(5000, 2))
     cursor = reopened(cursor, brief)
@@ -84,7 +89,7 @@ def test_a_retry_is_marked_after_a_minute_a_step_of_the_clock_and_two_restarts()
 
 
 def test_a_new_order_under_an_abandoned_id_is_shown() -> None:
-    cursor = Cursor({7: 10})
+    cursor = beginning_at(10)
     for event in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 5000)):
         cursor.admit(event)
     assert is_new(cursor, order(5000, 1, data=b"other"))
@@ -106,7 +111,7 @@ def test_memory_is_bounded(orders: int, rate: int, kept: int) -> None:
 
 
 def test_a_saved_cursor_has_the_shared_format() -> None:
-    cursor = Cursor({7: 10})
+    cursor = beginning_at(10)
     assert all(is_new(cursor, order(n, n, n // 4)) for n in range(10, 14))
     for event in (Abandoned(7, 13, 14), Restart(7, 5000), order(5000, 99, 9)):
         cursor.admit(event)
@@ -117,7 +122,7 @@ def test_a_saved_cursor_has_the_shared_format() -> None:
 def test_a_cursor_saved_by_the_last_release_opens_whole() -> None:
     saved = json.loads((Path(__file__).parents[3] / "tests/fixtures/release-0.1.0/cursor.json").read_text())
     assert Cursor(saved).save() == saved
-    assert Cursor(saved["cursor"]).positions == Cursor(saved).positions
+    assert Cursor({"version": 1, "cursor": saved["cursor"]}).positions == Cursor(saved).positions
 
 
 def test_a_damaged_or_newer_cursor_is_refused() -> None:
@@ -130,7 +135,19 @@ def test_a_damaged_or_newer_cursor_is_refused() -> None:
 @pytest.mark.parametrize("name", ["cursor", "python-cursor", "python-brief"])
 def test_the_cursors_of_the_third_release_open_whole(name: str) -> None:
     path = Path(__file__).parents[3] / f"tests/fixtures/release-0.3.0/unsigned/{name}.json"
-    assert Cursor(saved := json.loads(path.read_text())).save() == saved
+    again = Cursor(saved := json.loads(path.read_text())).save()
+    for key, memory in again["memory"].items():
+        assert memory.pop("unrecorded", None) == (saved["cursor"][key] if "brief" in name else None)
+    assert again == saved
+
+
+def test_a_cursor_cannot_undo_the_orders_that_it_has_no_record_of_however_often_it_is_saved() -> None:
+    for line in (it for it in (FIXTURES / "unrecorded.txt").read_text().splitlines() if it[0] != "#"):
+        expected, saved = line.split(" ", 1)
+        assert is_new(cursor := Cursor(json.loads(saved)), order(10, 10))
+        cursor.confirm({7: 9})
+        cursor = reopened(cursor, brief=True)
+        assert [cursor.can_undo(7, it) for it in (9, 10)] == [expected == "undoes", True], line
 
 
 @pytest.mark.parametrize(

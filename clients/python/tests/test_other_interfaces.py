@@ -51,27 +51,37 @@ def test_a_stock_websocket_client_trades(venue: Venue) -> None:
         stream(venue, 0, Origin("https://shop.example"))
 
 
+def resume(venue: Venue, cursor: Path, count: int) -> list[str]:
+    """The texts of the next orders."""
+    output = cursor.with_suffix(".jsonl")
+    words = ["subscribe", "--from=beginning", f"--cursor={cursor}", f"--output={output}", f"--count={count}"]
+    assert run(venue, 1, *words) == (0, [])
+    events = list(map(json.loads, output.read_text().splitlines()))
+    output.unlink()
+    return [it["text"] for it in events if it["type"] == "order"]
+
+
 def test_the_commands_publish_and_resume(venue: Venue, tmp_path: Path) -> None:
     status, outcomes = run(venue, 0, "publish", "--json", lines="one\r\ntwo\x1b[2J\n\nthree\n")
     assert (status, [json.loads(line)["type"] for line in outcomes]) == (0, ["confirmed"] * 3)
-    resume = ["subscribe", "--from", "beginning", "--cursor", str(tmp_path / "cursor.json")]
-    texts = [[line.split()[-1] for line in run(venue, 1, *resume, "--count", n)[1]] for n in "21"]
-    assert texts == [["one", "two\\u{1b}[2J"], ["three"]]
+    plain = run(venue, 1, "subscribe", "--from", "beginning", "--count", "2")[1]
+    assert [line.split()[-1] for line in plain] == ["one", "two\\u{1b}[2J"]
+    texts = [resume(venue, tmp_path / "cursor.json", count) for count in (2, 1)]
+    assert texts == [["one", "two\x1b[2J"], ["three"]]
     assert run(venue, 0, "publish", "x" * 4097)[0] == 1
 
 
 def test_the_command_and_the_library_resume_from_each_others_cursors(venue: Venue, tmp_path: Path) -> None:
     path = tmp_path / "cursor.json"
-    resume = ["subscribe", "--cursor", str(path), "--count", "1"]
     with Subscriber(venue.unix(1)) as subscriber:
         # Bare positions.
         path.write_text(json.dumps({"cursor": subscriber.cursor, "version": 1}))
     assert run(venue, 0, "publish", lines="a\nb\nc\n")[0] == 0
-    assert run(venue, 1, *resume)[1][0].endswith(" a")
+    assert resume(venue, path, 1) == ["a"]
     with Subscriber(venue.unix(2), start=json.loads(path.read_text())) as subscriber:
         assert next(subscriber.orders()).data == b"b"
         path.write_text(json.dumps(subscriber.save()))
-    assert run(venue, 1, *resume)[1][0].endswith(" c")
+    assert resume(venue, path, 1) == ["c"]
 
 
 def test_every_interface_is_refused_a_position_in_another_history(venue: Venue, tmp_path: Path) -> None:
@@ -87,7 +97,9 @@ def test_every_interface_is_refused_a_position_in_another_history(venue: Venue, 
         pytest.raises(Rejected, match="diverged"),
     ):
         next(subscriber.orders())
-    assert run(venue, 1, "subscribe", "--cursor", str(path), "--until-live") == (1, [])
+    output = tmp_path / "orders.jsonl"
+    assert run(venue, 1, "subscribe", f"--cursor={path}", f"--output={output}", "--until-live") == (1, [])
+    assert '"type":"order"' not in output.read_text()
 
     for name, batch, answer in [
         (saved["venue"], order.batch.hex(), {"type": "live"}),

@@ -1,35 +1,35 @@
-"""Subscribers that resume, with no record of its turn, after the first copy of a writer's order."""
+"""Subscribers that resume after the first copy of a writer's order, with and without a record of it."""
 
 import json
-import re
-import subprocess
 
 import pytest
 from every_client import Commands, Python
 from secure import wait_until
 from test_every_client import accept, open_writer, start_again, taped
 from test_other_interfaces import stream
-from venue import PATIENCE_S, Venue
+from venue import Venue
+
+from evencast import Diverged
 
 
-class PlainLines(Commands):
-    """It resumes with `--after`, and reads events from standard error."""
+class HandledLines(Commands):
+    """It resumes with `--after`."""
 
     def events(self, node):
         handled = self.cursor.with_suffix(".handled")
         words = f"subscribe --from beginning --until-live --cursor {self.cursor} --after {handled}"
-        command = [self.venue.binary, *words.split(), "--api", self.api(node)]
-        done = subprocess.run(command, capture_output=True, text=True, check=True, timeout=PATIENCE_S)
+        events = self.run(node, *words.split())
         with handled.open("a") as file:
-            file.write(done.stdout)
-        for publisher, sequence, *_, text in (line.split(" ", 5) for line in done.stdout.splitlines()):
-            yield {"publisher": int(publisher), "sequence": int(sequence), "text": text}
-        for numbers in re.findall(r"^abandoned: \D+(\d+)\D+(\d+)\D+(\d+)", done.stderr, re.MULTILINE):
-            yield dict(zip(["publisher", "from", "to"], map(int, numbers), strict=True), type="abandoned")
+            file.writelines(json.dumps(it) + "\n" for it in events)
+        return events
 
 
-class LastLine(PlainLines):
+class LastLine(HandledLines):
     """Its file of handled lines leaves out the first copy."""
+
+
+class Old(Commands):
+    pass
 
 
 class Brief(Python):
@@ -69,7 +69,9 @@ def held():
     venue.run("venue clerks node-2 node-3")
     venue.name_firm(0, 1)
     with venue:
-        clients = [it(venue) for it in (PlainLines, AfterBoth, Commands, Whole, Brief, Bare, LastLine)]
+        clients = [
+            it(venue) for it in (HandledLines, AfterBoth, Commands, Python, Old, Whole, Brief, Bare, LastLine)
+        ]
         number = open_writer(venue)
 
         def read_up_to(text, node, shown=clients):
@@ -85,28 +87,37 @@ def held():
             read_up_to(last, node, shown)
 
         venue.kill(2), venue.kill(3), write(0, "lost")
-        for client in clients[2:-1]:
+        for client in clients[4:-1]:
             save_as_0_4_0(client)
         handled = clients[-1].cursor.with_suffix(".handled")
-        handled.write_text(handled.read_text().splitlines(keepends=True)[-1])
+        handled.write_text(next(it for it in handled.read_text().splitlines(keepends=True) if '"lost"' in it))
         for node in 0, 1:
             venue.kill(node), venue.wipe(node)
         start_again(venue, 1, 2, 3), write(1, "later", clients[:4])
         before = {type(it): list(it.used.values()) for it in clients}
         save_as_0_4_0(clients[1]), start_again(venue, 0)
         assert taped(venue).keys() == {"the writer's", "later"}
-        read_up_to("end", 3)
-        return before, {type(it): it.read(3) for it in clients}
+
+        def read(client):
+            try:
+                return client.read(3)
+            except Diverged as error:
+                assert error.publisher == venue.ids[0]
+                return "diverged"
+
+        for client in clients:
+            wait_until(lambda client=client: (held := read(client)) == "diverged" or "end" in held)
+        return before, {type(it): read(it) for it in clients}
 
 
-@pytest.mark.parametrize("kind", [PlainLines, Commands, Whole, Brief, Bare, LastLine])
+@pytest.mark.parametrize("kind", [HandledLines, Commands, Python])
 def test_it_keeps_an_order_that_stands_through_another_node(held, kind):
     before, after = held
     assert before[kind].count("the writer's") == 1
     assert after[kind] == ["end", "later", "the writer's"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 102.1")
-def test_so_does_one_whose_cursor_release_0_4_0_saved_after_both_copies(held):
-    _, after = held
-    assert after[AfterBoth] == ["end", "later", "the writer's"]
+@pytest.mark.parametrize("kind", [AfterBoth, Old, Whole, Brief, Bare, LastLine])
+def test_one_with_no_record_of_the_first_copy_fails_and_is_never_told_to_undo_the_order(held, kind):
+    before, after = held
+    assert (before[kind].count("the writer's"), after[kind]) == (1, "diverged")

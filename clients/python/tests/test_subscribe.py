@@ -5,14 +5,13 @@ import json
 import os
 import select
 import signal
-import socket
 import struct
 import subprocess
 import sys
 import termios
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -25,7 +24,7 @@ LIVE, RESTART = frame(0x32, b""), frame(0x34, struct.pack("<HQ", 7, 50))
 ABANDONED = frame(0x35, struct.pack("<HQQ", 7, 1, 2))
 LONG_ORDER = frame(0x31, order(0, 0)[5:-100] + b"\1" * 4096)
 CURSOR, OUTPUT, HANDLED = Path("cursor.json"), Path("orders.jsonl"), Path("handled")
-INTO_FILE = f"--output={OUTPUT}"
+INTO_FILE, AFTER = f"--output={OUTPUT}", ("--json", f"--after={HANDLED}")
 
 
 @pytest.fixture
@@ -38,6 +37,10 @@ def node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[StandIn]:
 
 def command(node: StandIn, *more: str) -> list:
     return [BINARY, "subscribe", "--from=beginning", f"--cursor={CURSOR}", "--api", node.endpoint, *more]
+
+
+def with_no_cursor(node: StandIn, *more: str) -> list:
+    return [it for it in command(node, *more) if "--cursor" not in str(it)]
 
 
 def run(node: StandIn, *more: str, status: int = 0, stdout=subprocess.PIPE) -> subprocess.CompletedProcess:
@@ -85,151 +88,138 @@ def replay(node: StandIn, *frames: bytes) -> None:
     CURSOR.write_text(saved)
 
 
-def test_the_cursor_is_where_a_reader_died(node: StandIn) -> None:
-    with running(command(node)) as process:
-        assert all(process.stdout.readline() for _ in range(50))
-        process.stdout.close()
-        assert process.wait(PATIENCE_S) == 0
-    assert position() == 50
+def numbers(lines: list[bytes]) -> list[int]:
+    return [json.loads(it)["sequence"] for it in lines if b"xxx" in it]
 
 
-def test_a_backlog_is_saved_as_it_is_read(node: StandIn) -> None:
-    with running(command(node)) as process:
-        assert all(process.stdout.readline() for _ in range(1000))
-        until(lambda: position() == 1000)
+@pytest.mark.parametrize("options", [[], ["--json"], [f"--after={HANDLED}"]])
+def test_the_inexact_ways_to_resume_are_refused_with_the_exact_ones(node: StandIn, options: list) -> None:
+    done = run(node, "--count=1", *options, status=2)
+    assert b"--output ORDERS" in done.stderr and b"--json --after HANDLED" in done.stderr
+    assert not done.stdout and not CURSOR.exists()
 
 
-def test_a_crash_forgets_no_order_that_can_come_again_and_the_cursor_keeps_no_other(node: StandIn) -> None:
-    final = frame(0x3C, struct.pack("<HQ", 7, 1))
-    node.feed = [(99, it) for it in (order(0, 0), order(1, 1), final, LIVE)]
-    with running(command(node)) as process:
-        assert all(process.stdout.readline() for _ in range(2))
-        until(lambda: '"confirmed":1' in CURSOR.read_text())
-    assert [it["first"] for it in json.loads(CURSOR.read_text())["memory"]["7"]["recent"]] == [1]
-    node.feed = [(99, it) for it in (ABANDONED, RESTART, order(50, 1), order(51, 2), LIVE)]
-    assert [it.split()[1] for it in run(node, "--until-live").stdout.splitlines()] == [b"51"]
+@pytest.mark.parametrize("end", ["the reader dies", "a crash", "a stop", "two signals"])
+def test_a_reader_gets_each_order_once_whoever_ends_with_lines_in_the_pipe(node: StandIn, end: str) -> None:
+    for _ in range(3):
+        with running(command(node, *AFTER)) as process, HANDLED.open("ab") as file:
+            file.writelines(process.stdout.readline() for _ in range(50))
+            until(lambda: unread_bytes(process.stdout))
+            {"a crash": process.kill, "a stop": process.terminate}.get(end, lambda: None)()
+            if end == "two signals":
+                stop_at_once(process)
+            if end == "the reader dies":
+                process.stdout.close()
+            else:
+                file.write(process.stdout.read())
+            assert process.wait(PATIENCE_S) == (-9 if end == "a crash" else 0)
+    handled = numbers(HANDLED.read_bytes().splitlines())
+    assert handled == list(range(len(handled))) and len(handled) > 100
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="open bug 83.11")
-def test_a_line_that_is_read_after_a_crash_does_not_come_again(node: StandIn) -> None:
-    with running(command(node)) as process:
-        until(lambda: unread_bytes(process.stdout))
-        process.kill()
-        process.wait()
-        assert process.stdout.readline().startswith(b"7 0 ")
-    if run(node, "--count=1").stdout.startswith(b"7 0 "):
-        pytest.fail("open bug 83.11")
+def test_a_reader_that_resumes_is_told_which_orders_are_repeats(node: StandIn) -> None:
+    for frames in (order(0, 0), order(1, 1)), (ABANDONED, RESTART), (order(50, 1), order(51, 2)):
+        node.feed = [(99, it) for it in (*frames, LIVE)]
+        with HANDLED.open("ab") as file:
+            file.write(run(node, *AFTER, "--until-live").stdout)
+    HANDLED.rename(OUTPUT)
+    assert told() == [0, 1, "abandoned", "repeat", 51]
 
 
-def test_a_stop_repeats_nothing_for_a_reader_that_reads_on(node: StandIn) -> None:
-    with running(command(node), bufsize=-1) as process:
-        assert process.stdout.readline()
-        process.terminate()
-        lines = 1 + len(process.stdout.readlines())
-        assert process.wait(PATIENCE_S) == 0
-    assert position() == lines
+def test_a_reader_that_resumes_undoes_a_writers_order_when_its_last_copy_is_lost(node: StandIn) -> None:
+    copy = {"type": "order", "id": "713ec1d7412", "instant_ns": 0, "arrived_ns": 0, "arrival": "on_time"}
+    copy |= {"text": "buy", "firm": 6, "writer": {"name": "m", "number": 9, "turn": 1}}
+    events = [
+        *({"type": "restart", "publisher": it, "next": 1} for it in (6, 7)),
+        *({**copy, "publisher": it, "sequence": 1} for it in (6, 7)),
+        {"type": "superseded", "publisher": 6, "from": 1, "to": 2},
+        {"type": "restart", "publisher": 6, "next": 100},
+    ]
+    HANDLED.write_text("".join(json.dumps(it) + "\n" for it in events))
+    node.feed = [(99, it) for it in (frame(0x3C, struct.pack("<HQ", 6, 101)), ABANDONED, LIVE)]
+    printed = map(json.loads, run(node, *AFTER, "--until-live").stdout.splitlines())
+    lost = [(it["type"], it["publisher"], it["from"]) for it in printed if "from" in it]
+    assert lost == [("abandoned", 7, 1), ("abandoned", 6, 1)]
 
 
-def test_two_signals_leave_the_cursor_where_a_quick_reader_ends(node: StandIn) -> None:
-    """If the machine holds the reader up, the status says so."""
-    statuses = set()
-    for _ in range(20):
-        CURSOR.unlink(missing_ok=True)
-        with running(command(node), bufsize=-1) as process:
-            assert process.stdout.readline()
-            stop_at_once(process)
-            lines = 1 + len(process.stdout.readlines())
-            statuses.add(status := process.wait(PATIENCE_S))
-        assert (status, position()) == (0, lines) or (status == 3 and position() <= lines)
-    assert 0 in statuses
+@pytest.mark.parametrize("options", [AFTER, [INTO_FILE]])
+def test_after_a_crash_a_fork_withdraws_no_confirmed_order(node: StandIn, options: list) -> None:
+    run(node, *options, "--count=1")
+    saved, final = CURSOR.read_text(), frame(0x3C, struct.pack("<HQ", 7, 51))
+    node.feed = [(99, it) for it in (RESTART, order(50, 50), order(51, 51), final, LIVE)]
+    HANDLED.write_bytes(run(node, *options, "--until-live").stdout)
+    CURSOR.write_text(saved)
+    # Only a subscriber that has order 51 is told `diverged`.
+    node.feed = [(52, LIVE), (53, frame(0x17, struct.pack("<H", 7)))]
+    printed = run(node, *options, "--until-live").stdout or OUTPUT.read_bytes()
+    assert [(it["from"], it["to"]) for it in map(json.loads, printed.splitlines()) if "from" in it] == [
+        (51, 52)
+    ]
 
 
-def test_lines_that_are_left_in_a_named_pipe_come_again(node: StandIn) -> None:
-    os.mkfifo(pipe := Path("pipe"))
-    reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
-    with pipe.open("w") as out, running(command(node), stdout=out) as process:
-        assert select.select([reader], [], [], PATIENCE_S)[0] and os.read(reader, 5)
-        os.close(reader)
-        assert process.wait(PATIENCE_S) == 3
-    assert position() == 0
+def test_plain_lines_give_the_whole_of_an_order_that_stands_again(node: StandIn) -> None:
+    node.feed = [(99, it) for it in (order(1, 1), ABANDONED, RESTART, order(50, 1), LIVE)]
+    done = subprocess.run(with_no_cursor(node, "--until-live"), capture_output=True, timeout=PATIENCE_S)
+    [repeat] = [it for it in done.stderr.splitlines() if it.startswith(b"repeat: this order stands")]
+    assert repeat.endswith(b": " + done.stdout.strip().replace(b"7 1 ", b"7 50 "))
 
 
 @pytest.mark.parametrize("options", [{}, {"stderr": subprocess.STDOUT}, {"pipesize": 1 << 20}])
-def test_a_stop_skips_no_unread_line_and_leaves_it_whole(node: StandIn, options: dict) -> None:
-    with running(command(node), **options) as process:
-        assert any(line.startswith(b"7 49 ") for line in process.stdout) and process.stdout.read(5)
+def test_a_stop_leaves_the_unread_lines_whole(node: StandIn, options: dict) -> None:
+    with running(command(node, *AFTER), **options) as process:
+        assert any(b'"sequence":49,' in line for line in process.stdout) and process.stdout.read(5)
         stop_at_once(process)
-        assert process.wait(PATIENCE_S) == 3
+        assert process.wait(PATIENCE_S) == 0
         assert process.stdout.read().endswith(b"\n")
-    assert position() == 50 or ("stderr" in options and position() < 50)
-
-
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_lines_that_are_left_in_a_socket_come_again(node: StandIn, is_closed: bool) -> None:
-    ours, theirs = socket.socketpair()
-    with ours, theirs, running(command(node), stdout=theirs) as process:
-        assert ours.recv(1)
-        ours.close() if is_closed else stop_at_once(process)
-        assert process.wait(PATIENCE_S) in ((1, 3) if is_closed else (3,))
     assert position() == 0
 
 
-@pytest.mark.parametrize("has_cursor", [False, True])
-def test_a_stop_finishes_a_line_that_is_longer_than_the_pipe(node: StandIn, has_cursor: bool) -> None:
+@pytest.mark.parametrize("signals", [1, 2])
+def test_a_stop_finishes_a_line_that_is_longer_than_the_pipe(node: StandIn, signals: int) -> None:
     node.feed = [(1, LONG_ORDER)]
-    words = [it for it in command(node) if has_cursor or "--cursor" not in str(it)]
-    with running(words, pipesize=4096) as process:
+    with running(with_no_cursor(node), pipesize=4096) as process:
         assert process.stdout.read(1)
-        stop_at_once(process) if has_cursor else process.terminate()
-        assert process.wait(PATIENCE_S) == 3 * has_cursor
+        stop_at_once(process) if signals == 2 else process.terminate()
+        assert process.wait(PATIENCE_S) == 0
         assert process.stdout.read().endswith(rb"\u{1}" * 4096 + b"\n")
-
-
-def test_a_cursor_alone_is_refused_where_unread_lines_cannot_be_seen(node: StandIn) -> None:
-    with (
-        socket.create_server(("127.0.0.1", 0)) as server,
-        socket.create_connection(server.getsockname()) as remote,
-        open((ends := os.openpty())[0]),
-        open(ends[1]) as terminal,
-    ):
-        for out in remote, terminal:
-            assert b"--output or --after" in run(node, stdout=out, status=1).stderr
-            run(node, f"--after={HANDLED}", "--count=1", stdout=out)
 
 
 def test_a_subscriber_that_is_turned_away_saves_its_whole_cursor(node: StandIn) -> None:
     unauthorized = frame(0x14, bytes([2]))
     node.feed = [(1, order(0, 0)), (1, unauthorized)]
-    run(node, status=1)
+    run(node, INTO_FILE, status=1)
     assert json.loads(CURSOR.read_text())["memory"]["7"]["recent"]
 
 
 def test_a_cursor_that_cannot_be_saved_ends_the_command(node: StandIn) -> None:
     Path("home").mkdir()
-    with running([str(it).replace("--cursor=", "--cursor=home/") for it in command(node)]) as process:
-        assert process.stdout.readline()
+    backlog, node.feed = node.feed[1:], node.feed[:1]
+    with running(
+        [str(it).replace("--cursor=", "--cursor=home/") for it in command(node, INTO_FILE)]
+    ) as process:
+        until(lambda: OUTPUT.exists() and "xxx" in OUTPUT.read_text())
         Path("home").rename("gone")
-        process.stdout.readline()
+        with suppress(OSError):
+            node.streams[-1].sendall(b"".join(it for _, it in backlog))
         assert process.wait(PATIENCE_S) == 1
 
 
 def test_a_cut_line_on_standard_output_does_not_swallow_the_next(node: StandIn) -> None:
     with OUTPUT.open("a") as file:
-        run(node, "--count=1", stdout=file)
-        print("7 1 000", end="", file=file, flush=True)
-        run(node, "--count=1", stdout=file)
-    assert OUTPUT.read_text().splitlines()[2].startswith(f"7 1 {1:032x} ")
+        run(node, *AFTER, "--count=1", stdout=file)
+        print('{"type":"or', end="", file=file, flush=True)
+        run(node, *AFTER, "--count=1", stdout=file)
+    assert '{"type":"or' in OUTPUT.read_text().splitlines()
 
 
-@pytest.mark.parametrize("options", [[], ["--json"]])
 @pytest.mark.parametrize("kept_by", ["appending", "replacing", "dying", "an editor"])
-def test_a_reader_resumes_from_its_own_last_line(node: StandIn, options: list[str], kept_by: str) -> None:
+def test_a_reader_resumes_from_its_own_last_line(node: StandIn, kept_by: str) -> None:
     """It has read far more than it has handled."""
-    numbers = []
+    handled = []
     for _ in range(3):
-        printed = run(node, f"--after={HANDLED}", "--count=100", *options).stdout.splitlines(keepends=True)
+        printed = run(node, *AFTER, "--count=100").stdout.splitlines(keepends=True)
         lines = [it for it in printed if b"xxx" in it]
-        numbers += [json.loads(it)["sequence"] if options else int(it.split()[1]) for it in lines[:10]]
+        handled += numbers(lines[:10])
         kept = {
             "appending": (HANDLED.read_bytes() if HANDLED.exists() else b"") + b"".join(lines[:10]),
             "replacing": lines[9].rstrip(),
@@ -237,9 +227,9 @@ def test_a_reader_resumes_from_its_own_last_line(node: StandIn, options: list[st
             "an editor": b"\xef\xbb\xbf" + lines[9].rstrip() + b"\r\n\r\n",
         }
         HANDLED.write_bytes(kept[kept_by])
-    assert numbers == list(range(30)) and position() == 0
-    HANDLED.write_text("7 5\n")
-    assert b"line 1" in run(node, f"--after={HANDLED}", status=1).stderr
+    assert handled == list(range(30)) and position() == 0
+    HANDLED.write_text(f"7 5 {5:032x} on_time +0us buy\n")
+    assert b"line 1 is not JSON" in run(node, *AFTER, status=1).stderr
 
 
 def test_a_file_gets_each_order_once_however_often_the_command_is_killed(node: StandIn) -> None:
@@ -279,7 +269,8 @@ def on_a_small_disk(script: str, words: list) -> subprocess.CompletedProcess:
 @pytest.mark.parametrize(("into", "end"), [("--output ", b'"}\n'), (">>", b"\n")])
 def test_a_full_disk_cuts_no_line(node: StandIn, order_bytes: int, into: str, end: bytes) -> None:
     node.feed = [(it + 1, frame(0x31, order(it, it)[5:-100] + b"x" * order_bytes)) for it in range(1000)]
-    done = on_a_small_disk(f'! "$@" {into}disk/orders && cat disk/orders', command(node))
+    words = with_no_cursor(node) if into == ">>" else command(node)
+    done = on_a_small_disk(f'! "$@" {into}disk/orders && cat disk/orders', words)
     assert b"No space left" in done.stderr and done.stdout.endswith(b"x" * order_bytes + end)
 
 
@@ -357,10 +348,10 @@ def test_another_file_than_the_cursors_is_refused_and_left_whole(node: StandIn, 
 
 @pytest.mark.parametrize("option", ["--output", "--after", ">>"])
 def test_the_cursor_is_refused_as_the_record_under_any_name(node: StandIn, option: str) -> None:
-    run(node, "--count=1")
+    run(node, *AFTER, "--count=1")
     saved = CURSOR.read_text()
     with CURSOR.open("a") as file:
-        more = [] if option == ">>" else [f"{option}={CURSOR.resolve()}"]
+        more = AFTER if option == ">>" else ["--json", f"{option}={CURSOR.resolve()}"]
         assert b"a file of its own" in run(node, "--count=1", *more, stdout=file, status=1).stderr
     assert CURSOR.read_text() == saved
 
@@ -369,19 +360,18 @@ def test_nor_is_a_new_file_both_cursor_and_output(node: StandIn) -> None:
     assert b"a file of its own" in run(node, "--count=1", f"--output={CURSOR.resolve()}", status=1).stderr
 
 
-@pytest.mark.parametrize("options", [[], ["--json"]])
 @pytest.mark.parametrize("cut_bytes", [1, 3, 20, 60, 120])
 def test_a_reader_that_died_in_the_middle_of_a_line_can_go_on_appending(
-    node: StandIn, options: list[str], cut_bytes: int
+    node: StandIn, cut_bytes: int
 ) -> None:
     """It has handled the line that it was writing only if it is not given that again."""
 
     def lines(count: int) -> list[bytes]:
-        printed = run(node, f"--after={HANDLED}", f"--count={count}", *options).stdout
+        printed = run(node, *AFTER, f"--count={count}").stdout
         return [it for it in printed.splitlines(keepends=True) if b"xxx" in it]
 
     def number(line: bytes) -> int:
-        return json.loads(line)["sequence"] if options else int(line.split()[1])
+        return json.loads(line)["sequence"]
 
     first, second = lines(2)
     HANDLED.write_bytes(first + second[:cut_bytes])
@@ -393,13 +383,11 @@ def test_a_reader_that_died_in_the_middle_of_a_line_can_go_on_appending(
 
 @pytest.mark.parametrize("form", ["commas", "quoted", "utf-16", "returns"])
 def test_handled_lines_in_another_form_are_not_passed_over(node: StandIn, form: str) -> None:
-    first, last = run(node, f"--after={HANDLED}", "--count=2").stdout.decode().splitlines()
-    forms = {"commas": last.replace(" ", ","), "quoted": f'"{last}"', "returns": f"{first}\r{last}\r"}
+    *_, first, last = run(node, *AFTER, "--count=2").stdout.decode().splitlines()
+    forms = {"commas": last + ",", "quoted": f'"{last}"', "returns": f"{first}\r{last}\r"}
     HANDLED.write_bytes(last.encode(form) if form == "utf-16" else forms[form].encode())
-    done = subprocess.run(
-        command(node, f"--after={HANDLED}", "--count=1"), capture_output=True, timeout=PATIENCE_S
-    )
-    assert done.stdout.startswith(b"7 2 ") or (done.returncode == 1 and b"line 1" in done.stderr)
+    done = subprocess.run(command(node, *AFTER, "--count=1"), capture_output=True, timeout=PATIENCE_S)
+    assert numbers(done.stdout.splitlines()) == [2] or (done.returncode == 1 and b"line 1" in done.stderr)
 
 
 def test_a_record_with_no_order_in_it_does_not_turn_now_into_the_beginning(
@@ -408,8 +396,8 @@ def test_a_record_with_no_order_in_it_does_not_turn_now_into_the_beginning(
     with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
         publisher.publish(b"stale")
     (tmp_path / HANDLED).write_text("\n")
-    words = [BINARY, "subscribe", f"--cursor={CURSOR}", f"--after={HANDLED}", "--until-live"]
-    assert subprocess.check_output([*words, "--api", venue.unix(0)], cwd=tmp_path, timeout=PATIENCE_S) == b""
+    words = [BINARY, "subscribe", f"--cursor={CURSOR}", *AFTER, "--until-live", "--api", venue.unix(0)]
+    assert b'"order"' not in subprocess.check_output(words, cwd=tmp_path, timeout=PATIENCE_S)
 
 
 def unread_bytes(pipe) -> int:
@@ -420,7 +408,7 @@ def arrivals_behind_a_stale_line(node: StandIn, count: int) -> list[str]:
     """The node calls each order on time, and sends no heartbeat by which the library could judge."""
     timely = [frame(0x31, order(it, it)[5:-101] + b"\0x") for it in range(count)]
     node.greeting, node.feed = node.greeting.removesuffix(frame(0x12, bytes(8))), [(1, timely[0])]
-    with running(command(node, f"--count={count}")) as process:
+    with running(with_no_cursor(node, f"--count={count}")) as process:
         assert select.select([process.stdout], [], [], PATIENCE_S)[0]
         time.sleep(0.05)
         node.streams[-1].sendall(b"".join(timely[1:]))

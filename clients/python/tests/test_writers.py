@@ -228,9 +228,10 @@ def test_the_command_takes_a_copy_of_a_handled_line_for_a_repeat(venue):
             socket.send(json.dumps({"type": "publish", "id": id, "text": "buy 10" if writer else "end"}))
         hear(socket, "confirmed")
     cursor, handled = venue.directory / "cursor", venue.directory / "handled"
-    command = f"subscribe --from beginning --until-live --cursor {cursor} --after {handled}".split()
-    handled.write_text(run(venue, 0, *command)[1][0] + "\n")
-    assert [line.split()[-1] for line in run(venue, 0, *command)[1]] == ["end"]
+    command = f"subscribe --from beginning --until-live --cursor {cursor} --after {handled} --json".split()
+    handled.write_text(next(it for it in run(venue, 0, *command)[1] if "buy 10" in it) + "\n")
+    orders = [it for it in map(json.loads, run(venue, 0, *command)[1]) if it["type"] == "order"]
+    assert [(it["text"], "repeat" in it) for it in orders] == [("buy 10", True), ("end", False)]
 
 
 def test_a_writer_from_a_longer_tape_is_told_that_no_block_will_come(venue):

@@ -9,8 +9,6 @@ use evencast_proto::store::{Record, Refused, Unreadable};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::restarts::Restarts;
-
 /// The node's side of one subscription. The client's [`Cursor`](evencast_client::Cursor) reaches the
 /// same positions from the events alone.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +20,7 @@ pub struct Feed {
     astray: FxHashSet<NodeId>,
     /// Where the subscriber stood at each restart that this feed has told, and that has not been given up since.
     jumped_from: FxHashMap<NodeId, Vec<u64>>,
+    diverged: Option<NodeId>,
 }
 
 impl Feed {
@@ -29,11 +28,9 @@ impl Feed {
         Self { next: positions.into_iter().collect(), ..Self::default() }
     }
 
-    /// For a subscriber that an earlier feed has led to its positions.
-    pub(crate) fn recall_restarts(&mut self, restarts: &Restarts) {
-        let way =
-            |(&id, &next): (&NodeId, &u64)| (id, Vec::from_iter(restarts.on_the_way_to(id, Sequence(next))));
-        self.jumped_from = self.next.iter().map(way).filter(|(_, starts)| !starts.is_empty()).collect();
+    /// The publisher for whom the subscriber's position does not say which orders it lacks. It is shown no more then.
+    pub fn diverged(&self) -> Option<NodeId> {
+        self.diverged
     }
 
     pub fn position(&self, publisher: NodeId) -> u64 {
@@ -50,7 +47,7 @@ impl Feed {
 
     /// A record that was appended while the subscriber was there.
     pub fn step(&mut self, record: &Record, mut emit: impl FnMut(Event)) {
-        if let Some((publisher, end)) = record.closes() {
+        if let Some((publisher, end)) = record.closes().filter(|_| self.diverged.is_none()) {
             self.skip(publisher, end.0, &mut emit);
         }
         self.read(record, None, emit);
@@ -109,7 +106,7 @@ impl Feed {
             Record::Batch { batch, .. } => Some((batch.header().publisher, batch.header().previous.end)),
             _ => record.closes(),
         };
-        if let Some((publisher, end)) = follows
+        if let Some((publisher, end)) = follows.filter(|_| self.diverged.is_none())
             && let next = Sequence(self.position(publisher))
             && next < end
             && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= end)
@@ -166,6 +163,7 @@ impl Feed {
 
     fn read(&mut self, record: &Record, label: Option<Arrival>, emit: impl FnMut(Event)) {
         match record {
+            _ if self.diverged.is_some() => {}
             Record::Signed(_) | Record::Word(_) => {}
             &Record::Rewind { publisher, to, refused } => {
                 self.check_refused(publisher, (refused, to.end), emit);
@@ -197,6 +195,9 @@ impl Feed {
         }
         if previous_end < next && next < header.first.0 {
             self.abandon(publisher, previous_end, next, &mut emit);
+            if self.diverged.is_some() {
+                return;
+            }
         }
         if header.is_opening() && next < header.first.0 {
             self.jumped_from.entry(publisher).or_default().push(previous_end);
@@ -237,13 +238,13 @@ impl Feed {
         }
     }
 
-    fn abandon(&mut self, publisher: NodeId, from: u64, to: u64, mut emit: impl FnMut(Event)) {
+    fn abandon(&mut self, publisher: NodeId, from: u64, to: u64, emit: impl FnOnce(Event)) {
         emit(Event::Abandoned { publisher, from, to });
         // A subscriber that is not known to have come as far as `from` in its own epoch followed a lost one, and that
-        // may have passed over orders which stand again. If it knows which, it subscribes anew and never reads this.
+        // may have passed over orders which stand again. Only it can know which, and it then subscribes anew.
         let reached = self.forget_jumps(publisher, from).unwrap_or(to);
         if reached - from > MAX_UNCONFIRMED && from > 0 {
-            emit(Event::Gap { publisher, from: from.saturating_sub(MAX_UNCONFIRMED), to: from });
+            self.diverged = Some(publisher);
         }
     }
 

@@ -31,8 +31,6 @@ pub struct Holders {
     doubts: FxHashMap<NodeId, Doubt>,
     /// The places in its cursor that the log has yet to read.
     unread: Vec<(NodeId, Sequence)>,
-    /// The subscriber sends a history when it resumes, so it is told again if it stopped just after a gap.
-    remembers: bool,
 }
 
 /// The subscriber is in a holder's first epoch. If another opens soon, the first may have been the last holder's, and
@@ -46,25 +44,18 @@ pub struct Announcement {
     /// Of the record whose events it goes before.
     pub index: usize,
     pub publisher: NodeId,
-    /// A `gap` up to here may hold earlier holders' orders, and comes first. It may hide this holder's first ones too,
-    /// unless the subscriber has bare positions: past those it would count as told at a node that has them.
+    /// A `gap` up to here may hold earlier holders' orders, and comes first. It may hide this holder's first ones too.
     pub follows: Sequence,
     pub event: Event,
 }
 
 impl Holders {
     /// A subscriber that has come as far as `cursor` was told of its holders on the way. It may read the disk.
-    pub fn at(cursor: &Positions, remembers: bool, context: &Context) -> Self {
+    pub fn at(cursor: &Positions, context: &Context) -> Self {
         let (roster, tally) = (Arc::clone(&context.roster), Arc::clone(&context.tally));
         let unread = cursor.iter().map(|(&publisher, &next)| (publisher, Sequence(next))).collect();
-        let mut holders = Self {
-            roster,
-            tally,
-            told: FxHashMap::default(),
-            doubts: FxHashMap::default(),
-            unread,
-            remembers,
-        };
+        let mut holders =
+            Self { roster, tally, told: FxHashMap::default(), doubts: FxHashMap::default(), unread };
         // A replay tries again before it begins. One that starts now is told of such a holder with its next batch.
         let _ = holders.read_cursor(&context.log);
         holders
@@ -145,11 +136,10 @@ impl Holders {
                     let has_gap = feed.position(publisher) < batch.header().previous.end.0;
                     let opening = has_gap.then(|| self.first_opening(&roster, log, batch)).flatten();
                     let next = opening.unwrap_or(*batch.header()).first.0.max(feed.position(publisher));
-                    let unsure = if self.remembers { batch.header().previous.end } else { Sequence::ZERO };
                     let event = |roster| Announcement {
                         index,
                         publisher,
-                        follows: opening.map_or(unsure, |it| it.previous.end),
+                        follows: opening.unwrap_or(*batch.header()).previous.end,
                         event: Event::KeyReplaced { publisher, next, roster },
                     };
                     events.extend(self.learn(&roster, batch).map(event));

@@ -23,7 +23,6 @@ mod old_orders;
 mod outcomes;
 mod pages;
 mod passages;
-mod restarts;
 mod room;
 mod roster_times;
 mod senders;

@@ -9,7 +9,6 @@ use evencast_store::{Reader, Tail};
 use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
-use crate::restarts::Restarts;
 use crate::tape::VenueClock;
 
 /// Random arrivals leave a pause of this many mean pauses about once in nine million.
@@ -28,7 +27,6 @@ pub struct Listener {
     records: Vec<Record>,
     last_turn: Instant,
     pub habits: Habits,
-    pub restarts: Restarts,
 }
 
 impl Listener {
@@ -38,7 +36,7 @@ impl Listener {
             log.last(*publisher).is_some_and(|it| it.header().count > 0)
         };
         ends.into_iter().filter(has_orders).for_each(|(publisher, end)| habits.skip_to(publisher, end, now));
-        Self { log, clock, tail, records: Vec::new(), last_turn: now, habits, restarts: Restarts::default() }
+        Self { log, clock, tail, records: Vec::new(), last_turn: now, habits }
     }
 
     pub fn listen(&mut self, now: Instant, is_tick: bool) {
@@ -59,9 +57,6 @@ impl Listener {
             for record in self.records.drain(..) {
                 let Record::Batch { batch, arrived, .. } = record else { continue };
                 let header = batch.header();
-                if header.is_opening() {
-                    self.restarts.handle_opening(header);
-                }
                 if header.count > 0 {
                     // It was appended since the last tick, whatever the clock has done.
                     let heard = now.checked_sub((wall - arrived).min(crate::server::TICK)).unwrap_or(now);

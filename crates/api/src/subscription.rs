@@ -66,12 +66,10 @@ impl Subscription {
             }
         };
         let mut feed = Feed::new(cursor.clone());
-        feed.recall_restarts(&context.silences.restarts);
-        let remembers = wire.takes_hashes;
-        // A position that was reached by a gap does not show what the subscriber was told.
+        // A position with no last order may have been reached by a gap, and does not show what the subscriber was told.
         let holders_at = |mut positions: Positions| {
-            positions.retain(|it, _| is_from_now || !remembers || history.last.contains_key(it));
-            Holders::at(&positions, remembers, context)
+            positions.retain(|it, _| is_from_now || history.last.contains_key(it));
+            Holders::at(&positions, context)
         };
         let mut holders = holders_at(cursor.clone());
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
@@ -285,6 +283,9 @@ impl Subscription {
                 |publisher, next| self.log.jump_over(publisher, next),
                 |event| emit(wire, event),
             );
+            if self.feed.diverged().is_some() {
+                break;
+            }
             if let Record::Batch { batch, arrived, arrival } = &mut record {
                 replayed.extend(is_replay.then_some(batch.header().publisher));
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
@@ -306,6 +307,9 @@ impl Subscription {
                 }
                 _ => self.feed.step(&record, |event| emit(wire, event)),
             }
+            if self.feed.diverged().is_some() {
+                break;
+            }
             if let Some((publisher, refused)) = rewound.and_then(|it| Some((it, self.log.refused(it)?))) {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }
@@ -313,6 +317,10 @@ impl Subscription {
         for record in closings {
             self.feed.check_gap(&record, |id, next| self.log.jump_over(id, next), |it| emit(wire, it));
             self.feed.step(&record, |event| emit(wire, event));
+        }
+        if let Some(publisher) = self.feed.diverged() {
+            self.diverged = Some(publisher);
+            return Err(CloseReason::Diverged { publisher });
         }
         if is_replay || self.withheld.is_due() {
             self.settle_doubts();

@@ -216,7 +216,7 @@ pub enum Event {
     Order(Order),
     /// The replay is over: later orders are handed over as they arrive.
     Live,
-    /// The publisher's orders numbered `from..to`, if it had any, are past retention, or the positions do not tell.
+    /// The publisher's orders numbered `from..to`, if it had any, are past retention.
     Gap {
         publisher: NodeId,
         from: u64,
@@ -250,7 +250,7 @@ pub enum Event {
         proof: Bytes,
     },
     /// From `next` on, the publisher's orders are signed by a holder whom the signers installed in the roster of this
-    /// number, without the last holder's signature. A subscriber is told so once, before its first such order.
+    /// number, without the last holder's signature. The libraries tell so once, before the first such order.
     KeyReplaced {
         publisher: NodeId,
         next: u64,
@@ -394,7 +394,7 @@ pub enum CloseReason {
     #[error("the positions are of another venue")]
     OtherVenue,
     #[error(
-        "the last order that the subscriber read of node {publisher} is not the one that this node has under its number"
+        "diverged: the subscriber has read orders of node {publisher} that do not stand here, and its cursor cannot say what to undo; drop that node's orders from your state and its entries from the cursor, and resume"
     )]
     Diverged { publisher: NodeId },
     #[error("the node has no room for another client: its limit is 256, or fewer if its `ulimit -n` is low")]

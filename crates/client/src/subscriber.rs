@@ -7,9 +7,7 @@ use evencast_types::NodeId;
 
 use crate::endpoints::{Endpoints, Fitness, Found, Need};
 use crate::node_clock::{NodeClock, SteadyClock};
-use crate::{
-    CloseReason, Connection, Cursor, Error, Event, Message, Order, Positions, Request, Target, Welcome,
-};
+use crate::{CloseReason, Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
 
 #[derive(Clone, Debug)]
 pub enum Start {
@@ -59,7 +57,7 @@ impl Subscriber {
                 connection.send(&Request::AskTime { asked: own_clock.now() });
             }
             endpoints.settle(&welcome.venue);
-            let mut cursor = cursor.unwrap_or_else(|| positions.into());
+            let mut cursor = cursor.unwrap_or_else(|| Cursor::unread_before(positions));
             cursor.venue = Some(welcome.venue);
             let (queued, connection) = (early.into_iter(), Some(connection));
             return Ok(Self {
@@ -101,7 +99,7 @@ impl Subscriber {
             };
             match heard {
                 Ok(Message::Event(Event::Abandoned { publisher, from, to })) => {
-                    return Ok(self.withdraw(publisher, from..to));
+                    return self.withdraw(publisher, from..to);
                 }
                 Ok(Message::Event(mut event)) => {
                     if matches!(event, Event::Live) {
@@ -134,7 +132,7 @@ impl Subscriber {
                     let fitness = connection.fitness();
                     self.connection = None;
                     if !numbers.is_empty() {
-                        return Ok(self.withdraw(publisher, numbers));
+                        return self.withdraw(publisher, numbers);
                     }
                     // The node has the false one, until it reads that block.
                     let detail = error.to_string();
@@ -151,10 +149,14 @@ impl Subscriber {
         self.endpoints.leave(error).map(|()| Event::Disconnected { detail })
     }
 
-    fn withdraw(&mut self, publisher: NodeId, numbers: Range<u64>) -> Event {
+    fn withdraw(&mut self, publisher: NodeId, numbers: Range<u64>) -> Result<Event, Error> {
+        if !self.cursor.can_undo(publisher, numbers.start) {
+            self.connection = None;
+            return Err(Error::Closed(CloseReason::Diverged { publisher }));
+        }
         self.queued = self.cursor.divide(publisher, numbers.start, numbers.end).into_iter();
         self.may_have_orphans = true;
-        self.next_queued().expect("an abandonment has at least one part")
+        Ok(self.next_queued().expect("an abandonment has at least one part"))
     }
 
     fn next_queued(&mut self) -> Option<Event> {
@@ -182,12 +184,7 @@ impl Subscriber {
         &self.cursor
     }
 
-    /// See [`Cursor::recall`].
-    pub fn recall(&mut self, order: &Order, copy: (NodeId, u64)) {
-        self.cursor.recall(order, copy);
-    }
-
-    /// The cursor's positions, which are not enough to resume from after lost disks.
+    /// The cursor's positions, which are not enough to resume from.
     pub fn positions(&self) -> Positions {
         self.cursor.positions()
     }
@@ -228,13 +225,6 @@ async fn begin(
 /// With no cursor, from now.
 fn subscribe(connection: &mut Connection, welcome: &Welcome, cursor: Option<&Cursor>) {
     connection.send(&Request::Copies { unknown: cursor.map(Cursor::unknown).unwrap_or_default() });
-    let mut requests = [
-        Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())),
-        Request::Subscribe { from: cursor.map(Cursor::positions) },
-    ];
-    // Bare positions do not know which holders were announced, and a node takes a history to say that they do.
-    if cursor.is_some_and(|it| it.venue.is_none() && !it.positions().is_empty()) {
-        requests.reverse();
-    }
-    requests.iter().for_each(|it| connection.send(it));
+    connection.send(&Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())));
+    connection.send(&Request::Subscribe { from: cursor.map(Cursor::positions) });
 }

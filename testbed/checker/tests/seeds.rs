@@ -2,7 +2,7 @@
 
 use evencast_checker::campaign::virtual_time::{self, Setup};
 use evencast_checker::record::{Fact, Sight};
-use evencast_checker::{Promise, Tally, judge};
+use evencast_checker::{Tally, judge};
 
 #[test]
 fn no_seed_breaks_a_promise() {
@@ -46,25 +46,13 @@ fn withheld_batches_stop_no_publisher() {
 }
 
 #[test]
-fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() {
-    let judge_seeds = |saves_bare_positions| {
-        let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions, ..Setup::default() };
-        virtual_time::judge_seeds(1..5, &setup, || ()).unwrap()
-    };
-    for (seed, verdict) in judge_seeds(false) {
-        assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
+fn whole_and_brief_cursors_outlast_a_revival() {
+    for saves_brief_cursors in [false, true] {
+        let setup = Setup { nodes: Some(5), has_revival: true, saves_brief_cursors, ..Setup::default() };
+        for (seed, verdict) in virtual_time::judge_seeds(1..5, &setup, || ()).unwrap() {
+            assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
+        }
     }
-    let broken: Vec<_> = judge_seeds(true).into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
-    assert!(broken.iter().all(|it| *it == Promise::Once), "{broken:?}");
-}
-
-#[test]
-#[should_panic(expected = "open bug 3.1")]
-fn bare_positions_get_revived_orders_and_marked_repeats() {
-    let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions: true, ..Setup::default() };
-    let verdicts = virtual_time::judge_seeds(1..5, &setup, || ()).unwrap();
-    let broken: Vec<_> = verdicts.into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
-    assert!(broken.is_empty(), "open bug 3.1: {broken:?}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 from ._blocks import Block, Columns, Lapse, TapeOrder, TapeStopped
 from ._conditions import Opening, Turn, Void
 from ._errors import (
+    Diverged,
     EvencastError,
     Expired,
     Fenced,
@@ -50,6 +51,7 @@ __all__ = [
     "Block",
     "Columns",
     "Disconnected",
+    "Diverged",
     "EvencastError",
     "Event",
     "Expired",

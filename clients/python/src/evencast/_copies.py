@@ -66,9 +66,7 @@ class Copies:
             self.change(self)
             self.change, self._is_changing = None, False
 
-    def judge(
-        self, order: Order, firm: int, find_copies: Callable[[Order], dict[int, int]]
-    ) -> tuple[bool, Change | None]:
+    def judge(self, order: Order, firm: int) -> tuple[bool, Change | None]:
         """Whether another copy of the order has been shown."""
         self.make_change()
         if not isinstance(tag := order.writer, Turn):
@@ -79,14 +77,9 @@ class Copies:
             min(order.instant_ns, order.arrived_ns) // 10**9,
         )
         is_level = self.is_node_level and order.arrival is not Arrival.REPLAYED
-        # A cursor of 0.4.0 saved turns with neither marks nor numbers.
-        is_unnumbered = order.data and writer and self._shown.is_confirmed((*writer[:3], 0), turn)
-        others = find_copies(order) if is_unnumbered else {}
 
         def change(it: Copies) -> None:
             if writer:
-                for node, number in others.items():
-                    it._recall(node, _Piece(number, number + 1, turn, writer))
                 it._note(publisher, _Piece(sequence, sequence + 1, turn, writer), second, is_level)
             it.confirm(publisher, sequence - MAX_UNCONFIRMED)
 
@@ -104,12 +97,6 @@ class Copies:
         if is_level:
             lists = chain(self._unconfirmed.values(), self._superseded.values())
             self._shown.forget(piece.writer[0], second, (it.writer for some in lists for it in some))
-
-    def _recall(self, publisher: int, piece: _Piece) -> None:
-        pieces = self._unconfirmed.get(publisher, ())
-        self._unconfirmed[publisher] = deque(
-            [*_part(pieces, 0, piece.start), piece, *_part(pieces, piece.end, _END)]
-        )
 
     def confirm(self, publisher: int, end: int) -> None:
         """The publisher's orders below `end` can no longer be abandoned."""

@@ -19,7 +19,7 @@ class Cursor:
     them, so an interrupted `admit` has changed nothing."""
 
     def __init__(self, saved: Mapping[Any, Any]) -> None:
-        """From what `save` returned, or from positions alone."""
+        """From what `save` returned. An empty one is at the beginning."""
         self._recent: defaultdict[int, Recent] = defaultdict(Recent)
         # Orders that were shown and then abandoned. A retry would bring them again.
         self._abandoned: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
@@ -34,11 +34,17 @@ class Cursor:
         # A publisher that loses two disks in a row can build on orders that its first restart passed over.
         # A subscriber that followed that restart has yet to see them, and only it knows so.
         self.must_resubscribe = False
+        # Each publisher's orders below this number may have been shown, and there is no record of them.
+        self._unrecorded: dict[int, int] = {}
+        saved = saved or {"version": _VERSION, "cursor": {}}
         if "version" not in saved:
-            saved = {"version": _VERSION, "cursor": saved}
+            raise ValueError(
+                "positions alone cannot mark repeats, so resume from what `Subscriber.save` returned; to go"
+                " on from positions that an earlier release left, pass {'version': 1, 'cursor': positions}"
+            )
         if saved["version"] != _VERSION:
             raise ValueError(f"the saved cursor's version is not {_VERSION}")
-        # Unknown in bare positions, and in what 0.2.0 saved.
+        # Unknown in what 0.2.0 saved.
         self.venue: str | None = saved.get("venue")
         try:
             # Saved as JSON, the publishers come back as text.
@@ -53,9 +59,13 @@ class Cursor:
                     self._holders[int(key)] = int(memory["holder"])
                 if "confirmed" in memory:
                     self.confirmed[int(key)] = int(memory["confirmed"])
+                if "unrecorded" in memory:
+                    self._unrecorded[int(key)] = int(memory["unrecorded"])
                 if last := memory.get("last"):
                     self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
             self.copies = Copies(saved)
+            if _lacks_records(saved):
+                self._unrecorded = dict(self.positions)
         except (AttributeError, KeyError, TypeError) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
@@ -73,6 +83,7 @@ class Cursor:
                 **({"holder": self._holders[publisher]} if publisher in self._holders else {}),
                 **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
                 **({} if confirmed is None else {"confirmed": confirmed}),
+                **({} if self.can_undo(publisher, 0) else {"unrecorded": self._unrecorded[publisher]}),
             }
 
         return {
@@ -85,8 +96,15 @@ class Cursor:
 
     def unknown(self) -> dict[int, int]:
         """The positions before which it cannot tell what it was shown, where that may yet be abandoned."""
-        ends = {key: self._recent[key].first(next) for key, next in self.positions.items()}
+        ends = {
+            key: max(self._recent[key].first(next), min(next, self._unrecorded.get(key, 0)))
+            for key, next in self.positions.items()
+        }
         return {key: end for key, end in ends.items() if end > self.confirmed.get(key, 0)}
+
+    def can_undo(self, publisher: int, start: int) -> bool:
+        """Whether it has a record of every order of the publisher that was shown, from that number on."""
+        return self._unrecorded.get(publisher, 0) <= max(start, self.confirmed.get(publisher, 0))
 
     def confirm(self, ends: Mapping[int, int]) -> None:
         """Takes in how far orders are on the tape. If it is interrupted, it can be begun again."""
@@ -134,7 +152,7 @@ class Cursor:
             return False
         abandoned, its_mark = self._abandoned[publisher], mark(order)
         if (firm := order.firm) is not None:
-            judged = self.copies.judge(order, firm, self._recent_copies)
+            judged = self.copies.judge(order, firm)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
@@ -145,14 +163,6 @@ class Cursor:
             del abandoned[its_mark]
             order.repeat = True
         return True
-
-    def _recent_copies(self, order: Order) -> dict[int, int]:
-        """By publisher, the numbers of its other copies that are not known to be on the tape."""
-        its_mark = mark(order)
-        found = (
-            (key, it.number_of(its_mark, self.confirmed.get(key, 0))) for key, it in self._recent.items()
-        )
-        return {key: number for key, number in found if key != order.publisher and number is not None}
 
     def _abandon(self, publisher: int, start: int, change: Change) -> None:
         position, jumps = start, self._jumps[publisher].copy()
@@ -167,7 +177,19 @@ class Cursor:
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned
         if publisher in self.confirmed and position < self.confirmed[publisher]:
             self.confirmed[publisher] = position
+        if publisher in self._unrecorded and position < self._unrecorded[publisher]:
+            self._unrecorded[publisher] = position
         self.copies.change = change
+
+
+def _lacks_records(saved: Mapping[str, Any]) -> bool:
+    """Whether it has passed orders without keeping what an abandonment needs. Up to release 0.4.0, no cursor
+    kept the numbers of a writer's orders, and a brief one kept no order at all."""
+    memories = saved.get("memory", {}).values()
+    if saved.get("unconfirmed") or any("confirmed" in it or "unrecorded" in it for it in memories):
+        return False
+    has_read = saved.get("venue") is None or any(it.get("last") or it["jumps"] for it in memories)
+    return bool(saved.get("writers")) or (has_read and not any(it["recent"] for it in memories))
 
 
 def _decode(text: str) -> bytearray:

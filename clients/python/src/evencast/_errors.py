@@ -11,6 +11,21 @@ class Rejected(EvencastError):
     """The node will not serve this client, and connecting again would not help."""
 
 
+class Diverged(Rejected):
+    """The subscriber has read orders that do not stand here, and its cursor cannot say what to undo."""
+
+    def __init__(self, publisher: int) -> None:
+        super().__init__(publisher)
+        self.publisher = publisher
+
+    def __str__(self) -> str:
+        return (
+            f"diverged: the subscriber has read orders of node {self.publisher} that do not stand here, and"
+            " its cursor cannot say what to undo; drop that node's orders from your state and its entries"
+            " from the cursor, and resume"
+        )
+
+
 class Refused(EvencastError):
     """The order was not published, and never will be."""
 

@@ -65,13 +65,6 @@ class Recent:
             if marks := it.marks[max(0, start - it.first) * MARK_BYTES :]:
                 yield Stretch(max(start, it.first), it.second, marks)
 
-    def number_of(self, mark: bytes, start: int) -> int | None:
-        """Among the orders numbered `start` and up."""
-        for it in self.stretches:
-            if (at := it.marks.find(mark, max(0, start - it.first) * MARK_BYTES)) % MARK_BYTES == 0:
-                return it.first + at // MARK_BYTES
-        return None
-
     def divide(self, start: int) -> tuple["Recent", list[bytes]]:
         """The orders numbered below `start`, and the marks of the rest. It changes nothing."""
         below, rest = Recent(), list[bytes]()

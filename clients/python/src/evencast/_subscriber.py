@@ -9,7 +9,7 @@ from . import _wire
 from ._connection import Connection, Endpoints, Target, is_the_nodes
 from ._cursor import Cursor
 from ._endpoints import Nodes
-from ._errors import Rejected
+from ._errors import Diverged, Rejected
 from ._events import Abandoned, Disconnected, Event, Health, Heartbeat, Live, Order, Superseded
 from ._node_clock import NodeClock, SteadyClock
 from ._tls import CaFile
@@ -31,7 +31,7 @@ class Subscriber:
         self,
         endpoint: Endpoints = None,
         *,
-        start: Literal["now", "beginning"] | Mapping[int, int] | Mapping[str, Any] = "now",
+        start: Literal["now", "beginning"] | Mapping[str, Any] = "now",
         credential: str | None = None,
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
@@ -56,10 +56,8 @@ class Subscriber:
         if self._cursor.venue not in (None, venue := connection.welcome.venue):
             raise Rejected(f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}")
         history = _wire.history(venue, self._cursor.last)
-        # Bare positions do not know which holders were announced, and a node takes a history to say they do.
-        is_bare = self._cursor.venue is None and self._cursor.positions
         copies = _wire.copies(self._cursor.unknown())
-        connection.send(_wire.steady() + copies + (request + history if is_bare else history + request))
+        connection.send(_wire.steady() + copies + history + request)
         while not isinstance(message := connection.receive(), _wire.Subscribed):
             early.append(message)
             if isinstance(message, Heartbeat):
@@ -72,7 +70,7 @@ class Subscriber:
     def cursor(self) -> dict[int, int]:
         """Each publisher's next sequence number, just past the last event that was returned.
 
-        It serves as a `start`, but after lost disks it can miss or repeat orders. Resume from `save` instead.
+        That is not enough to resume from. Use `save` for that.
         """
         return dict(self._cursor.positions)
 
@@ -126,7 +124,7 @@ class Subscriber:
                     self._clock.judge(self._now_ns(), event)
                     is_news = self._cursor.admit_order(event)
                 elif isinstance(event, Abandoned):
-                    self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(event)), True
+                    self._withdraw(event)
                     del link.messages[0]
                     return self._next_withdrawal()
                 else:
@@ -172,22 +170,27 @@ class Subscriber:
                 raise
             if not self._is_closed:
                 self._disconnect()
-                if isinstance(error, _wire.Diverged) and error.publisher in self._cursor.confirmed:
+                if isinstance(error, Diverged) and error.publisher in self._cursor.confirmed:
                     self._go_back(error, link)
                 else:
                     self._nodes.leave(error)
                 return Disconnected(str(error))
         return None
 
-    def _go_back(self, error: _wire.Diverged, link: Connection) -> None:
+    def _go_back(self, error: Diverged, link: Connection) -> None:
         """The publisher has signed two versions. They can differ only past what is on the tape."""
         publisher = error.publisher
         lost = Abandoned(publisher, self._cursor.confirmed[publisher], self._cursor.positions[publisher])
         if lost.start < lost.end:
-            self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(lost)), True
+            self._withdraw(lost)
         else:
             # The node has the false one, until it reads that block.
             self._nodes.leave_to_catch_up(error, link.fitness)
+
+    def _withdraw(self, lost: Abandoned) -> None:
+        if not self._cursor.can_undo(lost.publisher, lost.start):
+            raise Diverged(lost.publisher)
+        self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(lost)), True
 
     def _next_withdrawal(self) -> Event:
         self._cursor.admit(event := self._withdrawals[0])

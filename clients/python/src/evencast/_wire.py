@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from . import _blocks, _conditions
-from ._errors import Rejected
+from ._errors import Diverged, Rejected
 from ._events import (
     Abandoned,
     Ahead,
@@ -101,10 +101,6 @@ class Final:
     cursor: dict[int, int]
 
 
-class Diverged(Rejected):
-    publisher: int
-
-
 @dataclass(frozen=True)
 class Firm:
     firm: int
@@ -128,11 +124,9 @@ class Closed:
     diverged: int | None = None
 
     def error(self) -> Exception:
-        detail = f"the node closed the connection: {self.reason}"
         if self.diverged is not None:
-            error = Diverged(detail)
-            error.publisher = self.diverged
-            return error
+            return Diverged(self.diverged)
+        detail = f"the node closed the connection: {self.reason}"
         may_pass = self.reason in ("slow_reader", "shutting_down", "full")
         return (ConnectionError if may_pass else Rejected)(detail)
 

@@ -22,16 +22,17 @@ fn what_is_past_retention_is_a_gap() {
     );
 }
 
-/// The gaps that one subscriber is told while it follows `batches`.
-fn gaps(batches: impl IntoIterator<Item = Batch>) -> Vec<Event> {
+/// Whether a subscriber that follows `batches` is told that it has diverged. It gets no gap, and no order after that.
+fn diverges(batches: impl IntoIterator<Item = Batch>) -> bool {
     let (mut feed, mut events) = (Feed::default(), Vec::new());
     batches.into_iter().for_each(|batch| feed.step(&handed_over(batch), |event| events.push(event)));
-    events.retain(|event| matches!(event, Event::Gap { .. }));
-    events
+    assert!(!events.iter().any(|event| matches!(event, Event::Gap { .. })));
+    assert!(feed.diverged().is_none() || matches!(events.last(), Some(Event::Abandoned { .. })));
+    feed.diverged().is_some()
 }
 
 #[test]
-fn a_lost_epoch_is_a_gap_only_if_it_passed_over_orders_that_stand_again() {
+fn a_lost_epoch_ends_a_subscription_only_if_it_passed_over_orders_that_stand_again() {
     let mut early = Chain::new(1);
     let first = early.open(100, [1], b"x");
     let mut late = early.clone();
@@ -42,14 +43,14 @@ fn a_lost_epoch_is_a_gap_only_if_it_passed_over_orders_that_stand_again() {
         let (start, last) = ([first.clone(), second.clone()], open(survivor, 9_000_000));
         let mut lost = late.clone();
         let (once, twice) = (lost.open(3_000_000, [3], b"x"), lost.open(6_000_000, [], b""));
-        assert_eq!(gaps(start.clone().into_iter().chain([once.clone(), last.clone()])), []);
-        assert_eq!(gaps(start.into_iter().chain([once, twice, last])), []);
+        assert!(!diverges(start.clone().into_iter().chain([once.clone(), last.clone()])));
+        assert!(!diverges(start.into_iter().chain([once, twice, last])));
     }
 
-    let (revival, gap) = (open(&late, 9_000_000), [Event::Gap { publisher: NodeId(1), from: 0, to: 102 }]);
-    assert_eq!(gaps([first.clone(), open(&early, 6_000_000), revival.clone()]), gap);
+    let revival = open(&late, 9_000_000);
+    assert!(diverges([first.clone(), open(&early, 6_000_000), revival.clone()]));
     // It had the second order, but was told to take it back.
-    assert_eq!(gaps([first, second, open(&late, 3_000_000), open(&early, 6_000_000), revival]), gap);
+    assert!(diverges([first, second, open(&late, 3_000_000), open(&early, 6_000_000), revival]));
 }
 
 proptest! {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use evencast_client::{Connection, Event, Health, Message, NodeId, OrderId, Positions, Request};
+use evencast_client::{
+    Connection, Event, Health, History, LastOrder, Message, NodeId, OrderId, Positions, Request,
+};
 use evencast_proto::batch::Batch;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Word};
@@ -34,8 +36,28 @@ fn epoch(chain: &mut Chain, holder: u8, first: u64, orders: u64) -> Vec<Batch> {
     batches
 }
 
+/// Of a subscriber that has read the publisher's first order, and has had no gap since.
+fn history(rig: &Rig) -> Request {
+    let log = rig.core().log.reader();
+    let opening = log.batch_after(PUBLISHER, Sequence::ZERO).unwrap().unwrap();
+    let batch = log.batch_after(PUBLISHER, opening.header().end()).unwrap().unwrap();
+    let last = LastOrder { sequence: batch.header().first.0, batch: batch.receipt().hash().into() };
+    Request::History(History { venue: "test".into(), last: [(PUBLISHER, last)].into() })
+}
+
+async fn resume(rig: &Rig, from: u64) -> Connection {
+    subscribe_after(rig, Some(history(rig)), Some(from)).await
+}
+
 async fn subscribe(rig: &Rig, from: Option<u64>) -> Connection {
+    subscribe_after(rig, None, from).await
+}
+
+async fn subscribe_after(rig: &Rig, history: Option<Request>, from: Option<u64>) -> Connection {
     let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    if let Some(history) = history {
+        connection.send(&history);
+    }
     connection.send(&Request::Subscribe { from: from.map(|next| Positions::from([(PUBLISHER, next)])) });
     while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
     connection
@@ -86,7 +108,7 @@ async fn a_subscriber_that_resumes_is_told_only_of_later_holders() {
         (4_299, &[]),
     ];
     for (from, expected) in cases {
-        assert_eq!(told(&mut subscribe(&rig, Some(from)).await, 4_299).await, expected, "from {from}");
+        assert_eq!(told(&mut resume(&rig, from).await, 4_299).await, expected, "from {from}");
     }
 }
 
@@ -94,7 +116,7 @@ async fn a_subscriber_that_resumes_is_told_only_of_later_holders() {
 async fn a_node_that_is_behind_the_cursor_does_not_tell_again() {
     let (rig, mut chain) = (with_holders(2), Chain::new(1));
     append(&rig, epoch(&mut chain, 1, 1_000, 3));
-    let mut ahead = subscribe(&rig, Some(2_002)).await;
+    let mut ahead = resume(&rig, 2_002).await;
     append(&rig, epoch(&mut chain, 2, 2_000, 3));
     assert_eq!(told(&mut ahead, 2_002).await, []);
 }
@@ -107,8 +129,8 @@ async fn an_order_that_the_new_holder_signed_again_does_not_show_that_a_subscrib
     chain.key = 2;
     append(&rig, [chain.next([1_002], b"held back")]);
     append(&rig, epoch(&mut chain, 2, 2_000, 1));
-    assert_eq!(told(&mut subscribe(&rig, Some(1_001)).await, 2_000).await, [(2, 1_002)]);
-    assert_eq!(told(&mut subscribe(&rig, Some(1_003)).await, 2_000).await, [(2, 2_000)]);
+    assert_eq!(told(&mut resume(&rig, 1_001).await, 2_000).await, [(2, 1_002)]);
+    assert_eq!(told(&mut resume(&rig, 1_003).await, 2_000).await, [(2, 2_000)]);
 }
 
 #[tokio::test]
@@ -118,8 +140,8 @@ async fn nor_does_an_opening_that_the_new_holder_signed_again() {
     for first in [1_000, 2_000, 3_000] {
         append(&rig, epoch(&mut chain, 2, first, 1));
     }
-    assert_eq!(told(&mut subscribe(&rig, Some(1_001)).await, 3_000).await, [(2, 2_000)]);
-    assert_eq!(told(&mut subscribe(&rig, Some(2_001)).await, 3_000).await, []);
+    assert_eq!(told(&mut resume(&rig, 1_001).await, 3_000).await, [(2, 2_000)]);
+    assert_eq!(told(&mut resume(&rig, 2_001).await, 3_000).await, []);
 }
 
 #[tokio::test]
@@ -138,9 +160,11 @@ async fn damage_behind_a_cursor_has_no_holder_told_again() {
     let batches = [epoch(&mut chain, 1, 1_000, 10), epoch(&mut chain, 2, 2_000, 600)].concat();
     append(&rig, batches.clone());
     append(&rig, (0..1500).map(|id| other.next([id], &[1; 4000])));
+    let history = history(&rig);
     damage(&rig, &batches[350]).await;
     let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
     let from = Positions::from([(PUBLISHER, 2_500), (NodeId(3), 1500)]);
+    connection.send(&history);
     connection.send(&Request::Subscribe { from: Some(from) });
     while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
     mend(&rig, &batches);
@@ -172,7 +196,7 @@ async fn at_every_start_on_a_roster_that_lacks_a_holder_subscriptions_wait_until
 }
 
 #[tokio::test]
-async fn a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_orders() {
+async fn a_gap_comes_before_the_announcement_even_if_it_may_hide_the_new_holders_orders() {
     for hides_a_start in [false, true] {
         let (rig, mut chain) = (with_holders(2), Chain::new(1));
         append(&rig, epoch(&mut chain, 1, 1_000, 5).into_iter().take(2));
@@ -191,7 +215,7 @@ async fn a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_
                 _ => {}
             }
         }
-        assert_eq!(told, if hides_a_start { ["key_replaced", "gap"] } else { ["gap", "key_replaced"] });
+        assert_eq!(told, ["gap", "key_replaced"]);
     }
 }
 
@@ -253,7 +277,6 @@ async fn a_node_that_lacks_the_openings_announces_after_the_gap_and_once_whereve
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug 3.11")]
 async fn bare_positions_get_the_gap_first_at_a_node_that_never_had_the_new_holders_first_opening() {
     let (rig, mut chain) = (with_holders(2), Chain::new(1));
     append(&rig, epoch(&mut chain, 1, 1_000, 5).into_iter().take(2));
@@ -261,5 +284,12 @@ async fn bare_positions_get_the_gap_first_at_a_node_that_never_had_the_new_holde
     rig.append(Record::Word(Word { publisher: PUBLISHER, missed, ..Word::default() }));
     append(&rig, epoch(&mut chain, 2, 1_500, 5).pop());
     let told = gaps_around_a_new_holder(&rig, 1_001).await;
-    assert_eq!(told, [("gap", 1_005), ("key_replaced", 1_500)], "open bug 3.11");
+    assert_eq!(told, [("gap", 1_504), ("key_replaced", 1_504)]);
+}
+
+#[tokio::test]
+async fn bare_positions_are_told_of_their_holder_again_since_a_gap_may_have_led_there() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, [epoch(&mut chain, 1, 1_000, 5), epoch(&mut chain, 2, 1_500, 400)].concat());
+    assert_eq!(told(&mut subscribe(&rig, Some(1_899)).await, 1_899).await, [(2, 1_899)]);
 }

@@ -20,7 +20,7 @@ async fn each_start_begins_at_its_own_place() {
     rig.append(handed_over(chain.open(100, 0..3, b"old")));
     let mut now = subscribe(&rig, Start::Now).await;
     let mut beginning = subscribe(&rig, Start::Beginning).await;
-    let mut middle = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 102)]).into())).await;
+    let mut middle = subscribe(&rig, Start::At(Cursor::unread_before([(NodeId(1), 102)].into()))).await;
     let oldest = next_order(&mut beginning).await;
     assert_eq!((oldest.sequence, oldest.arrival), (100, Arrival::Replayed));
     assert_eq!(next_order(&mut middle).await.sequence, 102);
@@ -313,7 +313,8 @@ async fn a_late_subscriber_still_gets_the_proof_of_an_equivocation() {
 async fn a_node_that_is_far_behind_says_so_and_waits_however_fresh_its_orders_are() {
     let (rig, mut chain) = (Rig::unix(), Chain::new(1));
     rig.append(handed_over(chain.open(100, [1], b"x")));
-    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 9_000_000)]).into())).await;
+    let mut subscriber =
+        subscribe(&rig, Start::At(Cursor::unread_before([(NodeId(1), 9_000_000)].into()))).await;
     let ahead = Event::Ahead { publisher: NodeId(1), next: 9_000_000, reached: 101 };
     next_where(&mut subscriber, |event| (event == ahead).then_some(())).await;
     rig.append(handed_over(chain.next([2], b"x")));
@@ -419,7 +420,7 @@ async fn a_live_subscriber_is_told_how_far_its_orders_are_on_the_tape() {
 async fn a_node_that_is_an_epoch_behind_does_not_move_a_position_back() {
     let (rig, restarted_at) = (Rig::unix(), crate::rig::INSTANT_NS / 1000 + 1);
     let mut subscriber =
-        subscribe(&rig, Start::At(Positions::from([(NodeId(1), restarted_at)]).into())).await;
+        subscribe(&rig, Start::At(Cursor::unread_before([(NodeId(1), restarted_at)].into()))).await;
     rig.append(handed_over(Chain::new(1).open(100, [1], b"x")));
     rig.append(handed_over(Chain::new(2).open(100, [2], b"x")));
     expect(&mut subscriber, [(2, false)]).await;
@@ -428,66 +429,84 @@ async fn a_node_that_is_an_epoch_behind_does_not_move_a_position_back() {
 #[tokio::test]
 async fn nor_does_one_whose_publisher_had_a_clock_that_was_ahead() {
     let rig = Rig::unix();
-    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 9_000_000)]).into())).await;
+    let mut subscriber =
+        subscribe(&rig, Start::At(Cursor::unread_before([(NodeId(1), 9_000_000)].into()))).await;
     let (batch, arrived) = (Chain::new(1).open(100, [1], b"x"), evencast_sys::host::clock::wall());
     rig.append(Record::Batch { batch, arrived, arrival: Arrival::Late });
     rig.append(handed_over(Chain::new(2).open(100, [2], b"x")));
     expect(&mut subscriber, [(2, false)]).await;
 }
 
-#[tokio::test]
-async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
-    for is_bare in [false, true] {
-        let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
-        let mut subscriber = subscribe(&follower, Start::Now).await;
-        let (first, passing_over) = (chain.open(100, [1], b"x"), chain.clone().open(5_000_000, [2], b"x"));
-        follower.append(handed_over(first.clone()));
-        follower.append(handed_over(passing_over));
-        expect(&mut subscriber, [(1, false), (2, false)]).await;
-        let start =
-            if is_bare { Start::At(subscriber.positions().into()) } else { save_and_load(subscriber) };
-
-        for batch in [first, chain.next([3], b"x"), chain.open(9_000_000, [4], b"x")] {
-            other.append(handed_over(batch));
+/// The first gap, order or end that a subscriber with no library gets from `positions`.
+async fn first_news(rig: &Rig, positions: Positions, then: impl FnOnce()) -> Message {
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    connection.send(&Request::Subscribe { from: Some(positions) });
+    while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
+    then();
+    loop {
+        match connection.receive().await {
+            Ok(news @ Message::Event(Event::Gap { .. } | Event::Order(_))) => return news,
+            Ok(_) => {}
+            Err(Error::Closed(reason)) => return Message::Closed { reason },
+            Err(error) => panic!("{error}"),
         }
-        let news = next_where(&mut subscribe(&other, start).await, |event| match event {
-            Event::Gap { from, to, .. } => Some(Err((from..to).contains(&101))),
-            Event::Order(order) => Some(Ok(order.sequence)),
-            _ => None,
-        })
-        .await;
-        assert_eq!(news, if is_bare { Err(true) } else { Ok(101) });
     }
 }
 
-/// Whether bare positions in a lost epoch, which passed over nothing, are told a gap.
-async fn is_told_a_false_gap(has_seen_the_lost_epoch: bool, resumes_before_the_loss: bool) -> bool {
-    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
-    rig.append(handed_over(chain.open(100, [1], b"x")));
-    if has_seen_the_lost_epoch {
-        rig.append(handed_over(chain.clone().open(5_000_000, [2], b"x")));
+const DIVERGED: CloseReason = CloseReason::Diverged { publisher: NodeId(1) };
+
+#[tokio::test]
+async fn a_cursor_gets_revived_orders_and_bare_positions_are_told_that_they_have_diverged() {
+    let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
+    let mut subscriber = subscribe(&follower, Start::Now).await;
+    let (first, passing_over) = (chain.open(100, [1], b"x"), chain.clone().open(5_000_000, [2], b"x"));
+    follower.append(handed_over(first.clone()));
+    follower.append(handed_over(passing_over));
+    expect(&mut subscriber, [(1, false), (2, false)]).await;
+    for batch in [first, chain.next([3], b"x"), chain.open(9_000_000, [4], b"x")] {
+        other.append(handed_over(batch));
     }
-    let mut survivor = Some(handed_over(chain.open(9_000_000, [3], b"x")));
-    survivor.take_if(|_| !resumes_before_the_loss).into_iter().for_each(|it| rig.append(it));
-    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 5_000_001)]).into())).await;
-    survivor.into_iter().for_each(|it| rig.append(it));
-    next_where(&mut subscriber, |event| match event {
-        Event::Gap { .. } => Some(true),
-        Event::Order(_) => Some(false),
+    assert_eq!(first_news(&other, subscriber.positions(), || ()).await, Message::Closed { reason: DIVERGED });
+    let news = next_where(&mut subscribe(&other, save_and_load(subscriber)).await, |event| match event {
+        Event::Gap { .. } => Some(None),
+        Event::Order(order) => Some(Some(order.sequence)),
         _ => None,
     })
-    .await
+    .await;
+    assert_eq!(news, Some(101));
 }
 
 #[tokio::test]
-async fn a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap() {
-    assert!(!is_told_a_false_gap(true, true).await && !is_told_a_false_gap(true, false).await);
+async fn bare_positions_in_a_lost_epoch_get_no_false_gap_whatever_the_node_has_seen() {
+    for (has_seen_the_lost_epoch, resumes_before_the_loss) in [(true, true), (true, false), (false, false)] {
+        let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+        rig.append(handed_over(chain.open(100, [1], b"x")));
+        if has_seen_the_lost_epoch {
+            rig.append(handed_over(chain.clone().open(5_000_000, [2], b"x")));
+        }
+        let survivor = handed_over(chain.open(9_000_000, [3], b"x"));
+        let [early, late] = [false, true].map(|it| (it == resumes_before_the_loss).then(|| survivor.clone()));
+        let append = |record: Option<Record>| record.map_or((), |it| rig.append(it));
+        append(early);
+        let news = first_news(&rig, [(NodeId(1), 5_000_001)].into(), || append(late)).await;
+        assert_eq!(news, Message::Closed { reason: DIVERGED });
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug 8.24")]
-async fn nor_does_a_node_that_never_saw_it() {
-    assert!(!is_told_a_false_gap(false, false).await, "open bug 8.24");
+async fn a_library_fails_if_orders_are_abandoned_that_it_has_passed_with_no_record() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    rig.append(handed_over(chain.open(5_000, [2], b"x")));
+    let cursor = Cursor::load(r#"{"version":1,"cursor":{"1":102}}"#).unwrap();
+    let mut subscriber = subscribe(&rig, Start::At(cursor)).await;
+    let error = loop {
+        match subscriber.next().await {
+            Ok(event) => assert!(!matches!(event, Event::Abandoned { .. } | Event::Order(_)), "{event:?}"),
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, Error::Closed(DIVERGED)), "{error}");
 }
 
 #[tokio::test]
@@ -602,7 +621,7 @@ async fn a_replay_tells_a_gap_only_for_what_peers_lack_too() {
     let batches: Vec<_> = (0..6).map(|id| chain.next([id], b"order")).collect();
     [0, 5].into_iter().for_each(|it| rig.append(handed_over(batches[it].clone())));
     rig.core().at_peers = batches[2..].to_vec();
-    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 1)]).into())).await;
+    let mut subscriber = subscribe(&rig, Start::At(Cursor::unread_before([(NodeId(1), 1)].into()))).await;
     let is_news = |event| matches!(event, Event::Gap { .. } | Event::Order(_)).then_some(event);
     assert_eq!(
         next_where(&mut subscriber, is_news).await,

@@ -62,39 +62,6 @@ impl Copies {
         is_repeat
     }
 
-    fn turn_of(&self, order: &Order) -> Option<(WriterKey, u64)> {
-        let WriterTag { name, act: Act::Write { number, turn } } = order.conditions.writer? else {
-            return None;
-        };
-        Some((self.shown.writer_of(order, name, number)?, turn))
-    }
-
-    /// Whether the turn may be from a cursor of 0.4.0, which saved neither marks nor numbers.
-    pub fn is_unnumbered(&self, order: &Order) -> bool {
-        self.turn_of(order).is_some_and(|(writer, turn)| self.shown.is_confirmed(writer.unmarked(), turn))
-    }
-
-    /// The other copies of `order` that may yet be abandoned.
-    pub fn others(&self, order: &Order) -> Vec<(NodeId, u64)> {
-        let Some((writer, turn)) = self.turn_of(order) else { return Vec::new() };
-        let copies = self.unconfirmed.iter().flat_map(|(&publisher, pieces)| {
-            let has_it = move |it: &&Piece| it.writer == writer && (it.turn..=it.turns().1).contains(&turn);
-            pieces.iter().filter(has_it).map(move |it| (publisher, it.from + (turn - it.turn)))
-        });
-        copies.filter(|&it| it != (order.publisher, order.sequence)).collect()
-    }
-
-    /// A copy of `order` was shown under that number.
-    pub fn recall(&mut self, order: &Order, (publisher, from): (NodeId, u64)) {
-        let Some((writer, turn)) = self.turn_of(order) else { return };
-        self.shown.note(writer, turn, (second_of(order), order.publisher));
-        let pieces = self.unconfirmed.entry(publisher).or_default();
-        let at = pieces.partition_point(|it| it.to <= from);
-        if pieces.get(at).is_none_or(|it| from < it.from) {
-            pieces.insert(at, Piece { from, to: from.saturating_add(1), turn, writer });
-        }
-    }
-
     /// The publisher's orders below `end` can no longer be abandoned.
     pub fn confirm(&mut self, publisher: NodeId, end: u64) {
         let Some(pieces) = self.unconfirmed.get_mut(&publisher) else { return };

@@ -26,7 +26,7 @@ const MAX_JUMPS: usize = 16;
 /// Follows a subscription's events, to know where to resume and which orders are repeats.
 #[derive(Clone, Debug, Default)]
 pub struct Cursor {
-    /// Unknown in bare positions, and in what 0.2.0 saved.
+    /// Unknown in what 0.2.0 saved.
     pub(crate) venue: Option<String>,
     streams: FxHashMap<NodeId, Stream>,
     copies: Copies,
@@ -41,8 +41,8 @@ struct Stream {
     /// The orders below this number are on the tape. Unknown until a node has said so.
     confirmed: Option<u64>,
     recent: Recent,
-    /// The caller has moved the position, and can [recall](Cursor::recall) the orders from this number on.
-    recalls_from: Option<u64>,
+    /// Orders below this number may have been shown, and the cursor has no record of them.
+    unrecorded: u64,
     /// Orders that were shown and then abandoned. A retry would bring them again.
     abandoned: BTreeSet<Mark>,
     /// The numbers that the publisher's latest restarts passed over: from, and up to.
@@ -52,8 +52,14 @@ struct Stream {
 }
 
 impl Cursor {
-    /// What a node is asked for. To resume in another process, [`save`](Self::save) the whole cursor: after
-    /// lost disks, positions alone can miss or repeat orders.
+    /// For a subscriber that begins at `positions`, and has been shown no earlier order. To resume one that has, use
+    /// [`load`](Self::load).
+    pub fn unread_before(positions: Positions) -> Self {
+        let stream = |(publisher, next)| (publisher, Stream { next, ..Stream::default() });
+        Self { streams: positions.into_iter().map(stream).collect(), ..Self::default() }
+    }
+
+    /// What a node is asked for. They are not enough to resume from, so [`save`](Self::save) the whole cursor.
     pub fn positions(&self) -> Positions {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
@@ -70,12 +76,13 @@ impl Cursor {
         open.map(|(&publisher, stream)| (publisher, stream.known_from())).collect()
     }
 
-    /// Puts one publisher at a bare position, which no node can check.
+    /// Puts one publisher at `next`, past orders that were shown and that this cursor has not [admitted](Self::admit).
+    /// It [cannot undo](Self::can_undo) those.
     pub fn move_to(&mut self, publisher: NodeId, next: u64) {
         let stream = self.stream(publisher);
-        let last = next.saturating_sub(1);
-        let first = if last > stream.next { last } else { stream.known_from() };
-        stream.recalls_from.get_or_insert(first);
+        if next > stream.next {
+            stream.unrecorded = next;
+        }
         stream.confirmed.take_if(|_| stream.next != next);
         (stream.next, stream.last) = (next, None);
     }
@@ -100,6 +107,12 @@ impl Cursor {
         Some(stream.confirmed?..stream.next)
     }
 
+    /// Whether it has a record of every order of the publisher that was shown, from that number on. If not, it cannot
+    /// tell which of them to undo at an abandonment, nor know their retries for repeats.
+    pub fn can_undo(&self, publisher: NodeId, from: u64) -> bool {
+        self.streams.get(&publisher).is_none_or(|it| it.unrecorded_end().is_none_or(|end| end <= from))
+    }
+
     /// The events that take the place of a node's `Abandoned`, since a writer's orders may stand through other nodes.
     /// [`admit`](Self::admit) each in turn, and then the [`orphans`](Self::orphans).
     pub fn divide(&self, publisher: NodeId, from: u64, to: u64) -> Vec<Event> {
@@ -118,13 +131,12 @@ impl Cursor {
                 let is_news = self.stream(order.publisher).admit(order);
                 if is_news && self.copies.note(order) {
                     order.repeat = true;
-                    self.recall_from_recent(order);
                 }
                 return is_news;
             }
             Event::Gap { publisher, to, .. } => {
-                self.move_to(publisher, to);
-                self.stream(publisher).confirmed = Some(to);
+                let stream = self.stream(publisher);
+                (stream.next, stream.last, stream.confirmed) = (to, None, Some(to));
             }
             Event::Restart { publisher, next } => {
                 self.stream(publisher).jump(next);
@@ -150,35 +162,6 @@ impl Cursor {
         true
     }
 
-    /// The other copies of a writer's order that have been shown, and may yet be abandoned.
-    pub fn other_copies(&self, order: &Order) -> Vec<(NodeId, u64)> {
-        self.copies.others(order)
-    }
-
-    /// Takes in that a writer's order has a copy under that number, if the cursor was moved past it unseen.
-    pub fn recall(&mut self, order: &Order, copy @ (publisher, sequence): (NodeId, u64)) {
-        if self
-            .streams
-            .get(&publisher)
-            .is_some_and(|it| (it.confirmed.unwrap_or(0)..it.next).contains(&sequence))
-        {
-            self.copies.recall(order, copy);
-        }
-    }
-
-    /// A cursor of 0.4.0 has the first copy's number only among its recent orders.
-    fn recall_from_recent(&mut self, order: &Order) {
-        if !self.copies.is_unnumbered(order) {
-            return;
-        }
-        let mark = mark(order);
-        for (&publisher, stream) in self.streams.iter().filter(|it| *it.0 != order.publisher) {
-            if let Some(sequence) = stream.recent.number_of(&mark, stream.confirmed.unwrap_or(0)) {
-                self.copies.recall(order, (publisher, sequence));
-            }
-        }
-    }
-
     /// True, once, if the last event calls for a new subscription from [`positions`](Self::positions).
     ///
     /// A publisher that loses two disks in a row can build on orders that its first restart passed
@@ -192,16 +175,14 @@ impl Cursor {
     }
 }
 
-impl From<Positions> for Cursor {
-    fn from(positions: Positions) -> Self {
-        let stream = |(publisher, next)| (publisher, Stream { next, ..Stream::default() });
-        Self { streams: positions.into_iter().map(stream).collect(), ..Self::default() }
-    }
-}
-
 impl Stream {
+    /// The end of the orders that it has no record of, while those may yet be abandoned.
+    fn unrecorded_end(&self) -> Option<u64> {
+        Some(self.unrecorded).filter(|&it| it > self.confirmed.unwrap_or(0))
+    }
+
     fn known_from(&self) -> u64 {
-        self.recalls_from.or(self.recent.first()).map_or(self.next, |it| it.min(self.next))
+        self.recent.first().map_or(self.next, |it| it.max(self.unrecorded).min(self.next))
     }
 
     fn admit(&mut self, order: &mut Order) -> bool {
@@ -232,6 +213,7 @@ impl Stream {
         while let Some((start, _)) = self.jumps.pop_back_if(|&mut (_, end)| from < end) {
             self.next = self.next.min(start);
         }
+        self.unrecorded = self.unrecorded.min(self.next);
         self.last.take_if(|last| last.sequence >= self.next);
         self.confirmed = self.confirmed.map(|end| end.min(self.next));
         let tail = self.recent.split_off(from);
@@ -363,7 +345,7 @@ mod tests {
 
     #[test]
     fn an_order_behind_the_cursor_is_dropped() {
-        let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 5)]));
+        let mut cursor = Cursor::unread_before(Positions::from([(PUBLISHER, 5)]));
         assert!(!cursor.is_new(&order(4, 1, 0)));
         assert!(cursor.is_new(&order(5, 2, 0)));
     }
@@ -400,7 +382,7 @@ mod tests {
     /// The Python package's tests tell the same story, and expect the same file.
     #[test]
     fn a_saved_cursor_has_the_shared_format() {
-        let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 10)]));
+        let mut cursor = Cursor::unread_before(Positions::from([(PUBLISHER, 10)]));
         assert!((10..14).all(|sequence| cursor.is_new(&order(sequence, sequence.into(), sequence / 4))));
         restart(&mut cursor, 13..14, 5_000);
         cursor.is_new(&order(5_000, 99, 9));
@@ -438,6 +420,22 @@ mod tests {
     fn a_cursor_saved_by_the_last_release_opens_whole() {
         let saved = include_str!("../../../../tests/fixtures/release-0.1.0/cursor.json").trim_end();
         assert_eq!(Cursor::load(saved).unwrap().save(), saved);
+    }
+
+    #[test]
+    fn a_cursor_cannot_undo_the_orders_that_it_has_no_record_of_however_often_it_is_saved() {
+        for line in include_str!("../../fixtures/unrecorded.txt").lines().filter(|it| !it.starts_with('#')) {
+            let (expected, saved) = line.split_once(' ').unwrap();
+            let mut cursor = Cursor::load(saved).unwrap();
+            assert!(cursor.is_new(&order(10, 10, 0)));
+            cursor.confirm(&[(PUBLISHER, 9)].into());
+            let cursor = Cursor::load(&cursor.save_brief()).unwrap();
+            assert_eq!(
+                [9, 10].map(|from| cursor.can_undo(PUBLISHER, from)),
+                [expected == "undoes", true],
+                "{line}"
+            );
+        }
     }
 
     #[test]

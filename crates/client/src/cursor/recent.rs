@@ -71,14 +71,6 @@ impl Recent {
         Self(self.0.iter().filter_map(part).collect())
     }
 
-    /// Among the orders numbered `from` and up.
-    pub fn number_of(&self, mark: &Mark, from: u64) -> Option<u64> {
-        self.0.iter().find_map(|it| {
-            let orders = it.orders.get(from.saturating_sub(it.first) as usize..)?;
-            Some(it.first.max(from) + orders.iter().position(|it| it == mark)? as u64)
-        })
-    }
-
     /// Takes out the orders numbered `from` and up.
     pub fn split_off(&mut self, from: u64) -> Vec<Mark> {
         let mut tail = Vec::new();

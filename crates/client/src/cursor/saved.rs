@@ -29,7 +29,7 @@ struct Saved<'a> {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     venue: Option<String>,
     cursor: Positions,
-    /// A program that saves bare positions has none.
+    /// A cursor that was made from positions alone has none.
     #[serde(default)]
     memory: BTreeMap<NodeId, Memory<'a>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -40,6 +40,17 @@ struct Saved<'a> {
     unconfirmed: Pieces,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     superseded: Pieces,
+}
+
+impl Saved<'_> {
+    /// Whether it has passed orders without keeping what an abandonment needs. Up to release 0.4.0, no cursor kept the
+    /// numbers of a writer's orders, and a brief one kept no order at all.
+    fn lacks_records(&self) -> bool {
+        let any = |holds: fn(&Memory) -> bool| self.memory.values().any(holds);
+        let is_old = self.unconfirmed.is_empty() && !any(|it| it.confirmed.or(it.unrecorded).is_some());
+        let has_read = self.venue.is_none() || any(|it| it.last.is_some() || !it.jumps.is_empty());
+        is_old && (!self.writers.is_empty() || has_read && !any(|it| it.recent.first().is_some()))
+    }
 }
 
 #[derive(Deserialize)]
@@ -59,6 +70,8 @@ struct Memory<'a> {
     last: Option<LastOrder>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     confirmed: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unrecorded: Option<u64>,
 }
 
 impl Cursor {
@@ -78,7 +91,11 @@ impl Cursor {
             let Stream { holder, last, confirmed, .. } = *stream;
             let (jumps, abandoned) =
                 (Cow::Borrowed(&stream.jumps), stream.abandoned.iter().copied().collect());
-            (publisher, Memory { jumps, abandoned, recent: keep(stream), holder, last, confirmed })
+            let unrecorded = stream.unrecorded_end();
+            (
+                publisher,
+                Memory { jumps, abandoned, recent: keep(stream), holder, last, confirmed, unrecorded },
+            )
         });
         let saved = Saved {
             version: VERSION,
@@ -99,15 +116,24 @@ impl Cursor {
             return Err(CursorError::Version);
         }
         let saved: Saved = serde_json::from_str(text)?;
+        let lacks_records = saved.lacks_records();
         let (unconfirmed, superseded) = (saved.unconfirmed, saved.superseded);
         let shown = ShownTurns::load(saved.writers, saved.forgotten);
         let copies = Copies { shown, unconfirmed, superseded, is_node_level: false };
-        let mut cursor = Self { venue: saved.venue, copies, ..Self::from(saved.cursor) };
-        for (publisher, Memory { jumps, abandoned, recent, holder, last, confirmed }) in saved.memory {
+        let mut cursor = Self { venue: saved.venue, copies, ..Self::unread_before(saved.cursor) };
+        for (publisher, Memory { jumps, abandoned, recent, holder, last, confirmed, unrecorded }) in
+            saved.memory
+        {
             let stream = cursor.stream(publisher);
+            stream.unrecorded = unrecorded.unwrap_or(0);
             (stream.jumps, stream.recent, stream.confirmed) =
                 (jumps.into_owned(), recent.into_owned(), confirmed);
             (stream.abandoned, stream.holder, stream.last) = (BTreeSet::from_iter(abandoned), holder, last);
+        }
+        if lacks_records {
+            for stream in cursor.streams.values_mut() {
+                stream.unrecorded = stream.next;
+            }
         }
         Ok(cursor)
     }

@@ -5,17 +5,13 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::Context;
-use evencast_client::{Cursor, Event, NodeId, Positions, json};
+use anyhow::{Context, bail};
+use evencast_client::{Cursor, Event, Positions, json};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::handled::Handled;
-
-const ID_DIGITS: usize = 32;
-
 /// Moves `cursor` to the lines of `--after`, which its reader has kept.
-pub fn pass_handled(path: &Path, cursor: &mut Cursor, handled: &mut Handled) -> anyhow::Result<()> {
+pub fn pass_handled(path: &Path, cursor: &mut Cursor) -> anyhow::Result<()> {
     let mut lines = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         file => BufReader::new(file?),
@@ -26,14 +22,17 @@ pub fn pass_handled(path: &Path, cursor: &mut Cursor, handled: &mut Handled) -> 
         let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
         // The reader may have died while it wrote the last.
         let is_ended = line.ends_with(b"\n");
-        let is_cut = !is_ended && is_start_of_a_line(text);
+        let is_cut = !is_ended
+            && text.starts_with(b"{")
+            && serde_json::from_slice::<IgnoredAny>(text).is_err_and(|it| it.is_eof());
         match text.first() {
             Some(_) if is_cut => eprintln!("line {number} of {} was cut, so it comes again", path.display()),
             None => {}
             Some(b'{') => pass_json(cursor, text).with_context(|| format!("line {number}"))?,
-            Some(_) => pass_plain(cursor, handled, text).with_context(|| {
-                format!("line {number} is not one line that begins with a publisher, a sequence and an id")
-            })?,
+            Some(_) => bail!(
+                "line {number} is not JSON in UTF-8; --after reads only the lines of `subscribe --json`, \
+                 and the changelog says how to go on from the plain lines of an earlier release"
+            ),
         }
         if !is_ended {
             // Or the reader's next line would join it. A file that cannot be written gets no next line.
@@ -50,25 +49,21 @@ pub fn pass_handled(path: &Path, cursor: &mut Cursor, handled: &mut Handled) -> 
     Ok(())
 }
 
-/// Whether it stops before it has given a position.
-fn is_start_of_a_line(text: &[u8]) -> bool {
-    if text.starts_with(b"{") {
-        return serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| error.is_eof());
-    }
-    let mut words = text.splitn(3, |&byte| byte == b' ');
-    words.by_ref().take(2).flatten().all(u8::is_ascii_digit)
-        && words.all(|id| id.len() < ID_DIGITS && id.iter().all(u8::is_ascii_hexdigit))
-}
-
 pub fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
     #[derive(Deserialize)]
-    struct Subscribed {
+    struct Other {
+        r#type: String,
         #[serde(default)]
         cursor: Positions,
     }
     let Some(mut event) = json::decode_event(line)? else {
-        let (began, mut known) = (serde_json::from_slice::<Subscribed>(line)?.cursor, None);
-        for (publisher, next) in began {
+        let (Other { r#type, cursor: positions }, mut known) = (serde_json::from_slice(line)?, None);
+        if r#type == "final" {
+            cursor.confirm(&positions);
+            return Ok(());
+        }
+        // It is the `subscribed` that begins a file of `--output`.
+        for (publisher, next) in positions {
             if !known.get_or_insert_with(|| cursor.positions()).contains_key(&publisher) {
                 cursor.move_to(publisher, next);
             }
@@ -82,20 +77,4 @@ pub fn pass_json(cursor: &mut Cursor, line: &[u8]) -> anyhow::Result<()> {
     // No subscription has begun yet.
     cursor.must_resubscribe();
     Ok(())
-}
-
-fn pass_plain(cursor: &mut Cursor, handled: &mut Handled, line: &[u8]) -> Option<()> {
-    // The command escapes a carriage return, so more lines follow one.
-    if line.contains(&b'\r') {
-        return None;
-    }
-    let mut words = line.utf8_chunks().next()?.valid().split_ascii_whitespace();
-    let (publisher, sequence) = (NodeId(words.next()?.parse().ok()?), words.next()?.parse::<u64>().ok()?);
-    // The id shows that the number is whole.
-    let id = words.next().filter(|id| id.len() == ID_DIGITS)?;
-    if let (Ok(id), Some(text)) = (json::parse_id(id), line.splitn(6, |&byte| byte == b' ').nth(5)) {
-        handled.add((publisher, sequence), id, text);
-    }
-    cursor.move_to(publisher, sequence.checked_add(1)?);
-    Some(())
 }

@@ -1,11 +1,9 @@
 //! `evencast subscribe`. One thread prints, and may block on the reader. Another keeps the cursor and hears signals.
 
-mod handled;
 mod lines;
 mod output;
 mod place;
 mod record;
-mod repeats;
 mod text;
 
 use std::io::{self, BufWriter, Write};
@@ -16,15 +14,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use evencast_client::{Arrival, Event, Start, Subscriber};
+use clap::error::ErrorKind;
+use evencast_client::{Arrival, Event, Message, Positions, Start, Subscriber};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use handled::Handled;
-use output::{Output, Pace, WRITE_BYTES, has_room};
+use output::{Output, Pace, WRITE_BYTES};
 use place::{Place, Printed};
-use repeats::Repeats;
 
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
@@ -32,23 +29,25 @@ const LAST_WRITE: Duration = Duration::from_secs(2);
 const LAST_READ: Duration = Duration::from_millis(200);
 const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
 
-const MAY_REPEAT: u8 = 3;
+const EXACT_WAYS: &str = "\
+to resume, use one of the two ways that neither lose nor repeat an order:
+  --cursor FILE --output ORDERS          appends each event to ORDERS once
+  --cursor FILE --json --after HANDLED   goes on after the lines that your program has appended to HANDLED
+";
 
 const EXAMPLES: &str = "\
 Examples:
   evencast subscribe                              from now on, until Ctrl-C
   evencast subscribe --from beginning --until-live   all that the node has kept
   evencast subscribe --cursor place.json --output orders.jsonl   each order once, even after a crash
-  evencast subscribe --cursor place.json | bot    carry on where the last run stopped
+  evencast subscribe --cursor place.json --json --after handled.jsonl | bot
 
 Orders go to standard output, as: publisher, sequence, id, arrival, microseconds
 after the instant, text. Other events go to standard error. With --json, all go
 to standard output, as on the WebSocket.
 
-On standard output, the cursor passes a line only once it has been read, so a crash
-can repeat lines. The command does not end until a pipe's reader has taken everything,
-or has gone. If it leaves lines unread, it exits with 3, and the next run shows them
-again. A reader that may die with lines in a buffer of its own should use --after.";
+With --after, the reader appends each line to that file as it handles it, and the next
+run goes on from there.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -56,14 +55,14 @@ pub struct Args {
     /// Where to start, unless the cursor file exists
     #[arg(long, value_enum, default_value_t = Origin::Now)]
     from: Origin,
-    /// Resume from this file, and keep it up to date
+    /// Resume from this file. It needs --output, or --json and --after
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// Append the events to this file as JSON, each once. Nothing else may write to it
     #[arg(long, value_name = "FILE", requires = "cursor")]
     output: Option<PathBuf>,
-    /// Resume after these lines, which the reader has handled. The last order of each publisher is
-    /// enough to miss none. The cursor file then only notes where the first run began
+    /// Resume after these JSON lines, which the reader has handled. The cursor file then only notes
+    /// where the first run began
     #[arg(long, value_name = "FILE", requires = "cursor", conflicts_with = "output")]
     after: Option<PathBuf>,
     /// Stop after this many orders
@@ -88,17 +87,22 @@ enum Origin {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut handled = Handled::default();
-        let (start, out) = self.open(&mut handled)?;
+        if self.cursor.is_some() && self.output.is_none() && !(self.json && self.after.is_some()) {
+            clap::Error::raw(ErrorKind::MissingRequiredArgument, EXACT_WAYS).exit();
+        }
+        let (start, out) = self.open()?;
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(out));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
         let (log, printed) = mpsc::channel();
-        let path = self.cursor.clone().filter(|path| self.after.is_none() || !path.exists());
-        let mut place = path.map(|path| Place::new(path, subscriber.cursor().clone(), printed));
-        place.iter_mut().try_for_each(|place| place.begin(&out, self.output.is_some()))?;
-        let place = place.filter(|_| self.after.is_none());
+        let place = match self.cursor.clone() {
+            Some(path) if self.output.is_some() => {
+                Some(Place::begin(path, subscriber.cursor().clone(), printed, &out)?)
+            }
+            Some(path) if !path.exists() => place::write(&path, subscriber.cursor().save()).map(|()| None)?,
+            _ => None,
+        };
 
         let ((stop, stopped), (end, ended)) = (watch::channel(()), oneshot::channel());
         let (printer_out, log) = (Arc::clone(&out), place.is_some().then_some(log));
@@ -109,7 +113,7 @@ impl Args {
                 tokio::select! {
                     biased;
                     _ = stopping.changed() => Ok(()),
-                    printed = self.print_events(&mut subscriber, &mut handled, &mut out, log, stopped) => printed,
+                    printed = self.print_events(&mut subscriber, &mut out, log, stopped) => printed,
                 }
             });
             let flushed = unless_closed(out.flush()).context("cannot write the output");
@@ -121,7 +125,7 @@ impl Args {
     }
 
     /// Where to start, and where the lines go.
-    fn open(&self, handled: &mut Handled) -> anyhow::Result<(Start, Output)> {
+    fn open(&self) -> anyhow::Result<(Start, Output)> {
         if let Some(cursor) = self.cursor.as_deref().and_then(real_path) {
             let others = [self.output.as_deref(), self.after.as_deref(), Some(Path::new("/proc/self/fd/1"))];
             let mut others = others.into_iter().flatten().filter_map(real_path);
@@ -137,19 +141,9 @@ impl Args {
             Output::new(file)?
         } else {
             let out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
-            match &self.after {
-                Some(path) => {
-                    lines::pass_handled(path, &mut cursor, handled).with_context(|| about(path))?;
-                    self.repeats()
-                        .map_or(Ok(()), |it| it.recall(&mut cursor, handled))
-                        .context("cannot read the repeats")?;
-                    resumes |= !cursor.positions().is_empty();
-                }
-                None => ensure!(
-                    self.cursor.is_none() || !out.hides_unread_lines(),
-                    "--cursor cannot see what has been read from a terminal or a network socket; \
-                     add --output or --after, or write to a pipe, as with `| cat`"
-                ),
+            if let Some(path) = &self.after {
+                lines::pass_handled(path, &mut cursor).with_context(|| about(path))?;
+                resumes |= !cursor.positions().is_empty();
             }
             if resumes {
                 out.begin_on_a_new_line()?;
@@ -161,21 +155,16 @@ impl Args {
         Ok((start, out))
     }
 
-    fn repeats(&self) -> Option<Repeats> {
-        self.after.as_ref().and(self.cursor.as_deref()).map(Repeats::beside)
-    }
-
     async fn print_events(
         &self,
         subscriber: &mut Subscriber,
-        handled: &mut Handled,
         out: &mut BufWriter<&Output>,
         log: Option<mpsc::Sender<Printed>>,
         stopped: watch::Receiver<()>,
     ) -> anyhow::Result<()> {
         let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
         let is_json = self.json || self.output.is_some();
-        let mut repeats = self.repeats().filter(|_| !is_json);
+        let mut told_final = subscriber.cursor().confirmed();
         // A backlog never waits, so it would not hear the stop otherwise.
         while self.count != Some(orders) && stopped.has_changed().is_ok() {
             let event = tokio::select! {
@@ -195,19 +184,18 @@ impl Args {
             {
                 order.arrival = Arrival::Late;
             }
-            if let Event::Order(order) = &mut event
-                && let Some(copy) = handled.copy_of(order)
-            {
-                order.repeat = true;
-                subscriber.recall(order, copy);
-            }
-            handled.admit(&mut event);
-            if let Some(repeats) = &mut repeats {
-                repeats
-                    .keep(&event, subscriber.cursor())
-                    .context("cannot keep the repeats beside the cursor")?;
-            }
             line.clear();
+            // A later run must know what is on the tape, or a fork would make it withdraw confirmed orders.
+            let mut confirmed = Positions::new();
+            if self.cursor.is_some() && matches!(event, Event::Heartbeat { .. } | Event::Live) {
+                let earlier = std::mem::replace(&mut told_final, subscriber.cursor().confirmed());
+                confirmed.extend(
+                    told_final.iter().filter(|&(publisher, end)| earlier.get(publisher) != Some(end)),
+                );
+            }
+            if !confirmed.is_empty() {
+                text::print_json(&Message::Final { cursor: confirmed.clone() }, &mut line)?;
+            }
             match &event {
                 Event::Heartbeat { .. } => {}
                 _ if is_json => text::print_json(&event, &mut line)?,
@@ -226,11 +214,7 @@ impl Args {
             );
             let is_last = self.until_live && event == Event::Live;
             // It is noted first, since the write may end in the middle of it.
-            let printed = || {
-                let is_pause = matches!(event, Event::Heartbeat { .. } | Event::Live);
-                let confirmed = if is_pause { subscriber.cursor().confirmed() } else { Default::default() };
-                Printed { event, confirmed, end_bytes: printed_bytes }
-            };
+            let printed = || Printed { event, confirmed, end_bytes: printed_bytes };
             if log.as_ref().is_some_and(|log| log.send(printed()).is_err()) {
                 break;
             }
@@ -249,8 +233,8 @@ fn real_path(path: &Path) -> Option<PathBuf> {
     path.canonicalize().ok().or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
 }
 
-/// Saves the cursor until the printing has ended and the reader has all of it, or has gone. After a signal it waits
-/// only while the reader goes on reading, and a second signal ends that too.
+/// Keeps the cursor of `--output` until the printing has ended. After a signal it waits only while the reader goes on
+/// reading, and a second signal ends that too.
 async fn keep(
     out: &Output,
     mut place: Option<Place>,
@@ -262,7 +246,6 @@ async fn keep(
     let (mut taken_bytes, mut moved, mut saved) = (0, Instant::now(), Instant::now());
     let (mut is_over, mut saving, mut urged) = (false, Ok(()), None);
     while !is_over {
-        let is_ending = stop.is_none() || outcome.is_some();
         tokio::select! {
             () = signals.next() => {
                 moved = Instant::now();
@@ -270,7 +253,7 @@ async fn keep(
                 urged = urged.or(stop.take().is_none().then_some(moved));
             }
             end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
-            () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
+            () = sleep(if stop.is_none() { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
         }
         // In a quiet venue no write would fail, and `evencast subscribe | head` would wait for the next order.
         let is_unread = out.has_lost_its_reader();
@@ -278,11 +261,11 @@ async fn keep(
         if std::mem::replace(&mut taken_bytes, out.taken_bytes()) != taken_bytes {
             moved = Instant::now();
         }
-        is_over |= outcome.is_some() && (place.is_none() || is_unread || taken_bytes == out.written_bytes());
+        is_over |= outcome.is_some();
         is_over |= stop.is_none() && moved.elapsed() > STALLED_READER;
         is_over |= urged.is_some_and(|at| at.elapsed() > LAST_READ);
         if let Some(place) = &mut place {
-            place.advance(taken_bytes);
+            place.advance(out.written_bytes());
             if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();
                 saving = place.save_if_due(out);
@@ -302,17 +285,8 @@ async fn keep(
         }
     }
     if let Some(mut place) = place {
-        let taken_bytes = out.taken_bytes();
-        place.advance(taken_bytes);
-        place.save_whole(out, outcome.is_none())?;
-        // The next run reads the file of `--output`, and nobody can read a plain pipe whose reader has gone.
-        let is_exact = place.owns_its_output() || out.has_lost_its_reader() && out.is_unnamed_pipe();
-        if (outcome.is_none() || taken_bytes < out.written_bytes()) && !is_exact {
-            status = MAY_REPEAT.into();
-            if has_room(io::stderr()) {
-                let _ = writeln!(io::stderr(), "the next run repeats the lines that have not been read");
-            }
-        }
+        place.advance(out.written_bytes());
+        place.save(out, outcome.is_none())?;
     }
     saving.and(outcome.unwrap_or(Ok(()))).map(|()| status)
 }

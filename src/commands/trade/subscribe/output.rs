@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -13,7 +13,6 @@ use evencast_types::LATE_AFTER;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, fallocate, fcntl};
 use nix::poll::{PollFd, PollFlags, poll};
-use nix::sys::socket::{SockaddrStorage, getsockname};
 
 /// A pipe that has room takes so much at once and in one piece.
 pub const WRITE_BYTES: usize = 4096;
@@ -34,17 +33,6 @@ impl Output {
         Ok(Self { is_file: file.metadata()?.is_file(), file, written_bytes, taken_bytes, is_mid_line })
     }
 
-    /// A terminal and another host each hold lines that their program has not read, and do not say how many.
-    pub fn hides_unread_lines(&self) -> bool {
-        self.file.is_terminal()
-            || getsockname::<SockaddrStorage>(self.file.as_raw_fd())
-                .is_ok_and(|it| it.as_unix_addr().is_none())
-    }
-
-    pub fn is_unnamed_pipe(&self) -> bool {
-        std::fs::read_link(self.path()).is_ok_and(|it| it.to_string_lossy().starts_with("pipe:"))
-    }
-
     fn path(&self) -> String {
         format!("/proc/self/fd/{}", self.file.as_raw_fd())
     }
@@ -61,10 +49,6 @@ impl Output {
 
     pub fn file(&self) -> &File {
         &self.file
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
-        if self.is_file { self.file.sync_data() } else { Ok(()) }
     }
 
     /// So that a full disk refuses the next write to a file whole, and cuts no line. Not every file system can.

@@ -1,4 +1,4 @@
-//! The cursor file. It follows what has left the output, which can be a pipe's length behind what was printed.
+//! The cursor file. With `--output` it follows what has been written to that file, and otherwise it never moves.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -18,7 +18,7 @@ const LEAST_GROWTH_BYTES: u64 = 1 << 20;
 
 pub struct Printed {
     pub event: Event,
-    /// How far the orders up to this event are on the tape. It is filled in only now and then.
+    /// What the `final` line before this event has said, if there was one.
     pub confirmed: Positions,
     /// How much this run has printed, up to the line's end.
     pub end_bytes: u64,
@@ -28,77 +28,65 @@ pub struct Place {
     path: PathBuf,
     cursor: Cursor,
     printed: Receiver<Printed>,
-    untaken: VecDeque<Printed>,
+    unwritten: VecDeque<Printed>,
     /// Where this run began in the file of `--output`.
-    start_bytes: Option<u64>,
+    start_bytes: u64,
     /// How much of this run's output the cursor has passed.
     passed_bytes: u64,
     /// The next save is due once it has passed so much.
     due_bytes: u64,
-    has_moved: bool,
 }
 
 impl Place {
-    pub fn new(path: PathBuf, cursor: Cursor, printed: Receiver<Printed>) -> Self {
-        let (untaken, start_bytes, passed_bytes, due_bytes, has_moved) = Default::default();
-        Self { path, cursor, printed, untaken, start_bytes, passed_bytes, due_bytes, has_moved }
-    }
-
     /// Saves where this run begins. A new file of `--output` gets that as its first line, so that the saved cursor
     /// can know it from any other before it holds an order.
-    pub fn begin(&mut self, out: &Output, owns_its_output: bool) -> anyhow::Result<()> {
+    pub fn begin(
+        path: PathBuf,
+        cursor: Cursor,
+        printed: Receiver<Printed>,
+        out: &Output,
+    ) -> anyhow::Result<Self> {
         let length = || out.file().metadata().map(|it| it.len());
-        self.start_bytes = owns_its_output.then(length).transpose()?;
-        if self.start_bytes == Some(0) {
-            self.save_whole(out, false)?;
+        let (unwritten, passed_bytes, due_bytes) = Default::default();
+        let mut place =
+            Self { path, cursor, printed, unwritten, start_bytes: length()?, passed_bytes, due_bytes };
+        if place.start_bytes == 0 {
+            place.save(out, false)?;
             let line =
-                serde_json::to_string(&Message::Subscribed { cursor: self.cursor.positions() })? + "\n";
+                serde_json::to_string(&Message::Subscribed { cursor: place.cursor.positions() })? + "\n";
             out.file().write_all(line.as_bytes()).context("cannot write the output")?;
-            self.start_bytes = Some(length()?);
+            place.start_bytes = length()?;
         }
-        self.save_whole(out, true)
+        place.save(out, true).map(|()| place)
     }
 
-    pub fn owns_its_output(&self) -> bool {
-        self.start_bytes.is_some()
-    }
-
-    pub fn advance(&mut self, taken_bytes: u64) {
-        self.untaken.extend(self.printed.try_iter());
-        while let Some(mut printed) = self.untaken.pop_front_if(|it| it.end_bytes <= taken_bytes) {
+    pub fn advance(&mut self, written_bytes: u64) {
+        self.unwritten.extend(self.printed.try_iter());
+        while let Some(mut printed) = self.unwritten.pop_front_if(|it| it.end_bytes <= written_bytes) {
             self.cursor.admit(&mut printed.event);
             self.cursor.confirm(&printed.confirmed);
             self.passed_bytes = printed.end_bytes;
-            self.has_moved |= !matches!(printed.event, Event::Heartbeat { .. });
         }
     }
 
     pub fn save_if_due(&mut self, out: &Output) -> anyhow::Result<()> {
-        match self.start_bytes {
-            Some(_) if self.passed_bytes >= self.due_bytes => self.save_whole(out, true),
-            // The whole cursor can be too large to save often.
-            None if self.has_moved => self.write(self.cursor.save_brief(), out),
-            _ => Ok(()),
-        }
+        if self.passed_bytes >= self.due_bytes { self.save(out, true) } else { Ok(()) }
     }
 
     /// `is_open` if more may be written.
-    pub fn save_whole(&mut self, out: &Output, is_open: bool) -> anyhow::Result<()> {
+    pub fn save(&mut self, out: &Output, is_open: bool) -> anyhow::Result<()> {
         let mut text = self.cursor.save();
         self.due_bytes = self.passed_bytes + LEAST_GROWTH_BYTES.max(4 * text.len() as u64);
-        if let Some(start_bytes) = self.start_bytes {
-            let passed = Passed::of(out.file(), start_bytes + self.passed_bytes, is_open)?;
-            text.insert_str(text.len() - 1, &format!(r#","output":{}"#, serde_json::to_string(&passed)?));
-        }
-        self.write(text, out)
+        let passed = Passed::of(out.file(), self.start_bytes + self.passed_bytes, is_open)?;
+        text.insert_str(text.len() - 1, &format!(r#","output":{}"#, serde_json::to_string(&passed)?));
+        // After a power cut, the cursor must not be ahead of the file.
+        out.file().sync_data().context("cannot write the output")?;
+        write(&self.path, text)
     }
+}
 
-    fn write(&mut self, text: String, out: &Output) -> anyhow::Result<()> {
-        self.has_moved = false;
-        // After a power cut, the cursor must not be ahead of a file.
-        out.sync().context("cannot write the output")?;
-        evencast_config::replace(&self.path, &(text + "\n")).context("cannot save the cursor")
-    }
+pub fn write(path: &Path, cursor: String) -> anyhow::Result<()> {
+    evencast_config::replace(path, &(cursor + "\n")).context("cannot save the cursor")
 }
 
 /// The cursor, and how much of the file of `--output` it has passed.

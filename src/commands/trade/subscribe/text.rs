@@ -15,11 +15,6 @@ pub fn print_order(order: &Order, out: &mut impl Write) -> io::Result<()> {
     };
     let after_us = order.arrived.nanos_after(order.instant) / 1_000;
     write!(out, "{} {} {:032x} {arrival} {after_us:+}us ", order.publisher, order.sequence, order.id.0)?;
-    print_text(order, out)
-}
-
-/// The rest of an order's line, after its fifth word.
-pub fn print_text(order: &Order, out: &mut impl Write) -> io::Result<()> {
     for chunk in order.bytes.utf8_chunks() {
         for piece in chunk.valid().split_inclusive(needs_escape) {
             match piece.chars().next_back().filter(|&last| needs_escape(last)) {
@@ -34,7 +29,7 @@ pub fn print_text(order: &Order, out: &mut impl Write) -> io::Result<()> {
     writeln!(out)
 }
 
-pub fn print_json(event: &Event, out: &mut impl Write) -> io::Result<()> {
+pub fn print_json(event: &impl serde::Serialize, out: &mut impl Write) -> io::Result<()> {
     serde_json::to_writer(&mut *out, event)?;
     writeln!(out)
 }
@@ -46,11 +41,14 @@ fn needs_escape(character: char) -> bool {
 
 pub fn describe(event: &Event) -> String {
     match event {
-        Event::Order(Order { publisher, id, firm: Some(_), .. }) => {
-            format!("repeat: a writer has sent order {:032x} again, through node {publisher}", id.0)
-        }
-        Event::Order(Order { publisher, sequence, id, .. }) => {
-            format!("repeat: node {publisher}'s abandoned order {:032x} stands again, as {sequence}", id.0)
+        Event::Order(order) => {
+            let mut line = Vec::new();
+            print_order(order, &mut line).expect("a vector takes any write");
+            let line = String::from_utf8_lossy(&line);
+            format!(
+                "repeat: this order stands, even if you have undone its first copy: {}",
+                line.trim_end_matches('\n')
+            )
         }
         Event::Live => "live".into(),
         Event::Gap { publisher, from, to } => {

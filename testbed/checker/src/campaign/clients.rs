@@ -131,7 +131,12 @@ impl Clients {
                 tokio::spawn(stay_until_removed(recorder.clone(), number, reader, all.clone()));
             }
             if setup.has_visitors {
-                tokio::spawn(roam(recorder.clone(), all.len() as u32, all, first_cursor.clone().into()));
+                tokio::spawn(roam(
+                    recorder.clone(),
+                    all.len() as u32,
+                    all,
+                    Cursor::unread_before(first_cursor.clone()),
+                ));
             }
             let load = Load::connect(&setup, recorder.clone()).await?;
             anyhow::Ok((entrances, first_cursor, tokio::spawn(load.run(setup.rate_per_s))))
@@ -156,7 +161,8 @@ impl Clients {
             if let Some(entrance) = entrances.first().filter(|_| has_visitors) {
                 let number = entrances.len() as u32 + 1;
                 let latecomer =
-                    subscribe(&recorder, number, entrance, Start::At(first_cursor.into())).await?;
+                    subscribe(&recorder, number, entrance, Start::At(Cursor::unread_before(first_cursor)))
+                        .await?;
                 tokio::spawn(stay(recorder.clone(), number, latecomer));
             }
             while !recorder.is_quiet() {

@@ -36,12 +36,9 @@ impl Subscriber {
     }
 
     /// The next process has only what this one saved.
-    pub fn restart(&mut self, saves_bare_positions: bool) {
-        self.cursor = if saves_bare_positions {
-            self.cursor.positions().into()
-        } else {
-            Cursor::load(&self.cursor.save()).expect("a saved cursor opens")
-        };
+    pub fn restart(&mut self, saves_brief_cursors: bool) {
+        let saved = if saves_brief_cursors { self.cursor.save_brief() } else { self.cursor.save() };
+        self.cursor = Cursor::load(&saved).expect("a saved cursor opens");
     }
 
     pub fn disconnect(&mut self, from: NodeId, log: &mut Log) {
