@@ -38,6 +38,12 @@ On real daemons and Linux routers, one run each:
 
 In simulated listed venues of 60 nodes, at 200 orders a second for 40 s with seed 122, I counted the answers to polls. None reported stragglers: 0 of 31,613 under `all` on `clean`, 0 of 31,490 under `host-only` on `noisy`, 0 of 31,690 under `all` on `routed` with eight posts, and 0 of 36,041 under `all` with every batch relayed. No post's lateness recurred.
 
+## Tests
+
+They are in crates/proto/tests/venue/standing.rs. The test of members' own queues fails if liars are not allowed for, and that of a clock that is set back fails if a spell may end against a newer floor.
+
+My first test of colluders passed without that allowance, since their own links were stalled too. The second let all their datagrams through the members' queues, which no host can do. Their repairs then beat the timed copies, and the older count of losses degraded the publisher, while no member reported stragglers. The test now has them slow as a rule, and quick during a pulse.
+
 ## Limits
 
 These follow from the rule, and were not measured. A member cannot prove a queue of 10 ms or less. Nor can it prove one that also delays the answers of nearly all its peers, since that is its own link as far as it can tell. A publisher needs a few dozen late batches in five minutes before enough answers have raced them.
