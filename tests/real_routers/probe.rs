@@ -29,7 +29,9 @@ fn honest_hosts_get_their_last_router_and_no_lie_is_credited() {
         return;
     }
     let margin_us = if crate::IS_QUIET { 500 } else { LIE.as_micros() as i64 / 6 };
-    for (target, printed) in run_on_every_target(&[env!("CARGO_BIN_EXE_evencast"), "probe", "--json"]) {
+    let reports = run_on_every_target(&[env!("CARGO_BIN_EXE_evencast"), "probe", "--json"]);
+    eprintln!("{} frames were overdue", evencast_routers::overdue_frames());
+    for (target, printed) in reports {
         target.assert_found(&serde_json::from_str(&printed).expect(target.case), margin_us);
     }
 }

@@ -476,7 +476,8 @@ fn review(&(name, _, passes, expected): &Case, hosts: &Daemons, signer: usize) {
     let said = Vec::from_iter(printed.split_whitespace()).join(" ");
     assert!(
         output.status.success() == passes && expected.iter().all(|it| said.contains(it)),
-        "{name}:\n{printed}"
+        "{name}, with {} frames overdue:\n{printed}",
+        evencast_routers::overdue_frames()
     );
 
     if said.contains(" ask ") {

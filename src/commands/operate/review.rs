@@ -242,8 +242,8 @@ fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Re
             }
         }
         wait_readable([socket.as_fd()], timeout)?;
-        socket.receive(|arrived, packet| admission.handle_icmp(arrived, packet))?;
-        admission.handle_timeout(clock::mono());
+        let now = socket.catch_up(|arrived, packet| admission.handle_icmp(arrived, packet))?;
+        admission.handle_timeout(now);
     }
     Ok(admission.finish())
 }

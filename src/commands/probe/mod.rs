@@ -88,8 +88,8 @@ pub fn survey(target: SocketAddrV4, pin: Option<Ipv4Net>) -> anyhow::Result<Repo
             return Ok(report);
         }
         wait_readable([socket.as_fd()], survey.poll_timeout())?;
-        socket.receive(|arrived, packet| survey.handle_icmp(arrived, packet))?;
-        survey.handle_timeout(clock::mono());
+        let now = socket.catch_up(|arrived, packet| survey.handle_icmp(arrived, packet))?;
+        survey.handle_timeout(now);
     }
 }
 

@@ -88,4 +88,13 @@ fn an_echo_over_loopback_comes_back_after_it_left() {
     }
     let (left, arrived) = round_trip.expect("no reply");
     assert!(left <= arrived + Duration::from_micros(1) && arrived <= clock::mono());
+
+    // A reader that was stalled finds more replies than one read takes.
+    for _ in 0..50 {
+        socket.send(&[&header[..], &echo].concat()).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(100));
+    let mut arrivals = Vec::new();
+    let read_up_to = socket.catch_up(|arrived, _| arrivals.push(arrived)).unwrap();
+    assert!(arrivals.len() >= 50 && arrivals.iter().all(|&it| it <= read_up_to), "{}", arrivals.len());
 }

@@ -76,6 +76,22 @@ impl ProbeSocket {
         Ok(count)
     }
 
+    /// As `receive`, for every packet that has come so far. Returns a time up to which none is unread, so that a
+    /// caller that was stalled takes no probe for lost while its reply is waiting.
+    pub fn catch_up(&mut self, mut visit: impl FnMut(Instant, &[u8])) -> io::Result<Instant> {
+        let (began, mut latest) = (clock::mono(), Instant::ZERO);
+        loop {
+            let count = self.receive(|arrived, packet| {
+                latest = arrived;
+                visit(arrived, packet);
+            })?;
+            // Under a flood the socket never empties.
+            if count == 0 || latest >= began {
+                return Ok(began.max(latest));
+            }
+        }
+    }
+
     /// Empties the error queue, and returns its latest send stamp.
     fn take_departures(&mut self) -> Option<Instant> {
         let mut latest = None;
