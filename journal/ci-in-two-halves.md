@@ -1,0 +1,34 @@
+# CI in two halves
+
+## The problem
+CI took 16 to 22 minutes on 32 cores, and refused two of four submissions for tests that had failed by chance. It built everything before it ran anything. Then simulations that fill every core ran beside daemons that keep real time.
+
+## What changed
+| Change | Why, and what it gains |
+|---|---|
+| `new-seeds` left the gate | It could not fail it, and ran last, for up to 900 s |
+| The tests start once they are built | They had waited for the lints, the release build and two side workspaces |
+| The side workspaces are checked, and not also built | Clippy finds all but an error of linking. They share the lints' directory, and the fuzzers now take the product's lock file, so a library's new release cannot fail CI |
+| The lints optimise nothing | They had built every macro and the C of the ciphers at the top level. All four passes now take 13 core-minutes, on a crowded machine. The old ones were not timed |
+| Half the cores compute, and half run daemons | `taskset` sets that for each job. With under eight cores, the jobs take turns on all of them |
+| The disk is synced before the tests | A daemon's sync had waited behind the linker's output. The gain was not measured |
+
+Each job prints its time and its CPU time, and the summary lists each test of over a minute.
+
+**Not taken.** The package could be built in the tests' profile, which would save most of a release build. But then nothing would run the program that is shipped. Daemons could keep their files in memory, but that changes what their tests do.
+
+## The five tests
+No log of their failures had been kept, so I tried to cause them. On 22 cores at a load of 80 to 180, the three on real routers passed 12 runs of 12 each, and the two in the lab 5 of 5. So load alone is seldom enough. I then stopped one part at a time with `SIGSTOP`, at random moments.
+
+| Test | What makes it fail | Mend |
+|---|---|---|
+| `probe::honest_hosts…`, `review::true_facts…`, `review::a_false_length…` | A stall of the command | [126.1](bugs/126.1-a-stalled-prober-hears-silence.md), in the product |
+| The same | A stall of the rig's wires, which are one thread. A reply that comes 50 ms after its stamp is dropped, so to the command that is an outage. Each passed with stalls of 200 ms in every 1,000, and failed with 200 in every 300, and with 1.5 s in every 3 | Cores of their own. A failure now says how many frames were overdue |
+| `posts::junk_at_every_post…` | Its flood is 13,000 datagrams a second, and takes about two cores. On ten cores with about 60 runnable threads, each post went `silent` or `too_far` within 2 s of the flood's start. The borrower then rightly split no key, or its shares came late and 76 orders of 100 were repaired | It runs last, and alone |
+| `posts::a_borrower_names_the_lenders…` | Stalls of 20 or 30 ms did no harm, in one run each. With 300 ms in every 900, of the hosts or of the hub, posts kept going out, and no order had gone after 65 s | Cores of its own |
+
+`too_far` points to the lab's hub, since only a frame that is handed over 50 ms late loses its stamp. I did not time the hub.
+
+**Wrong guesses.** I thought that a lender which had been `Crowded` once would stay late while no orders flowed. The two runs with short stalls did not show that. I also suspected the kernel's table of neighbours, which had never overflowed.
+
+No test's limits, waits or workload changed. A machine that starves the rig for a third of the time can still fail all five.
