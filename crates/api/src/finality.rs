@@ -72,7 +72,7 @@ fn is_on_the_tapes_chain(publisher: NodeId, next: Sequence, end: Sequence, log: 
 #[cfg(test)]
 mod tests {
     use evencast_proto::batch::{Batch, Draft, Header, Place};
-    use evencast_proto::{Link, Production, Record, SecretKey, Store};
+    use evencast_proto::{FinalPlace, Production, Record, SecretKey, Store};
     use evencast_store::{Log, Options};
     use evencast_types::{Arrival, OrderId, WallTime};
 
@@ -98,7 +98,7 @@ mod tests {
         });
         let (reader, ends) = (log.reader(), Arc::<FinalEnds>::default());
         let told = |last: &Batch| {
-            let links = vec![Link { publisher, place: last.receipt().place(), batch: None }];
+            let links = vec![FinalPlace { publisher, place: last.receipt().place(), batch: None }];
             ends.handle_final(&Final { links, ..Final::default() });
             [1, 2].map(|next| Finality::new(ends.clone()).news([(publisher, next)].into_iter(), &reader))
         };

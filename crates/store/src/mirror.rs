@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use bytes::BufMut;
 use evencast_durable::{Disk, DurableFile, SECTOR_BYTES, has_lost_name, read_around_errors};
 
-use crate::entry::{Entry, Salt};
+use crate::entry::{LogEntry, Salt};
 use crate::shared::Shared;
 
 /// The file is written afresh once it has a segment's worth of confirmed records, within these bounds.
@@ -19,7 +19,7 @@ const SPENT_BYTES: [u64; 2] = [256 << 10, 16 << 20];
 /// What the last process left in the file.
 #[derive(Default)]
 pub struct Mirrored {
-    pub entries: BTreeMap<u64, Entry>,
+    pub entries: BTreeMap<u64, LogEntry>,
     /// It has every accepted order that is not confirmed. A log of release 0.4.0 or earlier has no such file.
     pub is_whole: bool,
 }
@@ -28,7 +28,7 @@ impl Mirrored {
     pub fn read(path: &Path, salt: Salt) -> Self {
         let read = File::open(path).and_then(|file| Ok(read_around_errors(&file, file.metadata()?.len())));
         let Ok((bytes, failure)) = read else { return Self::default() };
-        let entries = Entry::salvage(salt, &bytes);
+        let entries = LogEntry::salvage(salt, &bytes);
         let count_set = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
         let is_whole = failure.is_none() && count_set(&encode(salt, &entries)) == count_set(&bytes);
         Self { entries: entries.into_iter().map(|entry| (entry.position, entry)).collect(), is_whole }
@@ -36,7 +36,7 @@ impl Mirrored {
 }
 
 /// It fills whole sectors, so that no later write can spoil these records.
-fn encode(salt: Salt, entries: &[Entry]) -> Vec<u8> {
+fn encode(salt: Salt, entries: &[LogEntry]) -> Vec<u8> {
     let mut out = Vec::new();
     for entry in entries {
         out.put_u64_le(entry.position);
@@ -76,7 +76,7 @@ impl Mirror {
     }
 
     /// Makes `entries` durable here, while `segment` is synced.
-    pub fn sync_beside(&mut self, entries: &[Entry], segment: &DurableFile) -> io::Result<()> {
+    pub fn sync_beside(&mut self, entries: &[LogEntry], segment: &DurableFile) -> io::Result<()> {
         if entries.is_empty() {
             return segment.sync().map(drop);
         }

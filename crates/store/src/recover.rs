@@ -13,7 +13,7 @@ use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::directory::Directory;
-use crate::entry::{Entry, MAX_FRAME_BYTES};
+use crate::entry::{LogEntry, MAX_FRAME_BYTES};
 use crate::index::Index;
 use crate::log::Patience;
 use crate::mirror::Mirrored;
@@ -136,7 +136,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         }
     };
     let mut state = checkpoint.unwrap_or_else(|| {
-        let sound = directory.checkpoint_copies().flat_map(|copy| Entry::salvage(directory.salt, &copy));
+        let sound = directory.checkpoint_copies().flat_map(|copy| LogEntry::salvage(directory.salt, &copy));
         Checkpoint::salvage(
             sound.chain(mirrored.entries.values().cloned()),
             first_start,
@@ -152,7 +152,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
 
     let last = &segments[segments.len() - 1];
     let torn_from = file_end.saturating_sub(LAST_COMMIT_BYTES).max(last.start).max(state.position);
-    let end = mirrored.entries.values().next_back().map_or(0, Entry::after).max(file_end);
+    let end = mirrored.entries.values().next_back().map_or(0, LogEntry::after).max(file_end);
     let (mut damaged, mut uncut_to) = (Vec::<Range<u64>>::new(), 0);
     while let Err(Skip { mut to, fault }) = advance(&mut state, &segments, end) {
         let from = state.position;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use evencast_durable::has_lost_name;
 
-use crate::entry::{Entry, MAX_FRAME_BYTES, Salt};
+use crate::entry::{LogEntry, MAX_FRAME_BYTES, Salt};
 
 /// How much one sequential read takes.
 pub const RUN_BYTES: usize = 256 * 1024;
@@ -63,27 +63,27 @@ impl Segment {
         Ok(self.start + self.open()?.metadata()?.len())
     }
 
-    pub fn entry(&self, position: u64) -> Result<Entry, Fault> {
+    pub fn entry(&self, position: u64) -> Result<LogEntry, Fault> {
         let (mut bytes, mut fault) = self.read(position, LIKELY_FRAME_BYTES);
-        if let Some(length) = Entry::claimed_bytes(&bytes).filter(|&length| length > bytes.len()) {
+        if let Some(length) = LogEntry::claimed_bytes(&bytes).filter(|&length| length > bytes.len()) {
             (bytes, fault) = self.read(position, length);
         }
-        Entry::decode(self.salt, position, &mut &bytes[..]).ok_or(fault)
+        LogEntry::decode(self.salt, position, &mut &bytes[..]).ok_or(fault)
     }
 
     /// The first records in `range`, which is not empty. There is at least one.
-    pub fn scan(&self, range: Range<u64>) -> Result<Vec<Entry>, Skip> {
+    pub fn scan(&self, range: Range<u64>) -> Result<Vec<LogEntry>, Skip> {
         let (bytes, fault) = self.read(range.start, (range.end - range.start).min(RUN_BYTES as u64) as usize);
         let position_of = |rest: &[u8]| range.start + (bytes.len() - rest.len()) as u64;
         let (mut rest, mut entries) = (&bytes[..], Vec::new());
-        while let Some(entry) = Entry::decode(self.salt, position_of(rest), &mut rest) {
+        while let Some(entry) = LogEntry::decode(self.salt, position_of(rest), &mut rest) {
             entries.push(entry);
         }
         if !entries.is_empty() {
             return Ok(entries);
         }
         // A frame is valid in one place only, so the bytes of an order cannot pass for one.
-        let decode = |mut rest: &[u8]| Entry::decode(self.salt, position_of(rest), &mut rest);
+        let decode = |mut rest: &[u8]| LogEntry::decode(self.salt, position_of(rest), &mut rest);
         if let Some(next) = (1..bytes.len()).find_map(|at| decode(&bytes[at..])) {
             return Err(Skip { to: next.position, fault: Fault::Damaged });
         }

@@ -166,7 +166,7 @@ impl<'a> Peers<'a> {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Answer {
+enum PeerReply {
     Hello(Vec<u8>),
     Frames(bytes::Bytes),
 }
@@ -174,7 +174,7 @@ enum Answer {
 /// Answers the subject, each time after the peer's round trip.
 pub struct Responder<'a> {
     peers: &'a Peers<'a>,
-    due: BinaryHeap<Reverse<(Instant, NodeId, Answer)>>,
+    due: BinaryHeap<Reverse<(Instant, NodeId, PeerReply)>>,
     /// When the last piece left, for each batch that an honest peer fetched.
     pub served: FxHashMap<Request, Instant>,
 }
@@ -189,8 +189,8 @@ impl<'a> Responder<'a> {
         while self.due.peek().is_some_and(|Reverse((at, ..))| *at <= now) {
             let Reverse((_, peer, answer)) = self.due.pop().expect("it was there");
             let packet = match answer {
-                Answer::Hello(datagram) => Some(self.peers.packet(peer, &datagram)),
-                Answer::Frames(frames) => self.peers.seal(peer, Lane::Control, &frames),
+                PeerReply::Hello(datagram) => Some(self.peers.packet(peer, &datagram)),
+                PeerReply::Frames(frames) => self.peers.seal(peer, Lane::Control, &frames),
             };
             packet.iter().for_each(|packet| self.peers.send(packet));
         }
@@ -209,10 +209,12 @@ impl<'a> Responder<'a> {
     fn greet(&mut self, now: Instant, peer: NodeId, hello: &Hello) -> Option<()> {
         let session = &self.peers.sessions[peer.index()];
         let (key, reply) = match hello.step {
-            Step::Offer => session.greeter.answer(hello).map(|(key, answer)| (key, Answer::Hello(answer)))?,
+            Step::Offer => {
+                session.greeter.answer(hello).map(|(key, answer)| (key, PeerReply::Hello(answer)))?
+            }
             Step::Answer => {
                 let greeted = Frame::Greeted { stamp_echo: hello.stamp, stamp: 0 };
-                (session.greeter.finish(hello)?, Answer::Frames(greeted.to_bytes()))
+                (session.greeter.finish(hello)?, PeerReply::Frames(greeted.to_bytes()))
             }
             Step::Retry => return None,
         };
@@ -276,7 +278,7 @@ impl<'a> Responder<'a> {
                         self.due.push(Reverse((
                             due + Duration::from_nanos(place),
                             peer,
-                            Answer::Frames(frames),
+                            PeerReply::Frames(frames),
                         )));
                     }
                 }
@@ -340,7 +342,7 @@ impl<'a> Responder<'a> {
         self.due.push(Reverse((
             now + self.peers.cast.round_trip(peer),
             peer,
-            Answer::Frames(frame.to_bytes()),
+            PeerReply::Frames(frame.to_bytes()),
         )));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_proto::{Core, Final, Link, Store, Suite};
+use evencast_proto::{Core, Final, FinalPlace, Store, Suite};
 use evencast_types::{Instant, NodeId};
 
 use crate::reel::Reel;
@@ -175,7 +175,7 @@ impl Copy {
     }
 }
 
-fn reaches_to(store: &impl Store, link: &Link) -> bool {
+fn reaches_to(store: &impl Store, link: &FinalPlace) -> bool {
     store.last(link.publisher).is_some_and(|it| it.header().end() >= link.place.end)
 }
 

@@ -137,7 +137,7 @@ impl Rig {
     /// The tape has the batch's chain up to its end.
     pub fn tape(&self, batch: &Batch) {
         let (publisher, place) = (batch.header().publisher, batch.receipt().place());
-        let links = vec![evencast_proto::Link { publisher, place, batch: None }];
+        let links = vec![evencast_proto::FinalPlace { publisher, place, batch: None }];
         self.core().link().handle_final(&evencast_proto::Final { links, ..Default::default() });
     }
 

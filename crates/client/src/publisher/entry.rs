@@ -23,7 +23,7 @@ pub struct Waiter {
     pub _room: OwnedSemaphorePermit,
 }
 
-pub struct Entry {
+pub struct PendingOrder {
     pub submission: Submission,
     pub submitted: Instant,
     /// By the wall clock, and read second.
@@ -47,7 +47,7 @@ pub enum State {
     Accepted(u64),
 }
 
-impl Entry {
+impl PendingOrder {
     pub fn new(
         submission: Submission,
         (submitted, submitted_at): (Instant, WallTime),

@@ -8,7 +8,7 @@ use evencast_types::{OrderId, WallTime};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::entry::Entry;
+use super::entry::PendingOrder;
 use super::ids::tells_its_age;
 
 /// However old they are.
@@ -31,7 +31,7 @@ pub struct FirstUses {
 }
 
 impl FirstUses {
-    pub fn note(&mut self, entry: &Entry) {
+    pub fn note(&mut self, entry: &PendingOrder) {
         if let Some(key) = key(entry).filter(|_| !entry.is_unsent() && entry.knows_age)
             && let Vacant(slot) = self.times.entry(key)
         {
@@ -44,12 +44,12 @@ impl FirstUses {
     }
 
     /// How long before a retry its first attempt was, if that is known.
-    pub fn age_of(&self, entry: &Entry) -> Option<Duration> {
+    pub fn age_of(&self, entry: &PendingOrder) -> Option<Duration> {
         let Use { at, age } = self.times.get(&key(entry).filter(|_| entry.submission.is_retry)?)?;
         Some(*age + (entry.submitted - at.0).max(entry.submitted_at - at.1))
     }
 }
 
-fn key(Entry { submission, .. }: &Entry) -> Option<Key> {
+fn key(PendingOrder { submission, .. }: &PendingOrder) -> Option<Key> {
     (!tells_its_age(submission.id)).then(|| (submission.id, crc32fast::hash(&submission.bytes)))
 }

@@ -8,7 +8,7 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
-use super::entry::{Entry, SAFE_RETRY_AGE};
+use super::entry::{PendingOrder, SAFE_RETRY_AGE};
 use super::submission::Outcome;
 use super::{PublishError, Publisher, Submission};
 use crate::Target;
@@ -28,7 +28,7 @@ impl Inquiries {
         Self(target.each().map(|target| Arc::new(Node { target, asker: OnceCell::new() })).collect())
     }
 
-    pub fn settle(&self, entry: Entry) {
+    pub fn settle(&self, entry: PendingOrder) {
         let Submission { id, ref bytes, timeout, .. } = entry.submission;
         let retry = Submission::new(bytes.clone()).retry_of(id).with_timeout(timeout);
         let mut answers: JoinSet<_> = self.0.iter().map(|node| Arc::clone(node).ask(retry.clone())).collect();

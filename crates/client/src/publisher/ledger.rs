@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::Account;
 use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
-use super::entry::{Entry, SAFE_RETRY_AGE, State};
+use super::entry::{PendingOrder, SAFE_RETRY_AGE, State};
 use super::first_uses::FirstUses;
 use super::ids::tells_its_age;
 use super::margin::Margin;
@@ -49,7 +49,7 @@ struct Strays {
 /// Entries are keyed by their turn, so that retries keep the order in which they were submitted.
 #[derive(Default)]
 pub struct Ledger {
-    entries: BTreeMap<u64, Entry>,
+    entries: BTreeMap<u64, PendingOrder>,
     turns: FxHashMap<OrderId, u64>,
     waiting: BTreeSet<u64>,
     next_turn: u64,
@@ -57,7 +57,7 @@ pub struct Ledger {
     /// Each order then expires with its timeout at the latest. So none that is left at one node can count after a later
     /// one that goes to the next.
     has_other_nodes: bool,
-    inquiries: Vec<Entry>,
+    inquiries: Vec<PendingOrder>,
     swept_at: Option<Instant>,
     node: Option<NodeId>,
     connection: u64,
@@ -142,7 +142,7 @@ impl Ledger {
         entry.fail();
     }
 
-    fn take_unsettled(&mut self, now: Instant, turn: u64) -> Entry {
+    fn take_unsettled(&mut self, now: Instant, turn: u64) -> PendingOrder {
         let id = self.entries[&turn].submission.id;
         let entry = self.take(id).expect("an entry has its turn");
         if !entry.is_unsent() {
@@ -157,7 +157,7 @@ impl Ledger {
         entry
     }
 
-    fn entry(&mut self, id: OrderId) -> Option<&mut Entry> {
+    fn entry(&mut self, id: OrderId) -> Option<&mut PendingOrder> {
         self.entries.get_mut(self.turns.get(&id)?)
     }
 
@@ -165,7 +165,7 @@ impl Ledger {
         self.take(id).into_iter().for_each(|entry| entry.finish(outcome));
     }
 
-    fn take(&mut self, id: OrderId) -> Option<Entry> {
+    fn take(&mut self, id: OrderId) -> Option<PendingOrder> {
         let turn = self.turns.remove(&id)?;
         self.waiting.remove(&turn);
         self.entries.remove(&turn).inspect(|it| self.first_uses.note(it))
@@ -177,7 +177,7 @@ impl Account for Ledger {
         self.entries.is_empty() && self.inquiries.is_empty()
     }
 
-    fn take_inquiry(&mut self) -> Option<Entry> {
+    fn take_inquiry(&mut self) -> Option<PendingOrder> {
         self.inquiries.pop()
     }
 
@@ -185,7 +185,8 @@ impl Account for Ledger {
     /// orders before it.
     fn bound_to(&self) -> Option<NodeId> {
         let has_expired = |at: Option<Instant>| at.is_some() && at <= self.swept_at;
-        let is_harmless = |it: &Entry| it.is_unsent() || self.has_other_nodes && has_expired(it.expires());
+        let is_harmless =
+            |it: &PendingOrder| it.is_unsent() || self.has_other_nodes && has_expired(it.expires());
         let may_leave =
             self.strays.is_none_or(|it| has_expired(it.expire)) && self.entries.values().all(is_harmless);
         self.node.filter(|_| !may_leave)
@@ -202,7 +203,7 @@ impl Account for Ledger {
         }
     }
 
-    fn add(&mut self, mut entry: Entry) {
+    fn add(&mut self, mut entry: PendingOrder) {
         let (id, publisher) = (entry.submission.id, self.node.unwrap_or_default());
         if entry.submission.bytes.len() > MAX_ORDER_BYTES {
             return entry.finish(Err(PublishError::Refused(Refusal::TooLarge)));

@@ -29,7 +29,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use crate::endpoints::{Dialled, Endpoints, Fitness, Need};
 use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target};
-use entry::{Entry, Waiter};
+use entry::{PendingOrder, Waiter};
 pub(crate) use ids::RENEWAL;
 pub use ids::{is_a_writers, made_at, tells_its_age, writers_mark};
 use inquiries::Inquiries;
@@ -76,7 +76,7 @@ impl Pending {
 /// the last clone is dropped and every order has its outcome.
 #[derive(Clone, Debug)]
 pub struct Publisher {
-    entries: mpsc::UnboundedSender<Entry>,
+    entries: mpsc::UnboundedSender<PendingOrder>,
     /// Bounds the channel and the ledger together.
     room: Arc<Semaphore>,
     writers_mark: Option<u32>,
@@ -157,7 +157,7 @@ impl Publisher {
         let ((on_accepted, accepted), (on_confirmed, confirmed)) = (oneshot::channel(), oneshot::channel());
         let waiter = Waiter { on_accepted: Some(on_accepted), on_confirmed, _room: room };
         // Sending fails only while the runtime shuts down, and `Pending` then reports the outcome as unknown.
-        let _ = self.entries.send(Entry::new(submission, (now, wall), age, waiter));
+        let _ = self.entries.send(PendingOrder::new(submission, (now, wall), age, waiter));
         Pending { id, accepted: Some(accepted), accepted_as: None, confirmed }
     }
 
@@ -197,7 +197,7 @@ trait Account: Send + 'static {
     fn is_empty(&self) -> bool;
 
     /// An order that any of several nodes may have taken.
-    fn take_inquiry(&mut self) -> Option<Entry> {
+    fn take_inquiry(&mut self) -> Option<PendingOrder> {
         None
     }
 
@@ -209,7 +209,7 @@ trait Account: Send + 'static {
     /// A new connection has reached `node`, and the account is bound to no other.
     fn follow(&mut self, node: NodeId);
 
-    fn add(&mut self, entry: Entry);
+    fn add(&mut self, entry: PendingOrder);
 
     /// Returns when to call again, if anything waits only for a time. `wall` must be read before `now`.
     fn send_waiting(&mut self, wall: WallTime, now: Instant, send: impl FnMut(Request)) -> Option<Instant>;
@@ -243,7 +243,7 @@ struct Submitter<A> {
     connection: Option<Connection>,
     /// The node has taken an order on this connection.
     has_served: bool,
-    inbox: mpsc::UnboundedReceiver<Entry>,
+    inbox: mpsc::UnboundedReceiver<PendingOrder>,
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
     has_backlog: watch::Sender<bool>,

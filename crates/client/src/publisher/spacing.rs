@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::entry::Entry;
+use super::entry::PendingOrder;
 
 /// Timers are coarse, so spaced orders make up so much lost time.
 const SLACK: Duration = Duration::from_millis(10);
@@ -19,12 +19,12 @@ impl Spacing {
         self.0.filter(|&due| now < due)
     }
 
-    pub fn handle_sent(&mut self, now: Instant, entry: &Entry) {
+    pub fn handle_sent(&mut self, now: Instant, entry: &PendingOrder) {
         self.0 = self.0.max(now.checked_sub(SLACK)).map(|due| due + entry.submission.spacing);
     }
 }
 
 /// Whether it has waited for longer than a coarse timer explains.
-pub fn is_held_up(entry: &Entry, now: Instant) -> bool {
+pub fn is_held_up(entry: &PendingOrder, now: Instant) -> bool {
     entry.submitted + 2 * SLACK < now
 }

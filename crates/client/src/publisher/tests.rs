@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use super::Account;
-use super::entry::{Entry, Waiter};
+use super::entry::{PendingOrder, Waiter};
 use super::ids;
 use super::ledger::Ledger;
 use super::submission::{Outcome, PublishError, Submission};
@@ -17,7 +17,7 @@ use crate::{Event, Message, Request, Terms};
 const SECOND: Duration = Duration::from_secs(1);
 const NODE_TIME: WallTime = WallTime::from_nanos(7_000_000_000_000);
 
-struct Desk {
+struct LedgerRig {
     ledger: Ledger,
     now: Instant,
     wall: WallTime,
@@ -26,7 +26,7 @@ struct Desk {
     first_sent: Option<WallTime>,
 }
 
-impl Desk {
+impl LedgerRig {
     fn new(is_patient: bool) -> Self {
         let mut desk = Self {
             ledger: Ledger::new(is_patient, false),
@@ -51,7 +51,12 @@ impl Desk {
         let (on_confirmed, outcome) = oneshot::channel();
         let _room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
         let waiter = Waiter { on_accepted: None, on_confirmed, _room };
-        self.ledger.add(Entry::new(submission.with_timeout(SECOND), (self.now, self.wall), age, waiter));
+        self.ledger.add(PendingOrder::new(
+            submission.with_timeout(SECOND),
+            (self.now, self.wall),
+            age,
+            waiter,
+        ));
         outcome
     }
 
@@ -95,7 +100,7 @@ fn unknown(id: u128, last_refusal: Option<Refusal>) -> Outcome {
 
 #[test]
 fn an_order_is_refused_at_its_timeout_only_if_every_attempt_was() {
-    let mut desk = Desk::new(true);
+    let mut desk = LedgerRig::new(true);
     let [mut first, mut second] = [0, 1].map(|id| desk.order(id));
     desk.sent();
     desk.refuse(0, Refusal::CutOff);
@@ -108,7 +113,7 @@ fn an_order_is_refused_at_its_timeout_only_if_every_attempt_was() {
 
 #[test]
 fn an_auction_gets_every_waiting_order_and_twice_as_many_each_time_after_a_refusal() {
-    let mut desk = Desk::new(true);
+    let mut desk = LedgerRig::new(true);
     (0..5000).for_each(|id| drop(desk.order(id)));
     assert_eq!(desk.sent().len(), 5000);
     (0..5000).for_each(|id| desk.refuse(id, Refusal::Overloaded));
@@ -124,7 +129,7 @@ fn an_auction_gets_every_waiting_order_and_twice_as_many_each_time_after_a_refus
 #[test]
 fn a_cancel_waits_behind_a_quote_whose_retry_is_refused() {
     for is_patient in [false, true] {
-        let mut desk = Desk::new(is_patient);
+        let mut desk = LedgerRig::new(is_patient);
         desk.order(0);
         desk.sent();
         desk.connect(1);
@@ -140,7 +145,7 @@ fn a_cancel_waits_behind_a_quote_whose_retry_is_refused() {
 #[test]
 fn an_order_that_is_out_of_turn_shares_only_a_refusal_that_speaks_of_the_node() {
     for (cause, is_shared) in [(Refusal::Overloaded, true), (Refusal::IdReused, false)] {
-        let mut desk = Desk::new(false);
+        let mut desk = LedgerRig::new(false);
         let [mut first, mut second] = [0, 1].map(|id| desk.order(id));
         desk.sent();
         desk.refuse(0, cause);
@@ -157,7 +162,7 @@ fn an_order_that_is_out_of_turn_shares_only_a_refusal_that_speaks_of_the_node() 
 #[test]
 fn other_bytes_under_an_id_never_share_a_connection_with_its_first_answers() {
     for (text, must_reconnect) in [("buy", false), ("sell", true)] {
-        let mut desk = Desk::new(false);
+        let mut desk = LedgerRig::new(false);
         desk.order(0);
         desk.sent();
         desk.pass(SECOND);
@@ -168,7 +173,7 @@ fn other_bytes_under_an_id_never_share_a_connection_with_its_first_answers() {
 
 #[test]
 fn an_order_carries_its_deadline_by_the_nodes_clock() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     desk.order(0);
     desk.sent();
     assert_eq!(desk.terms.deadline, Some(NODE_TIME + Duration::from_millis(999)));
@@ -176,7 +181,7 @@ fn an_order_carries_its_deadline_by_the_nodes_clock() {
 
 #[test]
 fn a_retry_that_the_node_may_have_forgotten_only_asks() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     let id = ids::new_id(NODE_TIME);
     let mut late = desk.add(Submission::new("buy").retry_of(id), ids::age(id, NODE_TIME + 151 * SECOND));
     desk.sent();
@@ -195,7 +200,7 @@ fn a_retry_that_the_node_may_have_forgotten_only_asks() {
 #[test]
 fn a_publisher_knows_the_age_of_a_traders_own_id_that_it_has_sent() {
     for (is_confirmed, age_s) in [(true, 80), (true, 151), (false, 80), (false, 4000)] {
-        let mut desk = Desk::new(false);
+        let mut desk = LedgerRig::new(false);
         for id in 0..2 {
             desk.order(id);
             desk.sent();
@@ -216,7 +221,7 @@ fn a_publisher_knows_the_age_of_a_traders_own_id_that_it_has_sent() {
 #[test]
 fn a_host_whose_clock_is_ahead_only_asks_once_a_node_that_has_started_may_have_forgotten() {
     for (lead_s, only_asks) in [(0, false), (30, true)] {
-        let mut desk = Desk::new(false);
+        let mut desk = LedgerRig::new(false);
         desk.wall = NODE_TIME + lead_s * SECOND;
         desk.add(Submission::new("buy").retry_of(ids::new_id(desk.wall)), 100 * SECOND);
         desk.sent();
@@ -226,7 +231,7 @@ fn a_host_whose_clock_is_ahead_only_asks_once_a_node_that_has_started_may_have_f
 
 #[test]
 fn an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     let mut order = desk.order(0);
     desk.sent();
     desk.hear(Message::Accepted { id: OrderId(0), sequence: 7 });
@@ -236,7 +241,7 @@ fn an_order_ends_as_soon_as_its_node_says_that_it_cannot_tell() {
 
 #[test]
 fn a_publisher_follows_its_address_to_another_node_only_once_no_earlier_order_can_count() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     desk.order(0);
     desk.sent();
     assert!(!desk.connect(2));
@@ -257,7 +262,7 @@ fn a_publisher_follows_its_address_to_another_node_only_once_no_earlier_order_ca
 
 #[test]
 fn a_backlog_gets_through_to_a_far_node() {
-    let (mut desk, mut flying) = (Desk::new(false), Vec::new());
+    let (mut desk, mut flying) = (LedgerRig::new(false), Vec::new());
     for tick in 0..400 {
         desk.pass(SECOND / 100);
         desk.order(tick);
@@ -276,7 +281,7 @@ fn a_backlog_gets_through_to_a_far_node() {
 
 #[test]
 fn spaced_orders_that_were_held_up_do_not_go_out_in_a_burst() {
-    let mut desk = Desk::new(true);
+    let mut desk = LedgerRig::new(true);
     for _ in 0..5 {
         desk.add(Submission::new("buy").with_spacing(SECOND / 10), Duration::ZERO);
     }
@@ -289,7 +294,7 @@ fn spaced_orders_that_were_held_up_do_not_go_out_in_a_burst() {
 
 #[test]
 fn a_spaced_order_with_too_little_time_left_for_an_answer_is_not_sent() {
-    let mut desk = Desk::new(true);
+    let mut desk = LedgerRig::new(true);
     let spaced = |id| Submission::new("buy").with_id(OrderId(id)).with_spacing(SECOND / 10);
     let mut stale = desk.add(spaced(0), Duration::ZERO);
     desk.pass(SECOND / 2);
@@ -303,7 +308,7 @@ fn a_spaced_order_with_too_little_time_left_for_an_answer_is_not_sent() {
 #[test]
 fn a_patient_publisher_sends_a_spaced_order_again_that_was_over_the_rate() {
     for (spacing, again) in [(SECOND / 100, 1), (Duration::ZERO, 0)] {
-        let mut desk = Desk::new(true);
+        let mut desk = LedgerRig::new(true);
         desk.add(Submission::new("buy").with_id(OrderId(0)).with_spacing(spacing), Duration::ZERO);
         desk.sent();
         desk.refuse(0, Refusal::OverRate);
@@ -314,7 +319,7 @@ fn a_patient_publisher_sends_a_spaced_order_again_that_was_over_the_rate() {
 
 #[test]
 fn an_order_waits_behind_a_retry_that_is_being_sought() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     let _outcomes = (desk.retry(0, "quote"), desk.order(1));
     desk.sent();
     desk.refuse(0, Refusal::CatchingUp);
@@ -325,7 +330,7 @@ fn an_order_waits_behind_a_retry_that_is_being_sought() {
 
 #[test]
 fn an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     let mut outcome = desk.order(0);
     desk.sent();
     desk.wall += 200 * SECOND;
@@ -338,7 +343,7 @@ fn an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() {
 
 #[test]
 fn the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() {
-    let mut desk = Desk::new(false);
+    let mut desk = LedgerRig::new(false);
     desk.order(0);
     desk.sent();
     desk.pass(SECOND);
@@ -355,7 +360,7 @@ fn the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() {
 
 #[test]
 fn with_several_nodes_it_leaves_one_only_once_its_orders_there_have_expired() {
-    let mut desk = Desk { ledger: Ledger::new(false, true), ..Desk::new(false) };
+    let mut desk = LedgerRig { ledger: Ledger::new(false, true), ..LedgerRig::new(false) };
     assert!(desk.connect(1));
     let _plain = desk.order(1);
     desk.sent();

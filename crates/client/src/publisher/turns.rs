@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::deadlines::NodeTime;
-use super::entry::{Entry, State};
+use super::entry::{PendingOrder, State};
 use super::ids::{RENEWAL, new_mark, new_writers_id, stand_in_for};
 use super::margin::Margin;
 use super::spacing::{Spacing, is_held_up};
@@ -53,12 +53,12 @@ struct Turn {
     id: OrderId,
     expires: Option<WallTime>,
     /// None for a renewal, and for an order whose timeout is over. Both are sent empty.
-    entry: Option<Entry>,
+    entry: Option<PendingOrder>,
 }
 
 /// What holds for one connection.
 #[derive(Default)]
-struct Link {
+struct Stint {
     began: Option<Instant>,
     leave_at: Option<Instant>,
     is_of_firm: bool,
@@ -92,7 +92,7 @@ pub struct Turns {
     /// Of the last whole block.
     hash: Option<BlockHash>,
     spacing: Spacing,
-    unsent: VecDeque<Entry>,
+    unsent: VecDeque<PendingOrder>,
     /// The turns after the last that the tape has shown.
     open: VecDeque<Turn>,
     settled: u64,
@@ -105,7 +105,7 @@ pub struct Turns {
     holder_heard: [Option<WallTime>; 2],
     is_hurried: bool,
     node: NodeId,
-    link: Link,
+    link: Stint,
     fruitless_moves: u32,
     held_by: Option<Refusal>,
 }
@@ -186,7 +186,7 @@ impl Turns {
     }
 
     /// The next order that is still worth a turn. Only first copies are spaced, since renewals wait behind open turns.
-    fn take_unsent(&mut self, wall: WallTime, now: Instant) -> Option<Entry> {
+    fn take_unsent(&mut self, wall: WallTime, now: Instant) -> Option<PendingOrder> {
         loop {
             let mut entry = self.unsent.pop_front_if(|_| self.spacing.holds_until(now).is_none())?;
             entry.count_sleep(wall, now);
@@ -281,7 +281,7 @@ impl Turns {
 
     /// Ends it without the tape's word, so the orders that were sent are unknown.
     fn give_up(&mut self, end: WriterEnd) {
-        self.open.drain(..).filter_map(|it| it.entry).for_each(Entry::fail);
+        self.open.drain(..).filter_map(|it| it.entry).for_each(PendingOrder::fail);
         self.end(end);
     }
 
@@ -309,7 +309,7 @@ impl Account for Turns {
         }
     }
 
-    fn add(&mut self, entry: Entry) {
+    fn add(&mut self, entry: PendingOrder) {
         match self.standing() {
             _ if entry.submission.is_retry => entry.fail(),
             _ if entry.submission.is_id_chosen => entry.finish(Err(PublishError::ChosenId)),
@@ -365,10 +365,10 @@ impl Account for Turns {
                     let fresh = entry.as_ref().filter(|it| now < it.before_expiry(it.deadline()));
                     let fresh = fresh.filter(|it| self.link.too_late < Some(it.deadline()));
                     let with_deadline =
-                        |it: &Entry| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
+                        |it: &PendingOrder| (it.submission.bytes.clone(), Some(clock.at_node(it.deadline())));
                     let order = fresh.map(with_deadline).unwrap_or_default();
                     // The first attempt may have gone by a node whose clock was fast.
-                    let anew = fresh.and_then(Entry::expires).map(|at| clock.at_venue(at));
+                    let anew = fresh.and_then(PendingOrder::expires).map(|at| clock.at_venue(at));
                     let expires = expires.map(|first| anew.map_or(first, |anew| first.min(anew)));
                     self.link.sent += 1;
                     let (id, turn) =
@@ -453,12 +453,12 @@ impl Account for Turns {
     }
 
     fn handle_disconnect(&mut self) {
-        self.link = Link::default();
+        self.link = Stint::default();
     }
 
     fn sweep(&mut self, now: Instant) {
-        let is_over = |entry: &mut Entry| entry.give_up_at() <= now;
-        self.open.iter_mut().filter_map(|it| it.entry.take_if(is_over)).for_each(Entry::fail);
+        let is_over = |entry: &mut PendingOrder| entry.give_up_at() <= now;
+        self.open.iter_mut().filter_map(|it| it.entry.take_if(is_over)).for_each(PendingOrder::fail);
         for mut entry in std::mem::take(&mut self.unsent) {
             if is_over(&mut entry) { entry.fail() } else { self.unsent.push_back(entry) }
         }

@@ -8,7 +8,7 @@ use evencast_types::{Act, NodeId, Refusal, WallTime};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 
-use super::entry::{Entry, Waiter};
+use super::entry::{PendingOrder, Waiter};
 use super::submission::Outcome;
 use super::turns::{Standing, Turns};
 use super::{Account, Submission, WriterEnd};
@@ -18,7 +18,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const NODE_TIME: WallTime = WallTime::from_nanos(7_000_000_000_000);
 const FIRM: NodeId = NodeId(1);
 
-struct Desk {
+struct TurnsRig {
     turns: Turns,
     standing: watch::Receiver<Standing>,
     now: Instant,
@@ -27,7 +27,7 @@ struct Desk {
     terms: Terms,
 }
 
-impl Desk {
+impl TurnsRig {
     fn unopened() -> Self {
         let (turns, standing) = Turns::new((FIRM, "m".parse().unwrap()), Default::default(), true);
         let mut desk = Self { turns, standing, now: Instant::now(), block: 5, terms: Terms::default() };
@@ -69,7 +69,7 @@ impl Desk {
         let (_room, (sender, accepted)) =
             (Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(), oneshot::channel());
         let waiter = Waiter { on_accepted: Some(sender), on_confirmed: oneshot::channel().0, _room };
-        self.turns.add(Entry::new(submission, (self.now, WallTime::ZERO), Duration::ZERO, waiter));
+        self.turns.add(PendingOrder::new(submission, (self.now, WallTime::ZERO), Duration::ZERO, waiter));
         accepted
     }
 
@@ -99,7 +99,7 @@ impl Desk {
 
 #[test]
 fn a_writers_order_has_its_timeout_for_a_deadline_and_its_turn_is_then_sent_empty() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     desk.add(Submission::new("buy").with_timeout(SECOND));
     let first = desk.sent_after(Duration::ZERO).remove(0);
     assert!(desk.terms.deadline.is_some_and(|it| NODE_TIME < it && it <= NODE_TIME + SECOND));
@@ -115,7 +115,7 @@ fn a_writers_order_has_its_timeout_for_a_deadline_and_its_turn_is_then_sent_empt
 
 #[test]
 fn a_refused_renewal_that_the_tape_has_settled_makes_it_skip_no_turn() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     let renewal = desk.sent_after(SECOND);
     desk.add(Submission::new("cancel all"));
     assert_eq!([SECOND, SECOND].map(|it| desk.sent_after(it).len()), [1, 1]);
@@ -126,7 +126,7 @@ fn a_refused_renewal_that_the_tape_has_settled_makes_it_skip_no_turn() {
 
 #[test]
 fn orders_that_were_held_up_keep_their_spacing() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     (0..5).for_each(|_| drop(desk.add(Submission::new("buy").with_spacing(SECOND / 10))));
     assert_eq!([SECOND, Duration::ZERO, SECOND / 10].map(|it| desk.sent_after(it).len()), [1, 0, 1]);
     assert!(desk.turns.is_backed_up(desk.now));
@@ -134,7 +134,7 @@ fn orders_that_were_held_up_keep_their_spacing() {
 
 #[test]
 fn an_order_is_accepted_before_it_is_on_the_tape() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     let mut accepted = desk.add(Submission::new("buy"));
     let id = desk.sent_after(Duration::ZERO)[0].id;
     desk.hear(Message::Accepted { id, sequence: 7 });
@@ -143,7 +143,7 @@ fn an_order_is_accepted_before_it_is_on_the_tape() {
 
 #[test]
 fn it_ends_at_a_block_that_does_not_follow_the_last() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     desk.block = 99;
     desk.tape(Vec::new());
     assert_eq!(*desk.standing.borrow(), Standing::Ended(WriterEnd::Lapsed));
@@ -151,7 +151,7 @@ fn it_ends_at_a_block_that_does_not_follow_the_last() {
 
 #[test]
 fn a_backlog_gets_through_to_a_far_node() {
-    let (mut desk, mut flying) = (Desk::open(), Vec::<TapeOrder>::new());
+    let (mut desk, mut flying) = (TurnsRig::open(), Vec::<TapeOrder>::new());
     for tick in 0..400_u16 {
         desk.now += SECOND / 100;
         desk.add(Submission::new(tick.to_le_bytes().to_vec()).with_timeout(SECOND));
@@ -172,7 +172,7 @@ fn a_backlog_gets_through_to_a_far_node() {
 
 #[test]
 fn a_writer_that_waits_for_its_name_fits_its_lease_to_longer_auctions() {
-    let mut desk = Desk::unopened();
+    let mut desk = TurnsRig::unopened();
     desk.hear(Message::Firm { firm: FIRM, auction_ms: 1000 });
     let opening = desk.sent_after(SECOND).remove(0).conditions.writer.unwrap();
     assert!(matches!(opening.act, Act::Open { lease_ms: 3000, .. }));
@@ -180,7 +180,7 @@ fn a_writer_that_waits_for_its_name_fits_its_lease_to_longer_auctions() {
 
 #[test]
 fn an_opening_expires_by_its_deadline() {
-    let mut desk = Desk::unopened();
+    let mut desk = TurnsRig::unopened();
     desk.turns.opens_by = Some(desk.now + SECOND);
     desk.tape(Vec::new());
     let expires = desk.sent_after(Duration::ZERO)[0].conditions.expires.unwrap();
@@ -189,9 +189,9 @@ fn an_opening_expires_by_its_deadline() {
 
 #[test]
 fn a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still() {
-    let mut desk = Desk::unopened();
+    let mut desk = TurnsRig::unopened();
     desk.turns.opens_by = Some(desk.now + 30 * SECOND);
-    let step = |desk: &mut Desk| (desk.sent_after(SECOND).len(), desk.turns.may_fence.load(SeqCst));
+    let step = |desk: &mut TurnsRig| (desk.sent_after(SECOND).len(), desk.turns.may_fence.load(SeqCst));
     assert_eq!(step(&mut desk), (0, false));
     desk.tape(Vec::new());
     assert_eq!(step(&mut desk), (1, true));
@@ -200,7 +200,7 @@ fn a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still() {
 /// 116.3.
 #[test]
 fn an_expiry_is_shortened_if_it_was_reckoned_before_the_nodes_time_fell() {
-    let mut desk = Desk::open();
+    let mut desk = TurnsRig::open();
     desk.add(Submission::new("quote").expires_in(SECOND));
     let first = desk.sent_after(Duration::ZERO).remove(0);
     desk.hear(Message::Refused { id: first.id, reason: Refusal::CatchingUp });

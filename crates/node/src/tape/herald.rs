@@ -14,7 +14,7 @@ use evencast_types::{NodeId, Sequence, WallTime};
 /// The core takes no more than this between two looks at its socket.
 const LINKS_PER_TURN: usize = 128;
 
-pub(super) struct Herald {
+pub(super) struct FinalityFeed {
     archive: Reader,
     core: SyncSender<Final>,
     untold: VecDeque<Final>,
@@ -24,7 +24,7 @@ pub(super) struct Herald {
     start: Option<(Ledger, BTreeMap<NodeId, Sequence>)>,
 }
 
-impl Herald {
+impl FinalityFeed {
     pub fn new(
         archive: Reader,
         core: SyncSender<Final>,
@@ -128,7 +128,7 @@ fn trim_for_replay(news: &mut Final, ends: &BTreeMap<NodeId, Sequence>) {
 #[cfg(test)]
 mod tests {
     use evencast_proto::batch::Place;
-    use evencast_proto::{Closure, Link};
+    use evencast_proto::{Closure, FinalPlace};
     use evencast_tape::{Cut, RosterMark, Tip, encode};
 
     use super::*;
@@ -140,13 +140,13 @@ mod tests {
         let tip = Tip { epoch: 0, committee: 0, blocks: 1, hash, end, roster, cut: cut.hash(), next: None };
         let ledger = Ledger::decode(&encode(&(tip, cut, None::<()>))).unwrap();
         let (core, _news) = std::sync::mpsc::sync_channel(1);
-        let mut herald = Herald::new(Reader::new("".as_ref(), Default::default()), core, &ledger, &[]);
+        let mut herald = FinalityFeed::new(Reader::new("".as_ref(), Default::default()), core, &ledger, &[]);
         assert!(!herald.tell(&ledger, |_, _| ()) && !herald.has_unread(&ledger));
     }
 
     #[test]
     fn a_replay_closes_no_chain_whose_head_it_leaves_out() {
-        let link = |id, end| Link {
+        let link = |id, end| FinalPlace {
             publisher: NodeId(id),
             place: Place { end: Sequence(end), hash: [0; 32] },
             batch: None,

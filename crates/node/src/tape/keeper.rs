@@ -14,7 +14,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
 use super::hearsay::Hearsay;
-use super::herald::Herald;
+use super::herald::FinalityFeed;
 use super::lateness::Lateness;
 use super::machine::Machine;
 use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
@@ -61,7 +61,7 @@ pub(super) struct Keeper {
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
-    herald: Herald,
+    herald: FinalityFeed,
     /// How far the core has been told that the tape goes, beyond the replica.
     foreseen_blocks: u64,
     time_to_final: TimeToFinal,
@@ -117,7 +117,7 @@ impl Keeper {
                 is_behind: false,
                 accused: Vec::new(),
             },
-            herald: Herald::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
+            herald: FinalityFeed::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
             time_to_final: TimeToFinal::default(),
             lateness: Lateness::default(),
             clerking: Clerking::new(replica.ledger()),

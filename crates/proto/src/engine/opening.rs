@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::finality::Link;
+use crate::finality::FinalPlace;
 use crate::publish::publisher::MAX_UNCONFIRMED;
 use crate::store::Store;
 use crate::wire::batch::{Batch, Place};
@@ -57,10 +57,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.skips_first_opening = true;
     }
 
-    pub(super) fn settle_own(&mut self, now: Now, link: &Link) {
+    pub(super) fn settle_own(&mut self, now: Now, link: &FinalPlace) {
         let (me, before) = (self.context.me, self.streams.final_head(self.context.me).end);
         for batch in self.publisher.unsent_up_to(link.place) {
-            let earlier = Link { publisher: me, place: batch.receipt().place(), batch: Some(batch) };
+            let earlier = FinalPlace { publisher: me, place: batch.receipt().place(), batch: Some(batch) };
             self.streams.settle::<S>(now, &mut self.context, &earlier);
         }
         self.streams.settle::<S>(now, &mut self.context, link);

@@ -11,7 +11,7 @@ use super::Core;
 use crate::admission::cost;
 use crate::admission::tape_room::TapePace;
 use crate::crypto::Suite;
-use crate::finality::{Closure, Final, Link};
+use crate::finality::{Closure, Final, FinalPlace};
 use crate::publish::offers;
 use crate::store::Store;
 use crate::stream::Checked;
@@ -39,7 +39,7 @@ pub enum TapeNews {
 pub(super) struct Carried {
     news: VecDeque<(Now, TapeNews)>,
     /// The farthest that the tape has taken each chain, while that waits for a roster.
-    deferred: BTreeMap<NodeId, Link>,
+    deferred: BTreeMap<NodeId, FinalPlace>,
     closed: BTreeMap<NodeId, Closure>,
     /// The number of the newest roster that a final block has named.
     roster: u32,
@@ -47,7 +47,7 @@ pub(super) struct Carried {
 
 impl Carried {
     /// A node that is far behind hears of the tape's end before the blocks that lead there.
-    fn defer(&mut self, link: &Link) {
+    fn defer(&mut self, link: &FinalPlace) {
         if self.deferred.get(&link.publisher).is_none_or(|it| it.place.end <= link.place.end) {
             self.deferred.insert(link.publisher, link.clone());
         }

@@ -17,7 +17,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 const LISTEN: Duration = Duration::from_secs(5);
 const STRANGERS_COUNT_FOR: Duration = Duration::from_secs(30);
 
-struct Answer {
+struct PeerRoster {
     peer: NodeId,
     print: RosterPrint,
     unanswered_since: Option<Instant>,
@@ -25,7 +25,7 @@ struct Answer {
 
 pub(crate) struct RosterCheck {
     /// Of the last peers to answer.
-    answers: VecDeque<Answer>,
+    answers: VecDeque<PeerRoster>,
     listens_until: Instant,
     /// When a datagram last named a sender that was never a member. It may be forged, so it is seldom heeded.
     stranger_at: Option<Instant>,
@@ -62,7 +62,7 @@ impl RosterCheck {
     pub fn handle_pong(&mut self, peer: NodeId, print: RosterPrint) {
         self.answers.retain(|answer| answer.peer != peer);
         self.answers.truncate(COMPARED - 1);
-        self.answers.push_front(Answer { peer, print, unanswered_since: None });
+        self.answers.push_front(PeerRoster { peer, print, unanswered_since: None });
     }
 
     pub fn handle_sender(&mut self, now: Instant, context: &Context, from: NodeId) {

@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::finality::Link;
+use crate::finality::FinalPlace;
 use crate::hooks::defence::{Defence, Defences};
 use crate::store::{Mark, Record, Store, Unreadable, Word};
 use crate::stream::embargo::{Embargo, Naming};
@@ -87,7 +87,7 @@ pub(crate) struct Streams<L> {
     /// The chains that have yet to be held to what the tape has said.
     unreviewed: BTreeSet<NodeId>,
     /// Final batches that came with a bad signature, and when each is taken all the same.
-    unsigned: VecDeque<(Instant, Link)>,
+    unsigned: VecDeque<(Instant, FinalPlace)>,
     /// Where each chain ended that has gone back, until it has another batch.
     rewound_from: FxHashMap<NodeId, Sequence>,
     /// Batches that came before the ones that they follow.

@@ -7,7 +7,7 @@ use evencast_types::{NodeId, Now, Sequence};
 use super::{Change, Checked, Streams};
 use crate::context::Context;
 use crate::crypto::{Hash, Suite};
-use crate::finality::{Closure, Link, Seam};
+use crate::finality::{Closure, FinalPlace, Seam};
 use crate::store::{Record, Refused, Store, Unreadable, Word};
 use crate::wire::batch::{Batch, Header, Place, Receipt};
 use crate::wire::fork::Fork;
@@ -85,8 +85,8 @@ impl<L: Store> Streams<L> {
         header.previous == head && !(is_bounded && place.end >= last.end && place != last)
     }
 
-    pub fn settle<S: Suite>(&mut self, now: Now, context: &mut Context, link: &Link) {
-        let Link { publisher, place, .. } = *link;
+    pub fn settle<S: Suite>(&mut self, now: Now, context: &mut Context, link: &FinalPlace) {
+        let FinalPlace { publisher, place, .. } = *link;
         if self.advance(publisher, place) {
             return;
         }
@@ -101,11 +101,11 @@ impl<L: Store> Streams<L> {
         if self.unsigned.len() < MOST_UNSIGNED {
             self.unsigned.push_back((now.mono + SIGNATURE_PATIENCE, link.clone()));
         }
-        self.conform::<S>(now, context, &Link { batch: None, ..*link });
+        self.conform::<S>(now, context, &FinalPlace { batch: None, ..*link });
     }
 
-    fn conform<S: Suite>(&mut self, now: Now, context: &mut Context, link: &Link) {
-        let Link { publisher, place, .. } = *link;
+    fn conform<S: Suite>(&mut self, now: Now, context: &mut Context, link: &FinalPlace) {
+        let FinalPlace { publisher, place, .. } = *link;
         let batch = link.batch.as_ref().filter(|_| self.store.has_room());
         let made_way = self.make_way::<S>(now, context, publisher, place, || batch.map(|it| it.receipt()));
         if let Some(batch) = batch.filter(|_| made_way.is_ok() && self.head(publisher).end < place.end) {

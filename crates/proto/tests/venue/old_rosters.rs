@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use evencast_proto::{Closure, Final, Link, Store};
+use evencast_proto::{Closure, Final, FinalPlace, Store};
 use evencast_types::{Departure, Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
 
 use crate::faults::{heal, replace_disk, split};
@@ -182,7 +182,7 @@ fn an_older_block_does_not_move_the_end_of_a_chain_that_waits_for_a_roster() {
     let mut net = Net::new(4, 9).started();
     let links = [(); 2].map(|()| {
         net.publish(0, 1, 10, ms(1000));
-        Link { publisher: id(0), place: net.core(1).store().head(id(0)), batch: None }
+        FinalPlace { publisher: id(0), place: net.core(1).store().head(id(0)), batch: None }
     });
     net.kill(1);
     net.nodes[1].disk = net.core(2).store().records.clone();

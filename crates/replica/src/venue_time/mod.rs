@@ -41,7 +41,7 @@ const FADE: i64 = 1000;
 const DELAYS: usize = 3;
 
 /// A clerk's last answer.
-struct Answer {
+struct ClerkTime {
     at: Instant,
     /// The bounds on its clock with its lead, less this node's monotonic clock.
     low_ns: i64,
@@ -55,7 +55,7 @@ struct Answer {
     delays_ns: Vec<i64>,
 }
 
-impl Answer {
+impl ClerkTime {
     fn age_ns(&self, now: Instant) -> i64 {
         (now - self.at).as_nanos() as i64
     }
@@ -75,7 +75,7 @@ impl Answer {
 
 #[derive(Default)]
 pub struct VenueTime {
-    answers: BTreeMap<NodeId, Answer>,
+    answers: BTreeMap<NodeId, ClerkTime>,
     next_round: Instant,
     next_ask: Instant,
     /// Until then, all are asked each time.
@@ -157,13 +157,13 @@ impl VenueTime {
         delays_ns
             .insert(0, there_ns.saturating_sub(offsets.error_ns).clamp(0, high_ns.saturating_sub(low_ns)));
         delays_ns.truncate(DELAYS);
-        let answer = Answer { at: now.mono, low_ns, high_ns, lead_ns, doubt_ns: 0, has_moved, delays_ns };
+        let answer = ClerkTime { at: now.mono, low_ns, high_ns, lead_ns, doubt_ns: 0, has_moved, delays_ns };
         self.answers.insert(clerk, answer);
     }
 
     /// How long a notice takes to reach all but the slowest clerks, of which there may be as many as may collude.
     pub fn notice_delay(&self, clerks: &[NodeId]) -> Duration {
-        let mut delays: Vec<_> = self.answers_of(clerks).map(Answer::delay).collect();
+        let mut delays: Vec<_> = self.answers_of(clerks).map(ClerkTime::delay).collect();
         delays.sort_unstable_by(|a, b| b.cmp(a));
         delays.get(most_false(clerks)).copied().unwrap_or_default()
     }
@@ -259,7 +259,7 @@ impl VenueTime {
         *self.narrowest_ns.insert(aged_ns.min(high_ns.saturating_sub(low_ns)))
     }
 
-    fn answers_of(&self, clerks: &[NodeId]) -> impl Iterator<Item = &Answer> {
+    fn answers_of(&self, clerks: &[NodeId]) -> impl Iterator<Item = &ClerkTime> {
         clerks.iter().filter_map(|id| self.answers.get(id))
     }
 

@@ -4,10 +4,10 @@ use proptest::sample::Index;
 
 use super::script::{PUBLISHERS, Script, Step, steps};
 use super::*;
-use crate::entry::Entry;
+use crate::entry::LogEntry;
 
 fn frame_bytes(record: &Record) -> usize {
-    Entry::new(0, None, record.clone()).frame_bytes()
+    LogEntry::new(0, None, record.clone()).frame_bytes()
 }
 
 /// The records that lie wholly within the log's first `bytes`.
@@ -75,7 +75,7 @@ proptest! {
         let is_sound = |record: &&Record| {
             let frame = end..end + frame_bytes(record);
             end = frame.end;
-            bytes[frame.clone()] == whole[frame] || has_mirror && Entry::new(0, None, Record::clone(record)).publisher() == ME
+            bytes[frame.clone()] == whole[frame] || has_mirror && LogEntry::new(0, None, Record::clone(record)).publisher() == ME
         };
         let sound: Vec<_> = script.records.iter().filter(is_sound).cloned().collect();
 

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use super::script::{Script, Step};
 use super::*;
-use crate::entry::Entry;
+use crate::entry::LogEntry;
 
 /// Each own batch follows one of a peer's, in a commit of its own.
 fn trade(log: &mut Log, script: &mut Script, rng: &mut StdRng) {
@@ -110,7 +110,7 @@ fn live_through_power_cuts(seed: u64) {
             let (sent, unsent) = (chain(&log, ME, Sequence::ZERO), log.unsent());
             assert!([&sent[..], &unsent].concat().starts_with(&accepted), "seed {seed}, life {life}");
             let batches = sent.into_iter().chain(log.last(NodeId(1)));
-            let records = batches.map(|batch| Entry::mend(0, batch, WallTime::ZERO).record);
+            let records = batches.map(|batch| LogEntry::mend(0, batch, WallTime::ZERO).record);
             let mut script =
                 Script::of(&Vec::from_iter(records.chain(unsent.into_iter().map(Record::Signed))));
             while log.has_room() {
