@@ -7,7 +7,7 @@
 | Option | Verdict |
 |---|---|
 | The study's forwarder in C, with its own random arrivals | It gave 113 / 422 us asleep and 22 / 143 spinning, at p50 / p99. But its flow only resembles the node's, and it runs at another time on other cores |
-| Replay the node's own packets, by size and interval, on the same link and cores | Chosen. Among 1,000 at 2,000 orders/s it gave 148 and 172 us at p50 asleep, and 32 and 31 spinning. Its p99 was 1.5 to 6.6 ms, which is the busy machine |
+| Replay the node's own packets, by size and interval, on the same link and cores | Chosen. Among 4,000 at 20,000 orders/s, uneven and even, its p50 was 117 and 106 us asleep, and 25 and 22 spinning, which agrees with the study. Its p99 was 1 to 15 ms on the busy machine |
 | Have it check real signatures | Not built. The floor would then fall with each faster check, and hide that gain. It stands still for the study's 14 us, which is Zen 3's, so on a faster processor the floor is too high |
 
 ## Played clerks
@@ -22,9 +22,13 @@ The played peers serve no repair there. A node that drops a datagram never gets 
 
 The study counted the orders on one tape. The rig now matches each order's bytes, and compares every daemon's last block. Its first run called 9,617 of 9,919 orders wrong. That was the rig: it dropped the real daemons' orders from the list, and looked the rest up by their old numbers.
 
+With 475c4788 as one clerk and one member, under an even 20,000 orders/s for 3 s, 19% of the orders were `late`, and the clerk wrote 51 MB/s. The study had 9 to 95%, and 55.
+
 ## Charged clerks in CI
 
 A charge by real processor time cannot repeat, and busy cores raise it. So one test charges only the link, in virtual time, and holds a leader of seven to its pace and to 1.5 MB/s, where it sent 0.89. The other charges 2,000 times the processor time and expects the tape to fall behind, which busy cores only help. Neither holds 31 clerks to a pace at half a core. That is left to the benchmark.
+
+The new scenario `burst` shows a limit, which I did not trace. Seven simulated clerks at an even 2,000 orders/s caught up 0.6 s after the burst. With `--link-mbit-s 20`, which is enough before it, they had not caught up 8 s later.
 
 ## Each form alone
 
