@@ -14,6 +14,7 @@ A model found it at 475c4788, while it traced a copy that seemed 14.8 ms early i
 | **Both, with the last offset allowed as deep as the middle of the narrowest recent bounds** | Built, in `corrected` |
 
 **Measured.** With bounds of 2 to 64 ms on a clock that is 3 ms slow, the offset is 4 ms, where it was 33. On real daemons, none of 540 orders was early, and the offset stayed under 6.7 ms.
+The lab's test then passed 20 runs of 20 on very busy cores. It failed one of two other runs, beside two copies of the whole lab suite on ten cores, and that failure left no message.
 
 **The cost.** A clock that is wrong by between a half and a whole of an even round trip keeps some of its error, which the middle would have removed. It is under half a round trip, as is the error that no answer can prove.
 
