@@ -31,6 +31,26 @@ Before the allowance for a leader, the first row reached 1,750 ms, in a run of 3
 - A batch that was read after its slot's report still counted as timely at the desk, which then waited for that slot's block before it named the batch as late. A reaction was named at once. With a wait that was too short for the backlog, reactions won 136 races of 166, against 66 of 148 with no wait. Such a batch is now late at once.
 - A notice and its batch that are read in one turn can reach the clerk by two threads, in either order. The desk now takes them in either.
 
+## On real daemons
+
+`evencast bench venue --clerks 1 --others 0 --flow even` gives one real clerk 20,000 orders a second from played publishers, which heed no ration. The two release builds ran alternately, for 6 or 8 s each. Other work filled the cores, so each run met a different host.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Late at 475c4788 | 28% | 8.0% | 80% | 62% | 0 | 0.11% |
+| Late at ab2ff586 | 7.8% | 71% | 0.004% | 0 | 27% | 0 |
+
+That is too noisy to give a ratio. With the fix, the tape was at most 323, 140 and 120 ms behind in the three good runs, and 506 ms in that of seed 5. I did not keep that figure for the first two. So a clerk that is past its capacity still falls over 400 ms behind, and then marks orders late. A debug build, which is past it throughout, had 95 to 98% late with the wait and over 99% without.
+
+Four clerks behind Linux routers gave a clearer answer. One member published 40 orders a second, and another answered each. Each row is one run of 10 s.
+
+| Fault | The first member's late orders of 400, before | After | The tape's worst lag, before and after |
+|---|---|---|---|
+| The other three clerks pause for 200 ms in each second | 28 | 0 | 0.35 and 0.37 s |
+| Two clerks get all the junk that a core each can send | 112 | 0 | 0.50 and 0.57 s |
+
+No answer came before its order in any of these.
+
 ## Tests
 
-`testbed/clerks/tests/clerks/backlogs.rs`, whose first test had 1,627 late batches with no wait, and the last three tests of `crates/tape/tests/rules/desks.rs`. The core thread's part is covered only by tests on real daemons, and by the benchmark.
+`testbed/clerks/tests/clerks/backlogs.rs`, whose first test had 1,627 late batches with no wait, and the last three tests of `crates/tape/tests/rules/desks.rs`, which fail on the old desk. The core thread's part is covered only by tests on real daemons, and by the benchmark.

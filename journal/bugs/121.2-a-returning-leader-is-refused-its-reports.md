@@ -12,4 +12,6 @@ A clerk that stays goes on sending reports to a dead leader for that long, and t
 
 **Fix.** A clerk remembers where its last pages began, and answers at once a request for anything earlier. It does so only once while those pages count as on their way, so a false clerk gets one more page a second. Of 400 seeds, 17 had late batches without that, and none with it.
 
+The script then passed three runs, which had 66 outages. That is too few to show the fix by itself. The machine was busier, and in the first outage of each run 39 to 45 orders were late, of which at most 20 had reached both clerks in time.
+
 **Test.** `so_do_they_if_the_leader_returns_first_and_must_ask_for_reports_that_it_was_sent` in `testbed/clerks/tests/clerks/witnesses.rs` had 105 late batches without the fix.

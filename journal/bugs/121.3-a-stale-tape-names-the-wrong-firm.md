@@ -29,4 +29,4 @@ A node whose tape's disk has failed would hold such a chain for ever. So the wai
 
 The old search was also one block out. It took the roster of the last block that ended before the instant, where the tape judges an order by the block that holds it.
 
-**Tests.** The four that follow `an_order_has_the_firm_of_its_time_and_names_the_others_that_its_writer_may_have_gone_by` in `crates/api/src/writer_facts.rs`. The tester's two scripts pass, with their controls and with the node away in place of a new disk.
+**Tests.** The four that follow `an_order_has_the_firm_of_its_time_and_names_the_others_that_its_writer_may_have_gone_by` in `crates/api/src/writer_facts.rs`, and `an_order_whose_firm_is_in_doubt_waits_alone_and_comes_once_that_is_settled` in `crates/api/tests/server/copies.rs`. The tester's two scripts pass, with their controls and with the node away in place of a new disk. At 475c4788 the second script failed with the node away, and passed its one further run with a new disk, so that form depends on timing.
