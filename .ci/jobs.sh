@@ -17,6 +17,13 @@ keep_to() {
     taskset --cpu-list --pid "$*" $BASHPID >/dev/null
 }
 
+# Lets a running process, and all that it has started, use every core.
+free_from_half() {
+    local IFS=, child
+    taskset --all-tasks --cpu-list --pid "${cores[*]}" "$1" &>/dev/null || return 0
+    for child in $(pgrep --delimiter , --parent "$1"); do free_from_half "$child"; done
+}
+
 # Runs a command. If it fails, so does its job, but only after the job's other steps.
 step() {
     echo "--- $* (at ${SECONDS} s)"

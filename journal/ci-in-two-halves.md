@@ -11,11 +11,18 @@ CI took 16 to 22 minutes on 32 cores, and refused two of four submissions for te
 | The side workspaces are checked, and not also built | Clippy finds all but an error of linking. They share the lints' directory, and the fuzzers now take the product's lock file, so a library's new release cannot fail CI |
 | The lints optimise nothing | They had built every macro and the C of the ciphers at the top level. All four passes now take 13 core-minutes, on a crowded machine. The old ones were not timed |
 | Half the cores compute, and half run daemons | `taskset` sets that for each job. With under eight cores, the jobs take turns on all of them |
+| The simulations get every core once the daemons are done | The Rust tests in real time take only 35 core-minutes, so their half would then stand idle |
+| The Python client's tests run four at a time | One after another, they were the last of the daemons' jobs. Four at a time took 125 s on ten busy cores |
 | The disk is synced before the tests | A daemon's sync had waited behind the linker's output. The gain was not measured |
 
 Each job prints its time and its CPU time, and the summary lists each test of over a minute.
 
 **Not taken.** The package could be built in the tests' profile, which would save most of a release build. But then nothing would run the program that is shipped. Daemons could keep their files in memory, but that changes what their tests do.
+
+## The first run
+It met a load of up to 890 from other work, and was ended after 23 minutes, so its times say little. The lints took 13 core-minutes, and the package 25. The simulations had not finished. **CI has not yet been timed on idle cores.**
+
+Nine of the 509 tests in real time failed there, and the five below were not among them. Only one was traced. `a_client_that_is_in_does_not_wait_for_a_flood_of_handshakes` made its TLS greeting after it had connected, and its connection was closed, most likely by the server's limit of 5 s for a greeting. It now makes the greeting first.
 
 ## The five tests
 No log of their failures had been kept, so I tried to cause them. On 22 cores at a load of 80 to 180, the three on real routers passed 12 runs of 12 each, and the two in the lab 5 of 5. So load alone is seldom enough. I then stopped one part at a time with `SIGSTOP`, at random moments.
