@@ -150,18 +150,11 @@ async fn a_client_that_is_in_does_not_wait_for_a_flood_of_handshakes() {
     rig.settings.listen.push("127.0.0.1:0".parse().unwrap());
     rig.restart();
     let [secure, plain] = [0, 1].map(|it| rig.core().link().endpoints()[it].address().unwrap());
-    let sockets = Vec::from_iter((0..STRANGERS).map(|_| std::net::TcpStream::connect(secure).unwrap()));
-    sockets.iter().for_each(|it| it.set_nonblocking(true).unwrap());
-    *strangers.lock().unwrap() = sockets;
-    until(|| rig.core().link().connections() == STRANGERS).await;
-    let (mut trader, mut requests) =
-        (std::net::TcpStream::connect(plain).unwrap(), binary::PREAMBLE.to_vec());
-    until(|| rig.core().link().connections() > STRANGERS).await;
-
+    // These are made first, since a connection that has not greeted within 5 s is closed.
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let config = config.unwrap().with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
-    let mut hello = Vec::new();
+    let (mut hello, mut requests) = (Vec::new(), binary::PREAMBLE.to_vec());
     rustls::ClientConnection::new(config.into(), "node".try_into().unwrap())
         .unwrap()
         .write_tls(&mut hello)
@@ -171,6 +164,14 @@ async fn a_client_that_is_in_does_not_wait_for_a_flood_of_handshakes() {
         &mut requests,
     );
     binary::encode_request(&Request::AskTime { asked: WallTime::ZERO }, &mut requests);
+
+    let sockets = Vec::from_iter((0..STRANGERS).map(|_| std::net::TcpStream::connect(secure).unwrap()));
+    sockets.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+    *strangers.lock().unwrap() = sockets;
+    until(|| rig.core().link().connections() == STRANGERS).await;
+    let mut trader = std::net::TcpStream::connect(plain).unwrap();
+    until(|| rig.core().link().connections() > STRANGERS).await;
+
     {
         let strangers = strangers.lock().unwrap();
         strangers.iter().for_each(|mut it| it.write_all(&hello).unwrap());
