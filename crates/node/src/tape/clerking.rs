@@ -12,9 +12,9 @@ use evencast_tape::{Certified, Ledger, Row};
 use evencast_types::{Instant, NodeId, Roster, Sequence, WallTime};
 
 use super::canvass::Canvass;
-use super::conveyor::Conveyor;
+use super::clerk_feed::ClerkFeed;
 use super::machine::{Clerk, Machine};
-use super::{ClerkStatus, Desk, Setup, Voice};
+use super::{ClerkStatus, Setup, SharedWithTape, Voice};
 
 const START_AGAIN: Duration = Duration::from_secs(5);
 const ASK_HOLD_EVERY: Duration = Duration::from_millis(250);
@@ -112,7 +112,13 @@ impl Clerking {
         self.office.as_ref().map(Office::status).or(failed)
     }
 
-    pub fn start(&mut self, machine: &dyn Machine, setup: &Setup, desk: &Desk, roster: &Arc<Roster>) {
+    pub fn start(
+        &mut self,
+        machine: &dyn Machine,
+        setup: &Setup,
+        desk: &SharedWithTape,
+        roster: &Arc<Roster>,
+    ) {
         let now = machine.now().mono;
         if let Some(office) = &mut self.office {
             match office.clerk.status().standing {
@@ -170,9 +176,9 @@ impl Clerking {
     }
 
     /// It waits for the clerk's threads, so it must be this thread that drops the last handle, and never the core.
-    pub fn stop(&mut self, desk: &Desk) {
+    pub fn stop(&mut self, desk: &SharedWithTape) {
         desk.clerk.store(None);
-        *desk.conveyor.lock().expect("no thread panics with the lock") = None;
+        *desk.clerk_feed.lock().expect("no thread panics with the lock") = None;
         self.failure = None;
         let mut shared = self.office.take().map(|it| it.clerk);
         while let Some(Err(clerk)) = shared.map(Arc::try_unwrap) {
@@ -213,7 +219,7 @@ impl Clerking {
 
     /// While the clerk waits for every member, asks each where its tape ends. A session proves nothing, since it outlives
     /// a partition. This process has had its opening in the first `opened_by` blocks.
-    pub fn poll_members(&mut self, now: Instant, opened_by: Option<u64>, desk: &Desk) {
+    pub fn poll_members(&mut self, now: Instant, opened_by: Option<u64>, desk: &SharedWithTape) {
         let blocks = self.stored.blocks();
         let Some(office) = self.office.as_mut() else { return };
         let others = || office.roster.ids().iter().copied().filter(|&id| id != office.me);
@@ -274,7 +280,7 @@ impl Clerking {
     }
 
     /// The replica has gone on from a checkpoint.
-    pub fn handle_jump(&mut self, desk: &Desk, ledger: &Ledger) {
+    pub fn handle_jump(&mut self, desk: &SharedWithTape, ledger: &Ledger) {
         self.stop(desk);
         self.stored = ledger.clone();
     }
@@ -287,15 +293,15 @@ impl Clerking {
     }
 
     /// Gives the clerk the batches that the core thread has left. True if there are more at once.
-    pub fn feed(&self, desk: &Desk, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
+    pub fn feed(&self, desk: &SharedWithTape, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
         // What lies past an old cut may be final already.
         let Some(office) = self.office.as_ref().filter(|it| it.is_caught_up) else { return false };
-        let mut conveyor = desk.conveyor.lock().expect("no thread panics with the lock");
-        let running = conveyor.get_or_insert_with(|| Conveyor::new(log, ledger));
+        let mut clerk_feed = desk.clerk_feed.lock().expect("no thread panics with the lock");
+        let running = clerk_feed.get_or_insert_with(|| ClerkFeed::new(log, ledger));
         running.follow(ledger);
         let outcome = running.pass_on(&**office.clerk, desk.read_until());
         if outcome == Err(Halt::Lapsed) {
-            *conveyor = None;
+            *clerk_feed = None;
         }
         outcome == Ok(true)
     }

@@ -13,11 +13,11 @@ use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::clerking::Clerking;
+use super::finality_feed::FinalityFeed;
 use super::hearsay::Hearsay;
-use super::herald::FinalityFeed;
 use super::lateness::Lateness;
 use super::machine::Machine;
-use super::{Desk, Input, Outlook, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
+use super::{Input, Outlook, SharedWithTape, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
 use crate::clocks::Clocks;
 use crate::saved::SavedFile;
 
@@ -56,12 +56,12 @@ pub struct Setup {
 
 pub(super) struct Keeper {
     setup: Setup,
-    desk: Arc<Desk>,
+    desk: Arc<SharedWithTape>,
     machine: Box<dyn Machine>,
     outlook: Outlook,
     replica: Replica<Production>,
     clerking: Clerking,
-    herald: FinalityFeed,
+    finality_feed: FinalityFeed,
     /// How far the core has been told that the tape goes, beyond the replica.
     foreseen_blocks: u64,
     time_to_final: TimeToFinal,
@@ -100,7 +100,7 @@ impl Stream for Logged<'_> {
 impl Keeper {
     pub fn new(
         setup: Setup,
-        desk: Arc<Desk>,
+        desk: Arc<SharedWithTape>,
         replica: Replica<Production>,
         core: mpsc::SyncSender<Final>,
         machine: Box<dyn Machine>,
@@ -117,7 +117,7 @@ impl Keeper {
                 is_behind: false,
                 accused: Vec::new(),
             },
-            herald: FinalityFeed::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
+            finality_feed: FinalityFeed::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
             time_to_final: TimeToFinal::default(),
             lateness: Lateness::default(),
             clerking: Clerking::new(replica.ledger()),
@@ -262,11 +262,11 @@ impl Keeper {
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
         if let Some(ledger) = self.replica.take_foresight() {
             self.foreseen_blocks = self.foreseen_blocks.max(ledger.blocks());
-            self.herald.queue(ledger.as_final());
+            self.finality_feed.queue(ledger.as_final());
         }
         let has_untold = !self.awaits_time(now) && self.tell_core();
         let has_more = has_more || has_batches || has_untold;
-        match (has_more, self.replica.is_waiting() || self.herald.awaits_core()) {
+        match (has_more, self.replica.is_waiting() || self.finality_feed.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
             (false, false) => TURN,
@@ -294,10 +294,10 @@ impl Keeper {
                 self.lateness.add(self.machine.now().mono, time != header.instant);
             }
         };
-        if self.herald.tell(self.replica.ledger(), count) {
+        if self.finality_feed.tell(self.replica.ledger(), count) {
             (self.desk.wake_core)();
         }
-        self.herald.has_unread(self.replica.ledger())
+        self.finality_feed.has_unread(self.replica.ledger())
     }
 
     fn pace(&self, now: Instant) -> TapePace {

@@ -14,7 +14,7 @@ use evencast_tape::{Certificate, Tip};
 use evencast_types::Now;
 
 use super::keeper::{Keeper, TURN};
-use super::{Desk, Final, Input, Setup, TapeStatus, clock_file};
+use super::{Final, Input, Setup, SharedWithTape, TapeStatus, clock_file};
 use crate::clocks::Clocks;
 use crate::shared::Shared;
 
@@ -32,7 +32,7 @@ pub(super) trait Machine {
     /// [`Input::Synced`] follows.
     fn sync(&self);
 
-    /// The clerk gives its outputs to [`Desk::carry`]. Attempts to start it have been `failing_for` so long.
+    /// The clerk gives its outputs to [`SharedWithTape::carry`]. Attempts to start it have been `failing_for` so long.
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>>;
 
     /// The node must keep the rosters that it names.
@@ -59,7 +59,7 @@ impl Clerk for Running {
 }
 
 struct Threads {
-    desk: Arc<Desk>,
+    desk: Arc<SharedWithTape>,
     shared: Arc<Shared>,
     clocks: Clocks,
     clerk_dir: PathBuf,
@@ -102,7 +102,7 @@ impl Machine for Threads {
 /// The tape's thread.
 pub(super) fn run(
     setup: Setup,
-    desk: Arc<Desk>,
+    desk: Arc<SharedWithTape>,
     shared: Arc<Shared>,
     inbox: &mpsc::Receiver<Input>,
     core: mpsc::SyncSender<Final>,
@@ -148,7 +148,7 @@ pub(super) fn run(
 }
 
 /// A sync can take long, and the clerk must have its batches meanwhile.
-fn start_syncer(reader: Reader, desk: Arc<Desk>) -> io::Result<mpsc::SyncSender<()>> {
+fn start_syncer(reader: Reader, desk: Arc<SharedWithTape>) -> io::Result<mpsc::SyncSender<()>> {
     let (sync, requests) = mpsc::sync_channel(1);
     let work = move || requests.iter().for_each(|()| desk.tell(Input::Synced(reader.sync())));
     std::thread::Builder::new().name("tape-sync".into()).spawn(work).map(|_| sync)

@@ -1,12 +1,12 @@
 //! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
 
 mod canvass;
+mod clerk_feed;
 mod clerking;
 mod clock_file;
-mod conveyor;
+mod finality_feed;
 mod gleaning;
 mod hearsay;
-mod herald;
 mod keeper;
 mod lateness;
 mod machine;
@@ -92,7 +92,7 @@ struct Terms {
 }
 
 /// What the core thread shares with the tape's.
-struct Desk {
+struct SharedWithTape {
     wake_core: Box<dyn Fn() + Send + Sync>,
     inputs: mpsc::Sender<Input>,
     notes_in: AtomicUsize,
@@ -102,16 +102,16 @@ struct Desk {
     terms: ArcSwapOption<Terms>,
     clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
     /// Present once the clerk has caught up.
-    conveyor: Mutex<Option<conveyor::Conveyor>>,
+    clerk_feed: Mutex<Option<clerk_feed::ClerkFeed>>,
     /// In nanoseconds, or zero. The clerk has every notice that came before then, and the log every batch.
     read_until: AtomicU64,
     status: ArcSwap<TapeStatus>,
     pace: ArcSwap<TapePace>,
 }
 
-impl Desk {
+impl SharedWithTape {
     fn new(inputs: mpsc::Sender<Input>, wake_core: Box<dyn Fn() + Send + Sync>) -> Self {
-        let (notes_in, notes_out, has_notes_out, terms, clerk, conveyor, status, pace) = Default::default();
+        let (notes_in, notes_out, has_notes_out, terms, clerk, clerk_feed, status, pace) = Default::default();
         Self {
             read_until: AtomicU64::new(0),
             wake_core,
@@ -121,7 +121,7 @@ impl Desk {
             has_notes_out,
             terms,
             clerk,
-            conveyor,
+            clerk_feed,
             status,
             pace,
         }
@@ -160,7 +160,7 @@ impl Desk {
 
 /// The core thread's end. Dropping it stops the tape's threads.
 pub struct Tape {
-    desk: Arc<Desk>,
+    desk: Arc<SharedWithTape>,
     reader: Reader,
     finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
@@ -176,7 +176,7 @@ impl Tape {
     pub fn start(setup: Setup, core: &mut Core<Production, Log>, shared: Arc<Shared>) -> io::Result<Self> {
         let (inputs, inbox) = mpsc::channel();
         let for_desk = Arc::clone(&shared);
-        let desk = Arc::new(Desk::new(inputs, Box::new(move || for_desk.waker.wake())));
+        let desk = Arc::new(SharedWithTape::new(inputs, Box::new(move || for_desk.waker.wake())));
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
         let gleaner = gleaning::start(reader.clone(), setup.log.clone(), setup.clocks.clone())?;
@@ -252,11 +252,11 @@ impl Tape {
             desk.read_until.store(time.as_nanos(), Ordering::Release);
         }
         if let Some(clerk) = &*desk.clerk.load()
-            && let Ok(mut conveyor) = desk.conveyor.try_lock()
-            && let Some(conveyor) = conveyor.as_mut().filter(|it| it.is_at_hand(desk.read_until()))
+            && let Ok(mut clerk_feed) = desk.clerk_feed.try_lock()
+            && let Some(clerk_feed) = clerk_feed.as_mut().filter(|it| it.is_at_hand(desk.read_until()))
         {
             // The tape's thread meets a failure again, and deals with it.
-            let _ = conveyor.pass_on(&***clerk, desk.read_until());
+            let _ = clerk_feed.pass_on(&***clerk, desk.read_until());
         }
         core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);

@@ -5,7 +5,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::fairness::{self, Claim, Grounds, Host, Reach, Reason, Spread, Standing, Summary, Way};
+use crate::fairness::{self, Claim, Grounds, Host, Reach, Reason, SendingMeans, Spread, Standing, Summary};
 use crate::post::MOST_QUEUE;
 use crate::store::Store;
 
@@ -26,7 +26,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn note_way(&mut self, now: Instant) {
         let is_borrowing = self.publisher.planner.borrowing.is_some();
-        self.fairness.set_way(now, Way { serving_posts: self.fleet.serving_posts(), is_borrowing });
+        self.fairness.set_way(now, SendingMeans { serving_posts: self.fleet.serving_posts(), is_borrowing });
     }
 
     /// A node that borrows, or whose own posts stand near most peers, needs no distances of its own.

@@ -52,7 +52,7 @@ pub(super) struct Reading {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Way {
+pub(crate) struct SendingMeans {
     pub serving_posts: usize,
     pub is_borrowing: bool,
 }
@@ -85,12 +85,12 @@ pub(super) struct Pollster {
     polled: Instant,
     /// Since when every poll has been against the verdict.
     against: Option<Instant>,
-    way: Way,
+    way: SendingMeans,
     way_since: Instant,
 }
 
 impl Pollster {
-    pub fn set_way(&mut self, now: Instant, way: Way) {
+    pub fn set_way(&mut self, now: Instant, way: SendingMeans) {
         if way != self.way {
             (self.way, self.way_since, self.spread, self.against) = (way, now, Spread::default(), None);
             (self.misses_ended, self.has_relapsed) = (None, false);

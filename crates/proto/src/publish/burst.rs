@@ -62,14 +62,14 @@ pub struct Payload {
     pub frames: Bytes,
 }
 
-pub(crate) struct Link<S: Suite> {
+pub(crate) struct SealedTo<S: Suite> {
     pub address: SocketAddrV4,
     /// With none, its datagrams leave from the sender's own port.
     pub source_port: Option<u16>,
     pub cipher: S::Cipher,
 }
 
-pub(crate) type Links<S> = Arc<[Option<Link<S>>]>;
+pub(crate) type Links<S> = Arc<[Option<SealedTo<S>>]>;
 
 pub struct Burst<S: Suite> {
     pub id: BurstId,

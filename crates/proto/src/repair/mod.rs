@@ -43,7 +43,7 @@ use backfill::Backfill;
 pub(crate) use claims::Grounds;
 use claims::Trust;
 use lag::Lag;
-pub(crate) use serve::{Server, Way};
+pub(crate) use serve::{ServeOrder, Server};
 use want::{Room, Want};
 
 /// What all sources together may send at once, and twice that for live repair. It is well under a socket's

@@ -54,7 +54,7 @@ const MAX_EARLY_EACH: usize = 128;
 
 /// In which order the batches of an answer go.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Way {
+pub(crate) enum ServeOrder {
     Forward,
     Back,
 }
@@ -156,7 +156,7 @@ impl Server {
         streams: &Streams<L>,
         asker: Asker,
         fetch: Fetch,
-        way: Way,
+        way: ServeOrder,
     ) {
         let to = asker.payer.id;
         let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
@@ -164,7 +164,7 @@ impl Server {
             self.early_by_time.remove(&(at, to, publisher, after));
         }
         let released = self.released(now, context, streams, to, publisher);
-        if way == Way::Back {
+        if way == ServeOrder::Back {
             let answer = Serving { back_from: Some(fetch.until), ..Serving::new(fetch, released, asker) };
             self.answer(now, context, streams, answer);
         } else if limit_bytes > 0

@@ -22,7 +22,7 @@ use super::stream::{Chains, Stream};
 use crate::saved::SavedFile;
 use crate::tape::keeper::Keeper;
 use crate::tape::machine::{Clerk, Machine};
-use crate::tape::{Desk, Input, MOST_FINALS, Setup, Voice};
+use crate::tape::{Input, MOST_FINALS, Setup, SharedWithTape, Voice};
 
 #[derive(Clone, Default)]
 struct Mailbox(Arc<Mutex<(Vec<ToClerk>, Status)>>);
@@ -76,7 +76,7 @@ pub struct Process {
     inbox: mpsc::Receiver<Input>,
     finals: mpsc::Receiver<Final>,
     scrubber: (Scrubber, Instant),
-    pub desk: Arc<Desk>,
+    pub desk: Arc<SharedWithTape>,
     pub reader: Reader,
     pub stream: Stream,
     pub started: Instant,
@@ -102,7 +102,7 @@ impl Process {
         let replica =
             Replica::open(now.mono, me, reader.clone(), retention_bytes, roster.clone(), rng.random())?;
         let ((inputs, inbox), (core, finals)) = (mpsc::channel(), mpsc::sync_channel(MOST_FINALS));
-        let (desk, clerk_dir) = (Arc::new(Desk::new(inputs, Box::new(|| ()))), dir.join("clerk"));
+        let (desk, clerk_dir) = (Arc::new(SharedWithTape::new(inputs, Box::new(|| ()))), dir.join("clerk"));
         let setup = Setup {
             me,
             secret,

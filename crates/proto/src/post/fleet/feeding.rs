@@ -51,7 +51,11 @@ impl<S: Suite> Fleet<S> {
                 let feeding = |payload| Feeding { at: post.fed_at, post: links.len(), payload };
                 feedings.extend((0..payloads.len()).map(feeding));
                 let address = via.unwrap_or(post).delegation.address;
-                links.push(Some(burst::Link { source_port: None, address, cipher: channel.send.clone() }));
+                links.push(Some(burst::SealedTo {
+                    source_port: None,
+                    address,
+                    cipher: channel.send.clone(),
+                }));
             }
             let burst =
                 feed::book((now.mono, instant), me, planner, links.into(), payloads.clone(), feedings);

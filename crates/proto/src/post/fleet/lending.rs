@@ -10,7 +10,7 @@ use crate::crypto::Suite;
 use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::split::LoanKey;
-use crate::post::split::desk::Desk;
+use crate::post::split::desk::ShareQueue;
 use crate::wire::{Frame, Loan, PostAddress};
 
 impl<S: Suite> Fleet<S> {
@@ -23,7 +23,7 @@ impl<S: Suite> Fleet<S> {
         &self,
         asked: Now,
         borrower: NodeId,
-        (needs, desk): (Duration, &Desk),
+        (needs, desk): (Duration, &ShareQueue),
         is_late: bool,
     ) -> Frame<'static> {
         let fit = || self.posts.iter().filter(|post| post.standing == Fitness::Fit);

@@ -23,7 +23,7 @@ use super::haul::unload;
 use super::message::{Beat, Duty, Figure, Pulse, Serve};
 use super::punctuality::{Left, MOVED_AFTER, Punctuality};
 use super::siblings::{self, Introduction};
-use super::split::desk::Desk;
+use super::split::desk::ShareQueue;
 use super::timings::Timings;
 use super::unsealed::{QUESTION_BYTES, Unsealed, read_whereabouts};
 use super::{Fitness, PostCounters, PostNumber, ServiceStatus};
@@ -103,7 +103,7 @@ pub(super) struct Service<S: Suite> {
     pub neighbour: Option<NodeId>,
     pulse_at: Instant,
     pulses: usize,
-    desk: Desk,
+    desk: ShareQueue,
 }
 
 fn pairs<S: Suite>(secret: &SecretKey, context: &Context) -> Vec<Pair> {
@@ -153,7 +153,7 @@ impl<S: Suite> Service<S> {
             neighbour: None,
             pulse_at: Instant::NEVER,
             pulses: 0,
-            desk: Desk::default(),
+            desk: ShareQueue::default(),
         }
     }
 
@@ -462,7 +462,7 @@ impl<S: Suite> Service<S> {
         let link = |index: usize| {
             let peer = NodeId(index as u16);
             let cipher = self.charges.get(&peer)?.cipher.clone()?;
-            Some(burst::Link {
+            Some(burst::SealedTo {
                 source_port: None,
                 address: self.context.roster.member(peer)?.address,
                 cipher,

@@ -399,7 +399,7 @@ impl<S: Suite> Borrower<S> {
                 lender.posts.iter().filter_map(|post| Some((post.address, post.needs.get(self.swing)?)))
             {
                 feedings.push(Feeding { at: feed_time(needs), post: links.len(), payload: payloads.len() });
-                links.push(Some(burst::Link { source_port: None, address, cipher: cipher.clone() }));
+                links.push(Some(burst::SealedTo { source_port: None, address, cipher: cipher.clone() }));
             }
             payloads.push(Payload { lane: Lane::Share, counter: self.counter, frames });
         }

@@ -49,7 +49,7 @@ struct Account {
 }
 
 #[derive(Default)]
-pub(crate) struct Desk {
+pub(crate) struct ShareQueue {
     ticks: BTreeMap<u64, Tick>,
     booked: u64,
     accounts: FxHashMap<NodeId, Account>,
@@ -62,7 +62,7 @@ pub(crate) fn lead(planner: &Planner) -> Duration {
     planner.own_lead() + WAKING
 }
 
-impl Desk {
+impl ShareQueue {
     /// A share that has missed its tick takes the next. Every tick is sent `lateness` late, for this host's clock.
     pub fn handle_share(&mut self, now: Now, lateness: Duration, borrower: NodeId, wanted: u64, share: u128) {
         let wall = now.wall - lateness;
@@ -159,7 +159,7 @@ mod tests {
     /// Each colluder sends `junk` shares at every so many ticks, far ahead. Returns how many of the honest
     /// borrower's shares were left out, the mean size of a tick, and whether the desk called itself crowded.
     fn contest(colluders: u16, (junk, junk_every): (u16, u64), honest_every: u64) -> (usize, usize, bool) {
-        let (mut desk, mut missing, mut sent, mut now) = (Desk::default(), 0, 0, Instant::ZERO);
+        let (mut desk, mut missing, mut sent, mut now) = (ShareQueue::default(), 0, 0, Instant::ZERO);
         for step in 0..3000 {
             let ns = step * TICK.as_nanos() as u64;
             now = Instant::from_nanos((1 << 30) + ns);
@@ -204,7 +204,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_steps_back_holds_no_share_back() {
-        let mut desk = Desk::default();
+        let mut desk = ShareQueue::default();
         for wall_s in [9000, 6600] {
             let now = Now {
                 mono: Instant::from_nanos(1 << 30),

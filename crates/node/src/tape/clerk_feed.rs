@@ -16,7 +16,7 @@ use super::machine::Clerk;
 /// A longer backlog would keep the core thread from the network.
 const MOST_DIRECT_BYTES: u64 = 256 * 1024;
 
-pub(super) struct Conveyor {
+pub(super) struct ClerkFeed {
     tail: Tail,
     /// The chains that had begun on the tape when it had so many blocks. What the log has of any other is from before the
     /// tape, and was acted on long ago.
@@ -26,7 +26,7 @@ pub(super) struct Conveyor {
     told: Option<WallTime>,
 }
 
-impl Conveyor {
+impl ClerkFeed {
     pub fn new(log: &Reader, ledger: &Ledger) -> Self {
         let cursor = |id| if ledger.cut().has_begun(id) { ledger.cut().end(id) } else { Sequence::MAX };
         Self { tail: log.replay(cursor), begun: Default::default(), records: Vec::new(), told: None }

@@ -140,8 +140,9 @@ mod tests {
         let tip = Tip { epoch: 0, committee: 0, blocks: 1, hash, end, roster, cut: cut.hash(), next: None };
         let ledger = Ledger::decode(&encode(&(tip, cut, None::<()>))).unwrap();
         let (core, _news) = std::sync::mpsc::sync_channel(1);
-        let mut herald = FinalityFeed::new(Reader::new("".as_ref(), Default::default()), core, &ledger, &[]);
-        assert!(!herald.tell(&ledger, |_, _| ()) && !herald.has_unread(&ledger));
+        let mut finality_feed =
+            FinalityFeed::new(Reader::new("".as_ref(), Default::default()), core, &ledger, &[]);
+        assert!(!finality_feed.tell(&ledger, |_, _| ()) && !finality_feed.has_unread(&ledger));
     }
 
     #[test]
