@@ -24,6 +24,8 @@ Each folder has a link to the rig, because scripts are also run by themselves. A
 
 Against 475c4788, 23 of the 25 cases passed with the new rig, and 11 of the 15 scripts of open bugs showed theirs. The other four scripts, and one of the two cases, failed with the old rigs too, on the same crowded machine, though the script of 100.1 failed in another way. The other case could not offer its 20,000 orders a second there, and was not run again.
 
+The first of those cases, `full_proposal_cannot_be_signed`, had gone stale. From 33 members on, a review objects to a founder with no subnet, so it never reached the limit of size. Its founder now has one, and it asks for four signers of five, since three are now refused. It then passed against 475c4788.
+
 ## The metrics' format
 | Library | Catch |
 |---|---|
@@ -33,4 +35,6 @@ Against 475c4788, 23 of the 25 cases passed with the new rig, and 11 of the 15 s
 It saves no lines, but labels are now escaped by a library. An infinite value is written `inf` for `+Inf`, and a gauge with no sample is left out.
 
 ## Names
-Nine types were called `Answer`, eight `Entry`, seven `Way` and five `Desk`, in the product alone. Most now say what they are, such as `Dialled`, `Extent`, `Egress` and `RouteToSite`.
+Nine types were called `Answer`, eight `Entry`, seven `Way` and five `Desk`, in the product alone. Most now say what they are, such as `Dialled`, `Extent`, `Egress` and `RouteToSite`. `Herald` and `Conveyor` are `FinalityFeed` and `ClerkFeed`. The final `Link` is `FinalPlace`, and not `FinalBatch`, since a cut has no batch.
+
+Three names still have several meanings, because their files were being changed: `Answer` in `api` and in `distance`, `Entry` in `tape` and in `replica`, and `Desk` in `tape`, `distance` and twice in the testbed. Many variables and some files keep the old words.

@@ -22,11 +22,13 @@ def sign(signers):
 
 def case_full_proposal_cannot_be_signed():
     ec("venue", "new", "case"), admit(1)
+    # From 33 members on, a review objects to a founder that has no subnet.
+    ec("venue", "vouch", "127.0.1.0/24", "--last-link-us", 0)
     ec(
         "venue",
         "signers",
         "--threshold",
-        3,
+        4,
         "--pinned-only",
         "false",
         *[ec("keygen", f"{it}.key") for it in "abcde"],
@@ -47,7 +49,7 @@ def case_full_proposal_cannot_be_signed():
 
     too_many = bisect.bisect_left(range(len(tables) + 1), True, lo=1, key=is_refused)
     need(400 < too_many <= len(tables) and not is_refused(too_many - 1), f"a limit, and not {too_many}")
-    assert sign("abc")
+    assert sign("abcd")
 
 
 def case_other_roster_counts_as_agreed():
