@@ -15,6 +15,7 @@ from rig import (
     kill,
     need,
     nodes,
+    page,
     publish,
     ready,
     replay,
@@ -159,3 +160,31 @@ def case_forgotten_promise():
     kill(3, 4, 5), start(3, 4, 5), block(apart([1, 2], range(3, 8))), start(6, 7), forget_strays(), block()
     need(ready(*nodes, limit=60), "a venue that is well"), fill(1, 101, size=9)
     assert until(lambda: all(standing(replay(n, 1)).count(bytes(9)) == 101 for n in nodes), 20)
+
+
+def assert_nobody_serves_a_stray(starts):
+    """Its holder is away until the other logs have wrapped, while its publisher starts so many times."""
+    open_venue(5, clerks=(3, 4, 5), small=(1, 3, 4, 5)), need(before := confirm(1, b"before"), "an order")
+    time.sleep(1), strand(b"stray"), time.sleep(0.3)
+    paths = [f"/v1/batch/1/{it[2]}" for it in replay(2, 1) if it[0] == "order"]
+    served = [page(2, it) for it in paths]
+    stop(2), forget_strays(), block()
+    for _ in range(starts):
+        kill(1), start(1), need(ready(1), "a start")
+    fill(1, 600), wrap(1), start(2)
+    need(ready(2) and confirm(1, b"last") and until(lambda: shows(2, b"last"), 10), "the holder's return")
+    need(any(it[0] == "gap" for it in replay(2, 1)[1:]), "a gap in the holder's log")
+    for _ in range(2):
+        for n in (2, 3):
+            kept = standing(replay(n, 1, {1: before}))
+            assert b"before" in kept and b"stray" not in kept, (n, kept[:3])
+        assert [page(2, it) == batch for it, batch in zip(paths, served, strict=True)] == [True, False]
+        kill(2, 3), wipe(3), start(2, 3), need(ready(*nodes, limit=60), "a restart and a new disk")
+
+
+def case_stray_before_a_gap_is_served():
+    assert_nobody_serves_a_stray(starts=1)
+
+
+def case_stray_whose_jump_the_cut_has_dropped_is_served():
+    assert_nobody_serves_a_stray(starts=66)
