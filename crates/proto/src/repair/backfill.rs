@@ -47,8 +47,10 @@ struct Filling {
     hole: Hole,
     /// When a batch last came.
     progress_at: Instant,
-    /// When this node was last cut off or paused. Its peers' silence before then says nothing of them.
+    /// When this node was last cut off, paused or without most of its peers. Its peers' silence before then says nothing of them.
     away_at: Instant,
+    /// When a round last ended in which most peers had denied holding the range.
+    denied_at: Instant,
     due: Instant,
     window_bytes: u32,
     spacing: Spacing,
@@ -239,13 +241,20 @@ impl Backfill {
                 self.excused.remove(&filling.hole.publisher);
                 self.excused.extend(filling.excuses(now).map(|it| (filling.hole.publisher, it)));
             } else if !filling.round.asked.is_empty() {
-                let rest = if filling.hole.is_damage { REST } else { LOOK_EVERY };
-                (filling.round, filling.due) = (Round::default(), now + rest);
+                filling.end_round(now, context);
             } else if self.polls.allows(now, LOOK_EVERY) {
                 filling.poll(now, context);
                 self.polls.charge(now, POLL_EVERY);
             }
         }
+    }
+}
+
+impl Round {
+    fn do_most_lack(&self, context: &Context) -> bool {
+        let (Self { asked, empty, .. }, (clerks, needed)) = (self, context.most_clerks());
+        empty.len() >= quorum(asked.len())
+            || !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
     }
 }
 
@@ -255,6 +264,7 @@ impl Filling {
             hole,
             progress_at: now,
             away_at: now,
+            denied_at: now,
             due: now,
             window_bytes: WINDOW_BYTES[0],
             spacing: Spacing::default(),
@@ -297,16 +307,23 @@ impl Filling {
         }
     }
 
+    /// Peers that return together do not answer together, so a replay's wait for a holder begins again once most are back.
+    fn end_round(&mut self, now: Instant, context: &Context) {
+        if self.round.do_most_lack(context) {
+            self.denied_at = now;
+        } else if !self.hole.is_damage && now - self.denied_at >= BRIEF_WAIT {
+            (self.away_at, self.excused) = (now, None);
+        }
+        let rest = if self.hole.is_damage { REST } else { LOOK_EVERY };
+        (self.round, self.due) = (Round::default(), now + rest);
+    }
+
     /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
     /// Nobody's silence counts until most have answered, since the fault may be here.
     fn is_hopeless<L: Store>(&self, now: Instant, context: &Context, streams: &Streams<L>) -> bool {
-        let Round { asked, empty, trimmed, behind, .. } = &self.round;
+        let Round { asked, trimmed, behind, .. } = &self.round;
         let do_all_lack = trimmed + behind == asked.len();
-        let do_most_lack = || {
-            let (clerks, needed) = context.most_clerks();
-            empty.len() >= quorum(asked.len())
-                || !empty.is_empty() && empty.iter().filter(|it| clerks.contains(it)).count() >= needed
-        };
+        let do_most_lack = || self.round.do_most_lack(context);
         let (waited, waited_in_touch) = (now - self.progress_at, now - self.progress_at.max(self.away_at));
         // A publisher keeps what is not final, even while it cannot give it yet.
         let Hole { publisher, last, is_damage, .. } = self.hole;

@@ -291,13 +291,14 @@ fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
 #[test]
 fn what_a_subscriber_would_miss_comes_from_the_one_peer_that_has_it_and_waits_only_briefly_for_silent_ones() {
     for (kept, down, within_ms) in
-        [(200, 0, 3000), (120, 0, 3000), (2, 0, 1000), (200, 3, 3000), (2, 1, 5000)]
+        [(200, 0, 3000), (120, 0, 3000), (2, 0, 1000), (200, 3, 3000), (2, 1, 5000), (2, 3, 5000)]
     {
         let mut net = Net::new(6, 4).started();
         let orders = net.publish(0, 200, 4000, ms(20));
         net.run(ms(500));
         (0..6).for_each(|node| net.core(node).store_mut().retain_last(if node == 2 { kept } else { 2 }));
-        (6 - down..6).for_each(|node| net.kill(node));
+        let must_wait = (kept, down) == (2, 3);
+        (6 - down + usize::from(must_wait)..6).for_each(|node| net.kill(node));
         let first = |net: &mut Net| {
             let mut first = None;
             let _ = net.core(1).store().read(id(0), orders[9].0, &mut |batch| {
@@ -308,6 +309,13 @@ fn what_a_subscriber_would_miss_comes_from_the_one_peer_that_has_it_and_waits_on
         };
         let hole = Hole { publisher: id(0), after: orders[10].0, last: first(&mut net), is_damage: false };
         net.core(1).store_mut().asked = Some(hole);
+        if must_wait {
+            // Half of the venue cannot say that the orders are gone. One more can, though two stay silent.
+            split(&mut net, &[&[0, 1, 2]]);
+            net.run(ms(20_000));
+            assert_eq!(net.core(1).store().asked, Some(hole));
+            heal(&mut net);
+        }
         net.run(ms(within_ms));
         let found = (net.core(1).store().asked, first(&mut net).end);
         assert_eq!(found, (None, orders[(200 - kept).max(10)].0), "{kept} kept, {down} down");

@@ -80,6 +80,27 @@ fn the_time_for_which_a_node_was_cut_off_does_not_count_against_a_holder() {
     assert!(outcome(&mut net, holes[19]).1);
 }
 
+/// 128.1. The reader's node stays in touch with the other half.
+#[test]
+fn a_holder_that_returns_just_after_most_of_the_venue_is_waited_for() {
+    for (keeper, comes) in [(Some(2), true), (None, false)] {
+        let (mut net, holes) = retire_all_but_at(keeper);
+        (0..4).for_each(|node| net.kill(node));
+        ask(&mut net, holes[19]);
+        net.run(ms(30_000));
+        assert!(net.core(READER).store().asked.is_some());
+        for node in [0, 1, 3] {
+            net.start(node);
+        }
+        net.wrap_logs([0, 1, 3], 2);
+        net.run(ms(2000));
+        net.start(2);
+        net.wrap_logs(keeper.is_none().then_some(2), 2);
+        let (waited, has_come) = outcome(&mut net, holes[19]);
+        assert!(has_come == comes && waited < ms(3000), "{keeper:?}: {waited:?}");
+    }
+}
+
 /// 100.1.
 #[test]
 fn a_publisher_that_says_it_holds_the_orders_is_waited_for_but_not_for_ever() {
