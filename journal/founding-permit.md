@@ -28,7 +28,7 @@ A trial's nodes have no directories when `venue new` runs, and share one file. I
 For first signers, the permit names the digest of the signed chain. The digest of roster 0 would not do, since it stays the same when a venue names signers, whoever they are.
 A trial signs its own founding at its first change, with no command that knows the nodes. So each node notes the key beside the venue file when it first runs, and later takes a founding that this key has signed. Naming that key is not enough, since anybody can name a key.
 
-A roster that restarts the tape at block 0 stands for a permit, since the signers have then said where the tape ends. If those clerks are later all restored from that very file, they can begin a second tape. That is 83.1's limit again.
+At first a roster that restarts the tape at block 0 stood for a permit. Backups hold that roster, so it let restored clerks begin a second tape ([128.2](bugs/128.2-restart-at-block-0-is-a-permit-for-ever.md)), and it no longer does.
 
 Posts and archives take first signers on their file's word. A post remembers no unsigned venue, and neither has a vote.
 

@@ -13,12 +13,10 @@ fn wait_for_want_of_permit(venue: &Venue, name: &str) {
     });
 }
 
-/// The founders lose their disks, and are put back from the founding file while the later member is down.
-fn assert_restored_founders_wait(founders: &[&str], is_signed: bool) {
+/// The founders lose their disks, and are put back from the file that `found` has left, while the later member is down.
+fn assert_restored_founders_wait(founders: &[&str], found: impl FnOnce(&mut Venue)) {
     let mut venue = Venue::new(founders);
-    if is_signed {
-        venue.ok("venue found");
-    }
+    found(&mut venue);
     venue.shell("cp venue.toml founding.toml");
     founders.iter().for_each(|name| venue.start(name));
     venue.wait_until_healthy(founders[0]);
@@ -34,16 +32,32 @@ fn assert_restored_founders_wait(founders: &[&str], is_signed: bool) {
     venue.shell("cp founding.toml venue.toml");
     founders.iter().for_each(|name| venue.start(name));
     founders.iter().for_each(|name| wait_for_want_of_permit(&venue, name));
+    // That is longer than a node listens for later members.
+    let answer = venue.fails(&format!("publish --api unix:{}.sock --timeout 6 second", founders[0]));
+    assert!(answer.contains("catching up") && !answer.contains("accepted"), "{answer}");
+    founders.iter().for_each(|name| assert_eq!(venue.status(name)["tape"]["next"], 0));
 }
 
 #[test]
 fn founders_with_new_disks_that_hear_no_later_member_begin_no_second_tape() {
-    assert_restored_founders_wait(&["a", "b"], true);
+    assert_restored_founders_wait(&["a", "b"], |venue| drop(venue.ok("venue found")));
+}
+
+/// 128.2.
+#[test]
+fn nor_do_they_if_their_file_restarts_the_tape_at_its_first_block() {
+    assert_restored_founders_wait(&["a", "b"], |venue| {
+        venue.ok("venue found");
+        venue.start("a");
+        wait_until(|| venue.status("a")["tape"]["hash"].is_string());
+        venue.ok(&format!("venue restart-tape 0 {}", venue.status("a")["tape"]["hash"].as_str().unwrap()));
+        venue.stop("a", "TERM");
+    });
 }
 
 #[test]
 fn a_new_disk_whose_file_lists_it_alone_begins_no_second_tape() {
-    assert_restored_founders_wait(&["a"], false);
+    assert_restored_founders_wait(&["a"], |_| ());
 }
 
 #[test]
@@ -69,6 +83,7 @@ fn the_signers_can_restart_a_tape_of_which_every_copy_is_lost() {
     ["a", "b"].iter().for_each(|name| venue.start(name));
     wait_for_want_of_permit(&venue, "a");
     venue.ok(&format!("venue restart-tape 0 {}", venue.status("a")["tape"]["hash"].as_str().unwrap()));
+    venue.permit(&["a", "b"]);
     venue.wait_until_healthy("b");
     venue.publish("b", "again");
 }
