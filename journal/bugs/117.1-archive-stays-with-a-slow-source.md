@@ -8,7 +8,7 @@ A tester, a model, found it on real daemons.
 
 **Cause.** `Follower::follow` sets `overdue_at` from the arrival of the last entry, whatever that entry's age. A source that gives one entry every 200 ms is therefore never raced.
 
-**Script.** `tests/open_bugs/core_finds/archive-stays-with-a-slow-source.py`. It showed the bug in two runs of three, and in none of three controls. In the third run the archive changed its source.
+**Script.** It is now the case `archive_stays_with_a_slow_source` in tests/cases/archives.py. It showed the bug in two runs of three, and in none of three controls. In the third run the archive changed its source.
 
 ## The fix
 
@@ -17,9 +17,9 @@ The archive compares the time that passes with the time that its blocks cover. O
 The first design put `overdue_at` off only for an entry that was fresh or that reduced the lag. I did not build it, for three reasons that come from reading:
 
 - A challenger left as soon as it gave one old entry. A far source needs longer to connect than a slow one needs for an entry, so it would never win. It now goes on until the race ends.
-- If the archive's own link is the slow one, a race without end shares that link among the sources, and makes a lag that would have passed grow for ever. So a race is short, and the next is measured from its end.
+- If the archive's own link is the slow one, a race without end shares that link among the sources, and makes a lag that would have passed grow for ever. So a race is short, and the next is measured from its end. That was not enough ([128.3](128.3-races-fill-an-archives-own-link.md)).
 - Freshness needs the venue's time, which comes by heartbeats that wait behind the same blocks. Ground that is lost needs no clock but the host's.
 
 **Left.** A source that keeps a constant lag is not raced. That loses no block.
 
-**Tests.** Those of pace.rs replace the script, which failed on 475c4788 and passes now.
+**Tests.** Those of pace.rs run in CI. The script failed on 475c4788 and passes now.
