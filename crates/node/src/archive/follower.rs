@@ -230,7 +230,10 @@ impl Follower {
     fn take_up(&self, venue: Venue) -> anyhow::Result<()> {
         let rank = |it: &Venue| it.chain.as_ref().map(|chain| chain.number());
         if let Some(chain) = venue.chain.as_ref().filter(|_| rank(&venue) > rank(&self.venue.borrow())) {
-            keep_chain(&self.config.data_dir, chain).inspect_err(|_| self.note_write(true))?;
+            keep_chain(&self.config.data_dir, chain).inspect_err(|_| {
+                self.note_write(true);
+                self.vault.borrow_mut().heed(Arc::new(venue.roster.clone()));
+            })?;
             tracing::info!("took up roster {}", chain.number());
             self.venue.replace(venue);
         }

@@ -210,6 +210,17 @@ fn a_restart_after_a_block_of_no_tape_moves_nothing() {
     assert_eq!((vault.reader().numbers(), vault.reader().shown_end()), (0..90, 50));
 }
 
+/// 128.4.
+#[test]
+fn a_restart_whose_roster_the_disk_has_not_taken_hides_the_given_up_blocks_at_once() {
+    let (venue, dir, disk) = venue();
+    let mut vault = open(&venue, dir.path(), &disk);
+    follow(&mut vault, &venue, 90);
+    vault.heed(Arc::new(restarted(&venue, &[ledger_at(&venue, 50).tip().place()])));
+    vault.tend(&venue.roster).unwrap();
+    assert_eq!((vault.reader().numbers(), vault.reader().shown_end()), (0..90, 50));
+}
+
 /// 124.3.
 #[test]
 fn files_that_are_deleted_under_it_are_written_again_or_listed_as_missing() {
