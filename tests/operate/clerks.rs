@@ -177,3 +177,19 @@ fn a_clerk_names_the_member_that_it_waits_for() {
     let detail = || venue.status("a")["tape"]["clerk"]["detail"].as_str().map(str::to_owned);
     wait_until(|| detail().is_some_and(|it| it.ends_with("has not from \"c\"")));
 }
+
+/// 128.5.
+#[test]
+fn a_review_objects_to_a_restart_that_takes_given_up_blocks_back() {
+    let mut venue = Venue::new(&["a"]);
+    venue.ok("venue found");
+    venue.start("a");
+    venue.wait_until_healthy("a");
+    venue.publish("a", "first");
+    let first = &venue.blocks("a", 1)[0];
+    venue.ok(&format!("venue restart-tape 0 {}", first["parent"].as_str().unwrap()));
+    let tape = || venue.status("a")["tape"].clone();
+    wait_until(|| tape()["stopped_because"].to_string().contains("without this node's last blocks"));
+    venue.ok(&format!("venue propose restart-tape {} {}", tape()["next"], tape()["hash"].as_str().unwrap()));
+    assert!(venue.fails("venue review --config a.toml").contains("takes back blocks"));
+}

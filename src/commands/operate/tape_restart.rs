@@ -14,10 +14,17 @@ pub fn check(node: Option<&NodeConfig>, roster: &Roster) -> anyhow::Result<()> {
     let Some(TapeEnd { next, parent }) = committee.and_then(|it| it.restart) else { return Ok(()) };
     let status = node.and_then(|node| statuses_at(node).find(|it| it.venue == roster.name()));
     let Some(tape) = status.map(|it| it.tape) else { return Ok(()) };
+    // A node that knows of no clerks for its next block is not on the tape that the last restart began.
+    let earlier = roster.committees().iter().rev().skip(1).find_map(|it| it.restart);
+    let is_given_up = tape.quorum == 0 && earlier.is_some_and(|it| it.next < tape.next);
     let fault = match next.cmp(&tape.next) {
         Ordering::Less => "gives up the last final blocks",
         Ordering::Greater => "is beyond the end",
         Ordering::Equal if hex::encode(parent) != tape.hash => "names another hash than that",
+        Ordering::Equal if is_given_up => bail!(
+            "this restart takes back blocks that an earlier one gave up. A node or an archive that has followed the \
+             earlier one would go on serving its blocks, so do not sign it until all of those have been stopped"
+        ),
         Ordering::Equal => return Ok(()),
     };
     bail!(
