@@ -262,9 +262,10 @@ fn an_outside_file_that_is_out_of_date_does_not_bring_a_revoked_key_back() {
 #[test]
 fn a_roster_that_names_a_key_which_nobody_holds_is_not_taken() {
     let venue = founded();
-    let [s1, held, lost] =
-        ["pubkey s1", "keygen held", "keygen lost"].map(|it| venue.ok(&format!("{it}.key")));
-    venue.ok(&format!("venue propose signers --threshold 3 {s1} {held} {lost}"));
+    let [s1, s2, held, lost] =
+        ["pubkey s1", "pubkey s2", "keygen held", "keygen lost"].map(|it| venue.ok(&format!("{it}.key")));
+    // The other three are enough for the new threshold too.
+    venue.ok(&format!("venue propose signers --threshold 3 {s1} {s2} {held} {lost}"));
     ["s1", "s2", "held"].iter().for_each(|name| drop(venue.ok(&format!("venue sign --key {name}.key"))));
     assert!(venue.fails("venue submit").contains(&format!("the new signer {lost} must sign")));
     venue.ok("venue sign --key lost.key");

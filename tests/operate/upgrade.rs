@@ -192,6 +192,7 @@ fn clerks_that_have_never_run_begin_no_tape_without_the_old_orders() {
     }
     let file = fs::read_to_string(venue.path("venue.toml")).unwrap();
     fs::write(venue.path("venue.toml"), file.replacen("[[prefix]]", &(members + "[[prefix]]"), 1)).unwrap();
+    venue.permit(&NEW);
     NAMES.iter().chain(&NEW).for_each(|name| venue.start(name));
     for name in ["ams", "g"] {
         wait_until(|| {
@@ -379,8 +380,14 @@ fn goes_on_from_its_tape(release: &str, cursors: &[&str]) {
         .iter()
         .for_each(|it| _ = venue.ok(&format!("venue {it}")));
     wait_until(|| venue.status("fra")["roster_number"] == 4);
-    venue.ok("publish --api unix:fra.sock --timeout 60 --writer maker amended");
-    let (from, to) = (tape.len(), venue.status("fra")["tape"]["next"].clone());
+    // The lease is as long as the timeout, since a busy host may stall the tape for longer than the usual one.
+    venue.ok("publish --api unix:fra.sock --timeout 60 --writer maker --lease 60 amended");
+    // A status may be older than the order's block.
+    let (from, mut to) = (tape.len(), Value::Null);
+    wait_until(|| {
+        to = venue.status("fra")["tape"]["next"].clone();
+        venue.ok(&format!("tape --api unix:fra.sock --from {from} --to {to}")).contains("amended")
+    });
     for name in ["archive", "lon"] {
         let printed = venue.ok(&format!("tape --api unix:{name}.sock --from {from} --to {to}"));
         let texts =
