@@ -10,7 +10,7 @@ A tester, a model, found it on real daemons.
 
 **Way round.** Keep the file that was moved away. In one run we let the archive go on, stopped it, and copied that file back. It then served the tape from block 0, and none of the orders that had been given up.
 
-**Script.** `tests/open_bugs/core_finds/mended-archive-drops-final-blocks.py`. It showed the bug in three runs of three, and in none of three controls.
+**Script.** It is now the case `mended_archive_drops_final_blocks` in tests/cases/archives.py. It showed the bug in three runs of three, and in none of three controls.
 
 ## The fix
 

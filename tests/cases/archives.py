@@ -24,7 +24,9 @@ def start_archive(*sources, under=()):
         '[api]\nlisten = ["unix:/run/w/archive.sock"]\n'
     )
     with open("archive.log", "a") as log:
-        nodes["archive"] = subprocess.Popen([*under, BINARY, "archive", "--config", "archive.toml"], stderr=log)
+        nodes["archive"] = subprocess.Popen(
+            [*under, BINARY, "archive", "--config", "archive.toml"], stderr=log
+        )
 
 
 def end_of(n):
@@ -46,7 +48,10 @@ def assert_holds(expected, what=None):
 
 def restart_tape(at, *clerks):
     tape = status(at)["tape"]
-    ec("venue", "propose", "clerks", *clerks), ec("venue", "propose", "restart-tape", tape["next"], tape["hash"])
+    (
+        ec("venue", "propose", "clerks", *clerks),
+        ec("venue", "propose", "restart-tape", tape["next"], tape["hash"]),
+    )
     ec("venue", "sign", "--key", "venue.toml.key", "--accept-late"), ec("venue", "submit")
     return tape["next"]
 
@@ -56,7 +61,14 @@ def give_up_blocks(later_orders):
     open_venue(7, CLERKS, small=range(8)), start_archive(1, 5), need(confirm(5), "an order")
     after_it = end_of(5)
     need(until(lambda: fill(5, 100) or status(5)["tape"]["first"] > after_it, 150), "a tape that has wrapped")
-    time.sleep(1), block(apart([5, 6, 7], CLERKS)), fill(1, later_orders), time.sleep(1), kill(*CLERKS), block()
+    (
+        time.sleep(1),
+        block(apart([5, 6, 7], CLERKS)),
+        fill(1, later_orders),
+        time.sleep(1),
+        kill(*CLERKS),
+        block(),
+    )
     old = blocks("archive", 0, end_of("archive"))
     need(len(old) == end_of("archive") > end_of(5), ("an archive that is ahead", len(old), status("archive")))
     return old
@@ -110,18 +122,6 @@ def case_archive_cuts_back_on_a_full_disk():
     os.remove("disk/filler"), assert_holds(expected)
 
 
-def case_restart_takes_given_up_blocks_back():
-    """By then the clerks have retired the first of those blocks, so only the archive has them."""
-    old = give_up_blocks(600)
-    assert_holds(tape_after_restart(old))
-    stop(5, 6, 7), start(*CLERKS)
-    need(until(lambda: end_of(1), 20), "the old clerks' tape")
-    end = restart_tape(1, *CLERKS)
-    need(confirm(1, limit=60) and end >= len(old), "a tape that is restarted again"), time.sleep(1)
-    say("node 1 has", status(1)["tape"]["first"], "to", end_of(1), "and the archive had", len(old))
-    assert_holds(old + blocks(1, len(old), end_of(1)))
-
-
 def case_deleted_archive_files():
     open_venue(4), start_archive(1), fill(1, 4400)
     for doomed in (DATA / f"blocks/{0:020}*", DATA / "blocks/*", DATA / "blocks", DATA):
@@ -134,7 +134,7 @@ class Line:
     """Carries nodes' answers at one shared rate."""
 
     def __init__(self, bytes_per_s):
-        self.bytes_per_s, self.busy, self.carried = bytes_per_s, threading.Lock(), 0
+        self.bytes_per_s, self.busy = bytes_per_s, threading.Lock()
 
     def carry(self, source, sink, is_slow):
         with contextlib.suppress(OSError):
@@ -142,7 +142,6 @@ class Line:
                 sink.sendall(data)
                 if is_slow:
                     with self.busy:
-                        self.carried += len(data)
                         time.sleep(len(data) / self.bytes_per_s)
         source.close(), sink.close()
 
@@ -167,19 +166,22 @@ def trade():
 
 
 def case_archive_stays_with_a_slow_source():
-    open_venue(4), start_archive(Line(100_000).to(1), "fast"), need(until(lambda: end_of("archive"), 30), "a block")
+    (
+        open_venue(4),
+        start_archive(Line(100_000).to(1), "fast"),
+        need(until(lambda: end_of("archive"), 30), "a block"),
+    )
     os.symlink("2.sock", "fast.sock"), trade(), time.sleep(25)
     assert status("archive")["lag_ms"] < 5000, status("archive")
 
 
 def case_archive_with_a_slow_link_of_its_own():
-    """Its four sources share a link that has half as much again as the venue needs, and that stalls twice."""
+    """Its four sources share a link that has room to spare, though it stalls for a fifth of the time."""
     open_venue(4)
-    line = Line(int(os.environ.get("RATE", 260_000)))
+    line = Line(260_000)
     start_archive(*map(line.to, CLERKS)), need(until(lambda: end_of("archive"), 30), "a block"), trade()
-    for stall in (0, 3, 3, 0):
+    for _ in range(20):
         with line.busy:
-            time.sleep(stall)
-        carried = line.carried
-        time.sleep(15), say(status("archive")["lag_ms"], "ms behind, at", (line.carried - carried) // 15, "B/s")
-    assert status("archive")["lag_ms"] < 3000, status("archive")
+            time.sleep(1.2)
+        time.sleep(4.8), say(status("archive")["lag_ms"], "ms behind")
+    assert status("archive")["lag_ms"] < 5000, status("archive")

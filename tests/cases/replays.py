@@ -51,7 +51,15 @@ def case_cut_off_node_tells_a_gap():
     held = open_wrapped(5, holder=2)
     others = [1, 2, 3, 4]
     both, deaf, mute = apart([5], others), one_way(others, [5]), one_way([5], others)
-    cuts = [(both, 2), (both, 8), (both, 20), (deaf, 8), (mute, 8), (mute, 20), (apart([4, 5], [1, 2, 3]), 20)]
+    cuts = [
+        (both, 2),
+        (both, 8),
+        (both, 20),
+        (deaf, 8),
+        (mute, 8),
+        (mute, 20),
+        (apart([4, 5], [1, 2, 3]), 20),
+    ]
     for turn, (pairs, seconds) in enumerate([*cuts, (both, 100)], 1):
         missed = held[-20 * turn :]
         block(pairs)
