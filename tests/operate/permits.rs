@@ -49,7 +49,7 @@ fn nor_do_they_if_their_file_restarts_the_tape_at_its_first_block() {
     assert_restored_founders_wait(&["a", "b"], |venue| {
         venue.ok("venue found");
         venue.start("a");
-        wait_until(|| venue.status("a")["tape"]["hash"].is_string());
+        wait_until(|| venue.status("a")["tape"]["hash"].as_str().is_some_and(|it| !it.is_empty()));
         venue.ok(&format!("venue restart-tape 0 {}", venue.status("a")["tape"]["hash"].as_str().unwrap()));
         venue.stop("a", "TERM");
     });
