@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from rig import BINARY, apart, block, confirm, ec, kill, need, nodes, say, sh, start, status, stop, until
+from rig import BINARY, apart, block, confirm, ec, kill, need, nodes, say, sh, status, stop, until
 from stage import fill, open_venue
 
 CLERKS = 1, 2, 3, 4
@@ -57,7 +57,7 @@ def restart_tape(at, *clerks):
 
 
 def give_up_blocks(later_orders):
-    """Leaves the archive stopped, with blocks that node 5 has not had, and that no node holds the first of."""
+    """The archive gets the first blocks, which every node retires, and the last, which node 5 never has."""
     open_venue(7, CLERKS, small=range(8)), start_archive(1, 5), need(confirm(5), "an order")
     after_it = end_of(5)
     need(until(lambda: fill(5, 100) or status(5)["tape"]["first"] > after_it, 150), "a tape that has wrapped")

@@ -123,7 +123,7 @@ def case_lossy_replay_from_another_peer():
 
 
 def case_closed_chain_stays_a_gap():
-    """Node 5 is removed with an unconfirmed order while node 6 is away, and node 6 returns while the holder is down."""
+    """Node 5 is removed with an unconfirmed order. Node 6 is away, and returns while the holder is down."""
     clerks = 1, 2, 3, 4
     open_venue(6, clerks, small=(2, 3, 4, 5))
     need((first := confirm(5)) and confirm(5), "the first orders")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Bug 128.5: after a restart that takes given-up blocks back, a node serves blocks of the tape that it replaces.
+"""Bug 128.5: after a restart that takes given-up blocks back, a node serves the tape that it replaces.
 
-The signers restart the tape at node 5's end, and later at the old clerks' end. With CONTROL=1 node 5's tape is
-deleted before it returns, as the manual says.
+The signers restart the tape at node 5's end, and later at the old clerks' end.
+With CONTROL=1 node 5's tape is deleted before it returns, as the manual says.
 
 Not in CI: it has not had its 20 runs.
 """
