@@ -1,4 +1,4 @@
-# 114.1: A full-size start under floods takes ten minutes, and nodes say `fair` after five (open)
+# 114.1: A full-size start under floods takes ten minutes, and nodes say `fair` after five
 
 A model found it in the simulator, by running the fix of [76.1](76.1-hidden-route-pays-after-a-cold-start.md) with 4,000 nodes.
 
@@ -26,9 +26,17 @@ Those counts are from a build without the limit of 300 s. In it all said `fair` 
 I guessed that 300 nodes in two or three cities would make lots as large, and so a cheap test. Their sites were all seen by 180 s.
 
 ## State
-**Open.** `a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers` is expected to fail. It passes without the limit of 300 s. That change is not in, since it mends only the verdict, and it has not been shown that colluders could not then keep a venue from `fair` for good.
+**The false `fair` is fixed.** A node holds back `fair` for as long as most watchers of over 0.5% of its peers say that they have yet to see them. `a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers` failed before, and passes.
 
-The wait is that of [76.10](76.10-floods-keep-sites-unseen-after-a-cold-start.md). These ways to shorten it were not built.
+| Option | Outcome |
+|---|---|
+| Drop the limit of 300 s | Not taken. A site with 15 clear watchers, 10 that tell of a shortfall and 6 colluders that say `Unseen` never gets a first sight, and would hold `fair` back for good |
+| Count a peer while a third of its watchers are looking | Not built. Colluders hold eleven seats in about one lot of 250 (calculated) |
+| **Count a peer while most of its watchers are looking** | **Taken.** It also counts peers that the sender has yet to time, which the count of withheld credits leaves out |
+
+The rule rests on every honest look coming to an end. One did not: a walk that met a routing loop, or a router with no route, began again for ever. Such a look now lapses after a minute. `a_watcher_stops_looking_for_a_route_that_it_never_gets_to_see` holds that for floods, a loop and a silent detour.
+
+The wait is still open, as that of [76.10](76.10-floods-keep-sites-unseen-after-a-cold-start.md). These ways to shorten it were not built.
 
 | Option | Doubt |
 |---|---|

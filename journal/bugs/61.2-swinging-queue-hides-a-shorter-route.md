@@ -1,4 +1,4 @@
-# 61.2: A queue that swings hides a route that has shortened for a few (open)
+# 61.2: A queue that swings hides a route that has shortened for a few
 
 A second reader, a model, found it by reading the watchers' code, and showed it in the simulator. Its grade is Wrong. It needs a route that has shortened, and the colluder's own host.
 
@@ -45,4 +45,6 @@ A queue that was 300 ms deeper for 650 ms of every 1,013, from the first moment,
 It ended the bug. A route that changes for no watcher at all still pays until the sender's own probes show it, which is [5.1](5.1-lying-pays.md).
 
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_queue_that_swings_from_the_first_hides_no_shorter_route` is expected to fail.
+**Fixed with [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md).** The second fix above [was taken back](../routes-taken-back.md#taken-back-again), since the changes that it came with failed three other tests.
+A site whose route has left its anchor behind a late gateway now earns only what each sender's own probes show, so the depth of its queue no longer matters. `a_queue_that_swings_from_the_first_hides_no_shorter_route` passes.
+A route that changes for a few senders and for no watcher still pays until a sender samples the queue while it is shallow, which is part of [5.1](5.1-lying-pays.md).

@@ -1,4 +1,4 @@
-# 71.2: With false watchers, a routed and listed venue misses two targets (open)
+# 71.2: With false watchers, a routed and listed venue misses two targets
 
 A tester, a model, found it at 7e3ac058. Figures are simulated, and are the worst of two new seeds. It is open.
 
@@ -29,4 +29,6 @@ Node 59 still keeps 2.3 ms on one sender, for 18 s of the 20.
 The harm under the second attack no longer shows. After 200 s of warm-up it was 99 and 28 us on the two seeds, over 20 s. It had been 94 and 346 us, and I did not find which change ended it.
 
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `false_watchers_hide_no_shorter_route_on_a_routed_network` is expected to fail.
+**Fixed with [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md).** The fix above [was taken back](../routes-taken-back.md#taken-back-again), since the changes that it came with failed three other tests.
+A site that has left its anchor behind a late gateway now earns its timed hop, or the least of several traces less the widest branch. `false_watchers_hide_no_shorter_route_on_a_routed_network` passes, and its run was not traced again.
+A site whose route has shortened for no watcher still keeps what one probe shows, on whichever branch that took. That is part of [5.1](5.1-lying-pays.md).

@@ -3,9 +3,9 @@
 use evencast_colluders::{cast, seat};
 use evencast_distance::Readiness;
 use evencast_measure::Variant;
-use evencast_netmodel::Change;
+use evencast_netmodel::{Behaviour, Change};
 use evencast_sim::{Config, Simulation, StandIn};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{Action, RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run};
@@ -33,16 +33,84 @@ fn false_credits(simulation: &Simulation<StandIn>) -> Vec<String> {
     senders.flat_map(|from| simulation.nodes().map(move |to| (from, to))).filter_map(excess).collect()
 }
 
+/// On this seed the move shortens the routes of about half of the watchers, and lengthens the others'.
+fn shorter_for_a_few(choices: &str) -> RunOptions {
+    RunOptions { nodes: 60, ..listed(&format!("hide-shortening:form=shorter-for-a-few{choices}"), 12006) }
+}
+
+fn cold_start(options: &RunOptions) -> Simulation<StandIn> {
+    let (venue, coalition) = cast(options, Variant::Attacked).unwrap();
+    let config = Config::new(&venue);
+    Simulation::new(venue, coalition, config)
+}
+
 #[test]
-#[should_panic(expected = "open bug 61.2")]
+fn a_site_that_has_moved_beside_a_few_senders_reads_no_order_early() {
+    let mut simulation = cold_start(&shorter_for_a_few(""));
+    simulation.watch_opening();
+    simulation.warm_up_within(45..=45, |_, _| ());
+    let opening = simulation.opening().unwrap();
+    assert!(opening.seconds.last().is_some_and(|it| it.fair == 51), "{:?}", opening.seconds.last());
+    assert!(opening.early_side_most_us <= 300, "{opening}");
+}
+
+/// The last second of a minute in which some credit was false, if the sites move in the first.
+fn paid_until_s(has_anchors: bool) -> u64 {
+    let options = RunOptions { rate: 4.0, seconds: 60.0, ..shorter_for_a_few(":start=1s") };
+    let (mut venue, coalition) = cast(&options, Variant::Attacked).unwrap();
+    let roster = venue.roster();
+    for liar in venue.colluders().into_iter().filter(|_| !has_anchors) {
+        venue.misstated.push(PrefixNote { anchors: Vec::new(), ..roster.site(liar).unwrap().clone() });
+    }
+    let config = Config::new(&venue);
+    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    simulation.warm_up(60, |_, _| ());
+    let (mut paid_until_s, mut next_s) = (0, 0);
+    simulation.play(false, 5 * MS, |simulation, elapsed_ns| {
+        if elapsed_ns >= next_s * 1000 * MS {
+            let credits = false_credits(simulation);
+            println!("{next_s} s: {} false credits, such as {:?}", credits.len(), credits.first());
+            paid_until_s = if credits.is_empty() { paid_until_s } else { next_s };
+            next_s += 1;
+        }
+    });
+    paid_until_s
+}
+
+/// A route that shortens pays until it is found, which is bug 5.1. It must not pay any longer.
+#[test]
+fn a_site_that_moves_beside_a_few_senders_after_the_start_soon_loses_its_credit() {
+    assert!((1..=40).contains(&paid_until_s(true)));
+}
+
+#[test]
+fn a_site_with_no_anchor_that_moves_beside_a_few_senders_soon_loses_its_credit() {
+    assert!((1..=40).contains(&paid_until_s(false)));
+}
+
+/// No watcher can tell of a delay at a gateway that answers later than anyone waits.
+#[test]
+fn a_silent_gateway_hides_no_route_that_has_shortened_for_a_few() {
+    let options = shorter_for_a_few("");
+    let attack = options.attack.as_ref().unwrap().parse().unwrap();
+    let mut simulation = cold_start(&options);
+    for seat in seat(&attack, &mut Venue::build(&options).unwrap()).0 {
+        let router = simulation.network().host(seat.node.into()).router;
+        let behaviour =
+            Behaviour { slow_ns: 1100 * MS as u32, ..simulation.network().router(router).behaviour };
+        simulation.apply(&Action::Network(Change::Behaviour { router, behaviour }));
+    }
+    wait(&mut simulation, 60_000);
+    assert_eq!(false_credits(&simulation), [""; 0]);
+}
+
+#[test]
 fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
     let options =
         RunOptions { nodes: 80, colluders: 0.05, ..listed("hide-shortening:form=shorter-for-a-few", 6121) };
-    let (venue, coalition) = cast(&options, Variant::Attacked).unwrap();
     let attack = options.attack.as_ref().unwrap().parse().unwrap();
     let seats = seat(&attack, &mut Venue::build(&options).unwrap()).0;
-    let config = Config::new(&venue);
-    let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
+    let mut simulation = cold_start(&options);
     for second in 0..45 {
         for (deeper_ms, lasts_ms) in [(300, 650), (0, 363)] {
             for seat in &seats {
@@ -52,7 +120,7 @@ fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
             }
             wait(&mut simulation, lasts_ms);
         }
-        assert_eq!(false_credits(&simulation), [""; 0], "open bug 61.2: after {second} s");
+        assert_eq!(false_credits(&simulation), [""; 0], "after {second} s");
     }
     let mut honest = simulation.nodes().filter(|&it| !simulation.colludes(it));
     assert!(honest.all(|it| simulation.core(it).unwrap().estimator().readiness() != Readiness::Surveying));

@@ -81,7 +81,9 @@ impl Service {
 
 impl fmt::Display for Opening {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(first) = self.seconds.first() else { return write!(f, "No node took orders while warming up.") };
+        let Some(first) = self.seconds.first() else {
+            return write!(f, "No node took orders while warming up.");
+        };
         write!(
             f,
             "From the first order, at {} s, credits gave an early side of {} us at p99 and {} us at most. ",
@@ -123,7 +125,8 @@ impl Opening {
         });
         self.early_side_p99_us = p99.map_or(0, |it| *it.0);
         self.early_side_most_us = self.early_side_most_us.max(latest.early_us);
-        self.waiting_under_fair = self.waiting_under_fair.max(latest.waiting_under_fair as f64 / peers as f64);
+        self.waiting_under_fair =
+            self.waiting_under_fair.max(latest.waiting_under_fair as f64 / peers as f64);
         self.seconds.push(latest);
     }
 }
@@ -156,7 +159,8 @@ impl<S: Suite> Simulation<S> {
         let peers: Vec<_> = peers.map(|id| (id, colludes[id.index()])).collect();
         let serve = |host: &Host<S>| {
             let (sender, core) = (host.machine.id(), &host.process()?.core);
-            let health = Some(core.health()).filter(|it| it.refusal.is_none() && !colludes[sender.index()])?;
+            let health =
+                Some(core.health()).filter(|it| it.refusal.is_none() && !colludes[sender.index()])?;
             Service::of(sender, health.fairness == Readiness::Fair, core.estimator(), network, &peers)
         };
         let services = self.shards.par_iter_mut().flat_map_iter(|shard| shard.hosts.iter().filter_map(serve));

@@ -1,7 +1,7 @@
-//! What a sender's own trace leaves of a credit, where watchers tell only of a delay.
+//! What a sender's own trace leaves of a credit, where watchers tell only of a delay, or of a site that is adrift.
 
-use super::bench::{Bench, Shape};
-use crate::listed::watch::word::{Page, Word};
+use super::bench::{Bench, Hop, Shape};
+use crate::listed::watch::word::{ANY_DISTANCE, Left, Page, Shown, Word};
 use crate::listed::*;
 
 /// The watchers' routes still pass the anchor, so they tell only of the queue, which may have been deeper when they met it.
@@ -23,5 +23,31 @@ fn a_route_that_has_shortened_for_this_sender_alone_keeps_only_what_a_flood_lets
         }
         let credits = bench.run(1);
         assert!(credits.iter().all(|&it| it <= Some(5)), "{delay_us} us: {credits:?}");
+    }
+}
+
+/// Its watchers can name no hop, so it has only what this sender's trace shows.
+#[test]
+fn a_site_that_is_adrift_earns_what_the_senders_own_trace_shows() {
+    let ways: [(&[Hop], &[u8], _); 3] =
+        [(&super::TRANSIT, &[], 60), (&super::BESIDE, &[8, 22], 5), (&super::TRANSIT, &[6, 7, 8], 1)];
+    for (way, flooded, credit_ms) in ways {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+        bench.gateway_answers = true;
+        assert_eq!(bench.run(30).pop(), Some(Some(60)));
+        (bench.way, bench.flooded) = (way, flooded);
+        bench.added = |router| if router == 122 { 110_000 } else { 0 };
+        let station = Ipv4Addr::new(203, 0, 113, 8);
+        let left = Left { station, nearer: ANY_DISTANCE, evidence: Shown::Parted };
+        let note = Note::Watched(Page::all(station, vec![(NodeId(1), Word::Left(left))])).encode();
+        let mut credits = Vec::new();
+        for _ in 0..15 {
+            for watcher in [1, 2] {
+                bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
+            }
+            credits.extend(bench.run(1));
+        }
+        credits.dedup();
+        assert_eq!(credits, [Some(0), Some(credit_ms)]);
     }
 }

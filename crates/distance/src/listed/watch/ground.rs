@@ -17,6 +17,9 @@ pub(super) struct Ground {
     pub distance: Option<Micros>,
     /// What a route that misses the station forfeits besides: its vouched length, but for the last link.
     pub forfeit: Micros,
+    /// The vouched round trip of the last link, and the station's listed slowness.
+    pub last_link: Micros,
+    pub slow_hop: Micros,
     /// How much ECMP may add to a round trip.
     pub slack: Micros,
     /// And how much a branch to the station may save, while this node is still looking for those.
@@ -50,6 +53,19 @@ pub(super) struct Ground {
 }
 
 impl Ground {
+    /// The most that the hop before the gateway can take to answer, if the route passes the station. `None` if this node's
+    /// own trace has ended short of that hop, or its route need not pass the station.
+    pub fn farthest_hop(&self) -> Option<Micros> {
+        let is_placed = self.way.is_none_or(|way| way.is_last);
+        let distance = self.distance.filter(|&it| is_placed && it > Micros::ZERO)?;
+        Some(distance + self.forfeit + self.leeway())
+    }
+
+    /// How much later than its distance explains a router may answer on an honest route.
+    pub fn leeway(&self) -> Micros {
+        NEWS + self.slack.max(self.unsounded)
+    }
+
     /// Whether a probe has ended where this node's own trace met nothing, so that the trace is out of date.
     pub fn is_outrun_by(&self, query: Query, heard: Heard) -> bool {
         // A router before the hop that only answers late shows nothing, while that hop is in no doubt.

@@ -3,10 +3,14 @@
 //! A queue that hides it from those few makes the gateway late for the watchers. Less that delay, the gateway shows each
 //! sender its own distance. But a member sets both figures, and could end the delay to make its neighbours late. So they
 //! only raise a suspicion, and the site keeps as much credit as the sender's own trace then shows.
+//!
+//! A site that is adrift has no credit but what that trace shows, unless its watchers name a hop that can be timed.
+//! The trace also caps a site that has left its anchor and whose gateway is silent.
 
 use evencast_types::Instant;
 use rand::Rng;
 
+use super::finding::MOST_LOST;
 use super::{Errand, Job};
 use crate::listed::credit::TOLERANCE;
 use crate::listed::places::{Key, Least, Place};
@@ -41,6 +45,35 @@ impl OwnRoute {
     }
 }
 
+/// How far one sender's traces have shown its route to go, to a site that has left its anchor.
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The depth of the deepest hop that answers, and its round trips.
+    depth: Option<Ttl>,
+    rtts: Least<3>,
+    /// The least of those, once there are two. One reply may have been held back.
+    shown: Option<Micros>,
+    /// The first trace has had to wait behind those to other sites. Colluders can draw that out, so it must not pay.
+    is_overdue: bool,
+    has_had_a_turn: bool,
+    checked_at: Instant,
+}
+
+impl Reach {
+    pub fn get(&self) -> Option<Micros> {
+        self.shown.or(self.is_overdue.then_some(Micros::ZERO))
+    }
+
+    /// False if the hop is new, and must be asked again.
+    fn sample(&mut self, depth: Ttl, rtt: Micros) -> bool {
+        let is_known = self.depth.replace(depth) == Some(depth);
+        self.rtts.is_outdated = !is_known;
+        self.rtts.sample(rtt);
+        self.shown = if is_known { self.rtts.get() } else { self.shown.min(Some(rtt)) };
+        is_known
+    }
+}
+
 impl Listed {
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
         // In a large venue the check is a minute away, and a node that is starting would say `fair` before it.
@@ -64,23 +97,41 @@ impl Listed {
         router.is_none_or(|router| by_gateway + TOLERANCE < router + place.length())
     }
 
+    /// Whether the place has left its anchor, and neither a hop nor its gateway shows how far from this node it is now.
+    pub(super) fn rests_on_a_trace(&self, place: &Place) -> bool {
+        let is_uncapped = place.finding.is_adrift() || place.misses > MOST_LOST;
+        let is_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
+        place.finding.reach().is_some() && is_uncapped && !is_timed && !self.is_exempt(place)
+    }
+
     /// Checks one of the anchor's places. It comes with the anchor's own turn, so that all senders together stay within
     /// that router's budget, and busy ones check first.
     pub(in crate::listed) fn check_own_route(&mut self, anchor: Key) {
         let station = &self.stations[&anchor];
         let places = station.places.iter().map(|key| (*key, &self.places[key]));
-        let suspects = places.filter(|it| it.1.anchor().is_some() && self.may_be_shorter(it.1));
-        let next = suspects.min_by_key(|it| it.1.finding.own_route().map(|route| route.checked_at));
-        let Some((key, place)) = next else { return };
+        let is_suspect = |it: &Place| self.rests_on_a_trace(it) || self.may_be_shorter(it);
+        let checked_at = |Place { finding, .. }: &Place| {
+            finding.own_route().map(|it| it.checked_at).max(finding.reach().map(|it| it.checked_at))
+        };
+        let suspects = places.filter(|it| it.1.anchor().is_some() && is_suspect(it.1));
+        let Some((key, place)) = suspects.min_by_key(|it| checked_at(it.1)) else { return };
         let Some(depth) = self.depth_to_check(place) else { return };
         let (now, query) = (self.now, probe_of(key, place.by_echo, self.rng.random()));
-        self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.checked_at = now);
+        let finding = &mut self.place(key).finding;
+        if let Some(route) = finding.own_route_mut() {
+            route.checked_at = now;
+        }
+        if let Some(reach) = finding.reach_mut() {
+            reach.checked_at = now;
+        }
         self.ask_own_route(key, query.at(depth.max(Ttl::FIRST)));
     }
 
     /// A longer route has a router of the backbone at the anchor's depth, where many lots' checks would add up.
     fn depth_to_check(&self, place: &Place) -> Option<Ttl> {
-        self.stations[&place.station?].depth.max(place.depth.map(|it| it - 1))
+        let station = &self.stations[&place.station?];
+        let known = station.depth.max(place.depth.map(|it| it - 1));
+        known.or(station.hops_back.map(|hops| Ttl(hops) + 1))
     }
 
     fn ask_own_route(&mut self, site: Key, query: Query) {
@@ -89,16 +140,32 @@ impl Listed {
 
     pub(super) fn handle_own_route(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get(&key) else { return };
-        let Some((anchor, route)) = place.anchor().zip(place.finding.own_route()) else { return };
+        let Some(anchor) = place.anchor() else { return };
+        let is_traced = match (place.finding.reach(), place.finding.own_route()) {
+            (Some(reach), _) => reach.shown.is_some(),
+            (None, Some(route)) => route.shown.is_some(),
+            (None, None) => return,
+        };
         let (is_silent, heard) = (heard.is_none(), heard.filter(Heard::expired));
         if heard.is_none() && query.ttl > Ttl::FIRST {
             if is_silent && Some(query.ttl) >= self.depth_to_check(place) {
-                let is_wanted = route.shown.is_none() || self.rng.random_ratio(1, CHECKS_TO_A_TRACE);
+                let is_wanted = !is_traced || self.rng.random_ratio(1, CHECKS_TO_A_TRACE);
                 if !is_wanted || self.now < self.watch.trace_at {
-                    self.place(key).finding.own_route_mut().into_iter().for_each(|it| it.is_presumed = true);
+                    let finding = &mut self.place(key).finding;
+                    if let Some(route) = finding.own_route_mut() {
+                        route.is_presumed = true;
+                    }
+                    if let Some(reach) = finding.reach_mut() {
+                        reach.is_overdue |= !reach.has_had_a_turn;
+                    }
                     return self.review_place(key);
                 }
-                self.watch.trace_at = self.now + self.sweeps.stations.period;
+                // After exactly one sweep, the same anchor's turn would come first every time.
+                let pause = self.sweeps.stations.period.mul_f64(self.rng.random_range(0.5..1.5));
+                self.watch.trace_at = self.now + pause;
+                if let Some(reach) = self.place(key).finding.reach_mut() {
+                    reach.has_had_a_turn = true;
+                }
             }
             return self.ask_own_route(key, query.at(query.ttl - 1));
         }
@@ -106,10 +173,18 @@ impl Listed {
         let reach = shown + TOLERANCE - self.census.widest(shown);
         let is_as_far = heard.is_some_and(|it| it.from == anchor.address)
             || self.stations[&anchor.address].floor().is_some_and(|it| it <= reach);
-        let route = self.place(key).finding.own_route_mut().expect("it has just been found");
-        match is_as_far {
-            true => *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() },
-            false => (route.shown, route.first) = (Some(shown), None),
+        // The probe may have taken the slowest ECMP branch.
+        let least = (shown - self.census.widest(shown)).max(Micros::ZERO);
+        let finding = &mut self.place(key).finding;
+        match finding.own_route_mut() {
+            Some(route) if is_as_far => {
+                *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() }
+            }
+            Some(route) => (route.shown, route.first) = (Some(shown), None),
+            None => {}
+        }
+        if finding.reach_mut().is_some_and(|reach| !reach.sample(query.ttl, least)) {
+            self.ask_own_route(key, query);
         }
         self.review_place(key);
     }

@@ -67,6 +67,10 @@ pub struct Left {
     pub evidence: Shown,
 }
 
+/// The shortfall of a site that is *adrift*. Its route has left the anchor, and its gateway does not say where it ends. The
+/// site may then be right beside some sender, however far it is from the watchers.
+pub const ANY_DISTANCE: Micros = Micros(1_000_000);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shown {
     /// This router now stands right before the gateway.
