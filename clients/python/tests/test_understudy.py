@@ -13,7 +13,7 @@ import pytest
 from secure import wait_until
 from venue import PATIENCE_S, Venue
 
-from evencast import Writer
+from evencast import Fenced, Writer
 from evencast._vitals import Vitals
 
 CRASH = """
@@ -84,6 +84,28 @@ def test_a_process_that_never_runs_is_not_taken_to_live():
         vitals = Vitals(asleep.pid, thread_file.fileno())
         assert vitals.has_lived(0.2)
         wait_until(lambda: not vitals.has_lived(0.2))
+
+
+def test_a_lease_outlasts_a_long_call_whatever_the_switch_interval(venue, caplog):
+    usual_s = sys.getswitchinterval()
+    with open_writer(venue) as writer:
+        try:
+            sys.setswitchinterval(10)
+            writer.publish(b"before", timeout_s=60)
+            outlast_a_long_call(writer)
+        finally:
+            sys.setswitchinterval(usual_s)
+    assert not caplog.records
+
+
+def test_one_that_stands_still_while_the_lease_lapses_is_reported(venue, caplog):
+    with open_writer(venue) as writer:
+        wait_until(lambda: writer._board.understudy_idle_s() < 0.2)
+        writer._understudy._process.send_signal(signal.SIGSTOP)
+        ctypes.PyDLL(None).sleep(5)
+        with pytest.raises(Fenced):
+            writer.publish(b"after", timeout_s=60)
+    assert "'maker'" in caplog.text
 
 
 def test_an_embedded_python_without_memfd_create_has_one(venue, monkeypatch, caplog):

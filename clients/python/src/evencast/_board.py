@@ -5,6 +5,7 @@ The writer's thread can stick at any line, so the understudy never waits for it.
 
 import mmap
 import struct
+import sys
 import threading
 import time
 from collections import deque
@@ -14,9 +15,9 @@ from dataclasses import dataclass
 from ._pending import RENEWAL, Pending
 
 # The places of the shared numbers. The understudy writes the last four, and the writer the rest.
-_AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL = range(7)
-_WANTED, _RUN, _RENEWED, _UNDERSTUDY_AWAKE_NS = range(7, 11)
-_NUMBERS_BYTES = 88
+_AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL, _SWITCH_US = range(8)
+_WANTED, _RUN, _RENEWED, _UNDERSTUDY_AWAKE_NS = range(8, 12)
+_NUMBERS_BYTES = 96
 # The writer's turns lie in a ring, from `_HEAD` to `_TAIL`. Its last eighth is kept for renewals.
 _RING_BYTES = 8 << 20
 BOARD_BYTES = _NUMBERS_BYTES + _RING_BYTES
@@ -78,6 +79,7 @@ class WritersSide(_Side):
             self._lost.discard(turn)
             self._set(_HEAD, end)
         self._set(_NEXT_BLOCK, next_block)
+        self._set(_SWITCH_US, min(round(sys.getswitchinterval() * 1e6), 1 << 62))
         self._set(_AWAKE_NS, time.monotonic_ns())
         self._set(_NUMBER, 0 if number is None else number + 1)
 
@@ -122,6 +124,10 @@ class UnderstudysSide(_Side):
 
     def note_awake(self) -> None:
         self._set(_UNDERSTUDY_AWAKE_NS, time.monotonic_ns())
+
+    def switch_interval_s(self) -> float:
+        """How long the writer's thread may sleep while it waits for the interpreter's lock."""
+        return self._get(_SWITCH_US) / 1e6
 
     def idle_s(self) -> float:
         """How long a writer that has a lease has not run."""

@@ -75,7 +75,7 @@ class Understudy:
         now = time.monotonic()
         if process := self._process:
             # Only silence prompts a system call, which would hand the interpreter to another thread.
-            silent_s = min(self.board.understudy_idle_s(), now - self._started_at)
+            silent_s = self._silent_s()
             if (
                 silent_s < beat_of(self._opening.lease_ms) / 2
                 or process.stdin is None
@@ -94,6 +94,14 @@ class Understudy:
                 self._launch(self._file)
             except (OSError, RuntimeError) as error:
                 self._report(f"its understudy did not start, and will be tried again: {error}")
+
+    def report_silence(self) -> None:
+        """A lease can run out long before a silent understudy is given up for lost."""
+        if self._process and (silent_s := self._silent_s()) > self._opening.lease_ms / 1000 / 2:
+            self._report(f"its understudy has not run for {silent_s:.1f} s")
+
+    def _silent_s(self) -> float:
+        return min(self.board.understudy_idle_s(), time.monotonic() - self._started_at)
 
     def _launch(self, file: IO[bytes]) -> None:
         part = [*self._part, self._opening.name, self._opening.lease_ms, self.board.hand_on()]
@@ -183,7 +191,7 @@ def main() -> None:
         if select.select([sys.stdin], [], [], after_s)[0] or os.getppid() != parent:
             os._exit(0)
         try:
-            lives = vitals.has_lived(beat_s)
+            lives = vitals.has_lived(beat_s + board.switch_interval_s())
         except OSError:
             # The writer's thread has ended, or nothing here can show that it has not.
             os._exit(1)

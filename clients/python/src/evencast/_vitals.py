@@ -24,8 +24,9 @@ class Vitals:
     def has_lived(self, within_s: float) -> bool:
         """True if the thread is neither stopped nor dying, and its process has run lately or is about to.
 
-        A thread that waits for the interpreter's lock wakes every 5 ms to ask for it. So a process uses
-        processor time even during a call that sleeps, and a frozen one uses none. Call this often.
+        A thread that waits for the interpreter's lock wakes at each switch interval to ask for it. So a
+        process uses processor time even during a call that sleeps, and a frozen one uses none.
+        Call this often.
         """
         state, *_, flags = os.pread(self._thread_file, 4096, 0).rpartition(b")")[2].split()[:7]
         now, used_ns = time.monotonic(), time.clock_gettime_ns(self._clock)

@@ -91,6 +91,7 @@ class Writer(Publisher):
         # Only now, since the program's very next call may be a long one.
         self._number = self._turns.number
         if self._turns.ended:
+            self._understudy.report_silence()
             self._handle_end()
 
     def _handle_end(self) -> None:
