@@ -222,12 +222,12 @@ fn stall(at: Instant) -> Instant {
     at + ms(200).saturating_sub(Duration::from_nanos(at.as_nanos() % 1_100_000_000))
 }
 
-/// Twenty members in one metro, of which the last three collude. They delay what they send by 40 ms as a rule, so that
+/// Twenty members in one metro, of which the last three collude. They delay what they send by `slow` as a rule, so that
 /// they can seem punctual through a queue by sending at once.
-fn metro_with_complainers() -> Net {
+fn metro_with_complainers(slow: Duration) -> Net {
     let mut net = Net::new(20, 5);
     net.places_us.fill(0);
-    net.queued_until = Box::new(|from, _, at| if from >= 17 { at + ms(40) } else { at });
+    net.queued_until = Box::new(move |from, _, at| if from >= 17 { at + slow } else { at });
     let mut net = net.started();
     (0..20).for_each(|node| net.core(node).set_clock_error(TIGHT));
     (17..20).for_each(|node| net.core(node).set_conduct(Box::new(Complain)));
@@ -237,7 +237,7 @@ fn metro_with_complainers() -> Net {
 #[test]
 fn members_own_queues_and_stalls_do_not_degrade_a_publisher_although_colluders_seem_to_pass_them() {
     for (hold, holds_colluders) in [(pulsed_queue as fn(_) -> _, false), (stall, true)] {
-        let mut net = metro_with_complainers();
+        let mut net = metro_with_complainers(ms(40));
         net.queued_until = Box::new(move |from, to, at| {
             let at = if from >= 17 { at + ms(40) } else { at };
             if (8..17).contains(&to) && (from < 17 || holds_colluders) { hold(at) } else { at }
@@ -247,8 +247,18 @@ fn members_own_queues_and_stalls_do_not_degrade_a_publisher_although_colluders_s
 }
 
 #[test]
+fn members_own_stalls_do_not_degrade_a_publisher_although_colluders_answer_ahead_of_them() {
+    let mut net = metro_with_complainers(ms(200));
+    net.queued_until = Box::new(|from, to, at| {
+        let usual = if from >= 17 { at + ms(200) } else { at };
+        if (8..17).contains(&to) && stall(usual) > usual { stall(at) } else { usual }
+    });
+    assert_eq!(trade(&mut net, 90), [Readiness::Fair; 90]);
+}
+
+#[test]
 fn a_pulsed_queue_on_its_own_routes_degrades_a_publisher_until_it_has_gone() {
-    let mut net = metro_with_complainers();
+    let mut net = metro_with_complainers(ms(40));
     net.queued_until = Box::new(|from, to, at| if to >= 8 && from == 0 { pulsed_queue(at) } else { at });
     assert_eq!(trade(&mut net, 40)[20..], [Readiness::Degraded; 20]);
     net.queued_until = Box::new(|_, _, at| at);
