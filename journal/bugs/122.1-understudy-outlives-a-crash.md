@@ -28,7 +28,7 @@ A replacement had a trap. The board can hold a claim of the writer's that failed
 
 None of these was built.
 
-**Limits.** A program that has raised `sys.setswitchinterval` above a beat, and then sleeps while it holds the lock, gives no evidence, so its lease lapses. An understudy that is killed during a long call is replaced only after it. A handler of the program's own that runs on after a crash looks like a long call.
+**Limits.** A program that has raised `sys.setswitchinterval` above a beat, and then sleeps while it holds the lock, gave no evidence, so its lease lapsed. [129.1](129.1-healthy-writer-lapses-unreported.md) mends that. An understudy that is killed during a long call is replaced only after it. A handler of the program's own that runs on after a crash looks like a long call.
 
 **Tests.** In clients/python/tests/test_understudy.py, both cases of `test_a_lease_lapses_while_its_program_is_still_ending` failed before: no standby got the name in 60 s. The tester's two scripts and their controls pass. That file passed 20 runs of 20 on busy cores, and one on conda-forge's real 3.14.
 
