@@ -33,19 +33,30 @@ pub(super) fn start_saver(path: PathBuf) -> io::Result<SyncSender<Vec<Run>>> {
     Ok(saver)
 }
 
-/// The log reports a disk that fails.
+/// It keeps what the disk refuses and tries again, since those orders go on once the disk is mended.
 fn save_all(path: &Path, turns: &Receiver<Vec<Run>>) {
+    let (mut unwritten, mut has_failed) = (Vec::new(), false);
     let (mut unsynced, mut synced_at) = (None, Instant::now());
     loop {
-        match turns.recv_timeout(if unsynced.is_some() { SYNC_PERIOD } else { Duration::MAX }) {
-            Ok(mut runs) => {
-                for run in turns.try_iter().flatten() {
-                    push(&mut runs, run);
-                }
-                unsynced = append(path, &runs).ok();
-            }
-            Err(RecvTimeoutError::Timeout) => {}
+        let is_idle = unwritten.is_empty() && unsynced.is_none();
+        let first = match turns.recv_timeout(if is_idle { Duration::MAX } else { SYNC_PERIOD }) {
+            Ok(runs) => runs,
+            Err(RecvTimeoutError::Timeout) => Vec::new(),
             Err(RecvTimeoutError::Disconnected) => return,
+        };
+        for run in first.into_iter().chain(turns.try_iter().flatten()) {
+            push(&mut unwritten, run);
+        }
+        unwritten.drain(..unwritten.len().saturating_sub(MOST_RUNS));
+        if !unwritten.is_empty() {
+            match append(path, &unwritten) {
+                Ok(file) => (unsynced, unwritten, has_failed) = (Some(file), Vec::new(), false),
+                Err(_) if has_failed => {}
+                Err(error) => {
+                    has_failed = true;
+                    tracing::warn!("cannot write {}, and will keep trying: {error}", path.display());
+                }
+            }
         }
         if let Some(file) = unsynced.take_if(|_| synced_at.elapsed() >= SYNC_PERIOD) {
             let _ = file.sync_data();
@@ -59,10 +70,18 @@ fn append(path: &Path, runs: &[Run]) -> io::Result<File> {
     if fs::metadata(path).is_ok_and(|it| it.len() >= (MOST_RUNS * RECORD_BYTES) as u64) {
         fs::rename(path, older(path))?;
     }
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     let length = file.metadata()?.len();
     // A crash or a full disk may have cut the last record.
-    let end = length - length % RECORD_BYTES as u64;
+    let mut end = length - length % RECORD_BYTES as u64;
+    // A run that has grown takes the place of its shorter self, or one busy token would push out all the others.
+    if let Some(start) = end.checked_sub(RECORD_BYTES as u64) {
+        let mut last = [0; RECORD_BYTES];
+        file.read_exact_at(&mut last, start)?;
+        if decode(&last).zip(runs.first()).is_some_and(|(last, next)| last.first == next.first) {
+            end = start;
+        }
+    }
     file.write_all_at(Vec::from_iter(runs.iter().map(encode)).as_flattened(), end)?;
     Ok(file)
 }
@@ -102,5 +121,16 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().len(), RECORD_BYTES as u64);
         file.set_len(3 * RECORD_BYTES as u64).unwrap();
         assert_eq!(read(&path), [runs[1], runs[3], runs[4]]);
+    }
+
+    #[test]
+    fn a_run_that_grows_keeps_one_record_and_so_pushes_out_no_other() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("senders");
+        let run = |first, end| Run { first, end, sender: Sender(first) };
+        for runs in [&[run(0, 1)][..], &[run(0, 2), run(2, 3)], &[run(2, 4)], &[run(2, 5)]] {
+            append(&path, runs).unwrap();
+        }
+        assert_eq!(read(&path), [run(0, 2), run(2, 5)]);
     }
 }

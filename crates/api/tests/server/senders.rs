@@ -59,6 +59,26 @@ async fn only_the_token_that_sent_an_order_is_told_its_number_even_after_a_resta
 }
 
 #[tokio::test]
+async fn a_sender_that_the_disk_refused_is_saved_once_the_disk_is_mended() {
+    let rig = after_alices_order().await;
+    let [file, aside] = ["senders", "aside"].map(|it| rig.directory.path().join(it));
+    let length = file.metadata().unwrap().len();
+    std::fs::rename(&file, &aside).unwrap();
+    std::fs::create_dir(&file).unwrap();
+    let bobs = Submission::new("sell").with_id(OrderId(2));
+    assert_eq!(send(&rig, "b", bobs.clone()).await, Ok(1));
+    let mut chain = Chain::new(ME.0);
+    chain.next([ID.0], b"buy");
+    rig.append(handed_over(chain.next([2], b"sell")));
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    std::fs::remove_dir(&file).unwrap();
+    std::fs::rename(&aside, &file).unwrap();
+    until(|| file.metadata().unwrap().len() > length).await;
+    rig.restart();
+    assert_eq!(send(&rig, "a", bobs).await, REFUSED);
+}
+
+#[tokio::test]
 async fn a_retry_is_known_under_a_renewed_token() {
     let rig = after_alices_order().await;
     admit(&rig, &[("alice", "new")]);
