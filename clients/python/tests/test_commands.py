@@ -32,6 +32,13 @@ def test_exit_status_1_is_never_said_of_an_order_that_may_be_published(node: Sta
     ]
 
 
+@pytest.mark.parametrize("option", ["--id=7f", "--writer=maker", "--json"])
+def test_an_order_with_an_age_is_never_published_as_a_new_one(node: StandIn, option: str) -> None:
+    words = [BINARY, "publish", "buy", "--age=200", option, "--timeout=1", "--api", node.endpoint]
+    done = subprocess.run(words, capture_output=True, timeout=PATIENCE_S)
+    assert done.returncode == 2 and b"--age" in done.stderr and not node.streams
+
+
 def test_a_last_line_with_no_end_is_an_order_only_in_a_file(node: StandIn, tmp_path: Path) -> None:
     command, path = [BINARY, "publish", "--api", node.endpoint], tmp_path / "orders.txt"
     path.write_bytes(b"buy 100 at 99\nsell 1")

@@ -61,7 +61,7 @@ pub struct Args {
     retry: Option<OrderId>,
     /// With an id of your own: the first attempt began at most this long ago. Without it, a retry that the node
     /// cannot find may end as unknown
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "retry")]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "retry", conflicts_with_all = ["id", "writer"])]
     age: Option<Duration>,
     /// What to wait for
     #[arg(long, value_enum, default_value_t = Wait::Confirmed)]

@@ -54,7 +54,7 @@ impl PendingOrder {
         age: Duration,
         waiter: Waiter,
     ) -> Self {
-        let stated = submission.age.filter(|_| submission.is_retry);
+        let stated = submission.age;
         Self {
             knows_age: !submission.is_retry || stated.is_some(),
             is_in_doubt: submission.is_retry,

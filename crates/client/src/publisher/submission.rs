@@ -44,7 +44,7 @@ impl Submission {
 
     /// With an id that has never been submitted to this node. A writer takes none.
     pub fn with_id(self, id: OrderId) -> Self {
-        Self { id, is_retry: false, is_id_chosen: true, ..self }
+        Self { id, is_retry: self.age.is_some(), is_id_chosen: true, ..self }
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
@@ -54,10 +54,10 @@ impl Submission {
         Self { id, is_retry: true, is_id_chosen: true, ..self }
     }
 
-    /// For a retry under an id of the caller's own, which another publisher first sent: that was at most this long
-    /// ago. Without it, such a retry ends as unknown unless the node can rule out every earlier attempt.
+    /// Makes it a retry whose first attempt was at most this long ago. Without that, a retry under an id of the
+    /// caller's own that another publisher first sent ends as unknown, unless the node can rule out every attempt.
     pub fn with_age(self, age: Duration) -> Self {
-        Self { age: Some(age.min(Self::MAX_EXPIRY)), ..self }
+        Self { age: Some(age.min(Self::MAX_EXPIRY)), is_retry: true, ..self }
     }
 
     /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).

@@ -198,6 +198,17 @@ fn a_retry_that_the_node_may_have_forgotten_only_asks() {
 }
 
 #[test]
+fn an_order_with_an_age_is_a_retry_however_it_got_its_id() {
+    let (order, id, age) = (Submission::new("buy"), OrderId(1), 200 * SECOND);
+    for order in [order.clone().with_id(id).with_age(age), order.with_age(age).with_id(id)] {
+        let mut desk = LedgerRig::new(false);
+        desk.add(order, Duration::ZERO);
+        desk.sent();
+        assert_eq!(desk.terms, Terms { deadline: Some(WallTime::ZERO), is_retry: true, ..Terms::default() });
+    }
+}
+
+#[test]
 fn a_publisher_knows_the_age_of_a_traders_own_id_that_it_has_sent() {
     for (is_confirmed, age_s) in [(true, 80), (true, 151), (false, 80), (false, 4000)] {
         let mut desk = LedgerRig::new(false);
