@@ -55,6 +55,12 @@ def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
     assert cursor.positions == {7: 100}
 
 
+def test_one_that_began_in_a_lost_epoch_subscribes_again_before_it_is_told_diverged() -> None:
+    cursor = beginning_at(5_000_001)
+    cursor.admit(Abandoned(7, 102, 5_000_001))
+    assert (cursor.must_resubscribe, cursor.positions) == (True, {7: 102})
+
+
 @pytest.mark.parametrize("brief", [False, True])
 def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bool) -> None:
     cursor = beginning_at(100)

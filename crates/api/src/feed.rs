@@ -20,12 +20,19 @@ pub struct Feed {
     astray: FxHashSet<NodeId>,
     /// Where the subscriber stood at each restart that this feed has told, and that has not been given up since.
     jumped_from: FxHashMap<NodeId, Vec<u64>>,
+    /// Where a subscription from now began. It lacks no order before that, whatever stands again.
+    began_at: Positions,
     diverged: Option<NodeId>,
 }
 
 impl Feed {
     pub fn new(positions: Positions) -> Self {
         Self { next: positions.into_iter().collect(), ..Self::default() }
+    }
+
+    /// For a subscriber that wants no order before `positions`.
+    pub(crate) fn from_now(positions: Positions) -> Self {
+        Self { began_at: positions.clone(), ..Self::new(positions) }
     }
 
     /// The publisher for whom the subscriber's position does not say which orders it lacks. It is shown no more then.
@@ -243,7 +250,7 @@ impl Feed {
         // A subscriber that is not known to have come as far as `from` in its own epoch followed a lost one, and that
         // may have passed over orders which stand again. Only it can know which, and it then subscribes anew.
         let reached = self.forget_jumps(publisher, from).unwrap_or(to);
-        if reached - from > MAX_UNCONFIRMED && from > 0 {
+        if reached - from > MAX_UNCONFIRMED && from > self.began_at.get(&publisher).copied().unwrap_or(0) {
             self.diverged = Some(publisher);
         }
     }

@@ -65,7 +65,7 @@ impl Subscription {
                 (ends.into_iter().map(|(publisher, end)| (publisher, end.0)).collect(), tail)
             }
         };
-        let mut feed = Feed::new(cursor.clone());
+        let mut feed = if is_from_now { Feed::from_now(cursor.clone()) } else { Feed::new(cursor.clone()) };
         // A position with no last order may have been reached by a gap, and does not show what the subscriber was told.
         let holders_at = |mut positions: Positions| {
             positions.retain(|it, _| is_from_now || history.last.contains_key(it));

@@ -171,7 +171,9 @@ class Cursor:
         (recent, tail), earlier = self._recent[publisher].divide(start), self._abandoned[publisher]
         abandoned = (earlier if len(earlier) + len(tail) <= 2 * MAX_UNCONFIRMED else {}) | dict.fromkeys(tail)
         last = self.last.get(publisher, _NO_ORDER)
-        self.must_resubscribe = len(jumps) < len(self._jumps[publisher])
+        # The subscriber may have begun after the jump.
+        leaves_its_epoch = self.positions.get(publisher, 0) - start > MAX_UNCONFIRMED
+        self.must_resubscribe = leaves_its_epoch or len(jumps) < len(self._jumps[publisher])
         self.positions[publisher], self._jumps[publisher] = position, jumps
         self.last[publisher] = last if last[0] < position else _NO_ORDER
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned

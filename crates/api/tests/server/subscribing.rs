@@ -438,9 +438,9 @@ async fn nor_does_one_whose_publisher_had_a_clock_that_was_ahead() {
 }
 
 /// The first gap, order or end that a subscriber with no library gets from `positions`.
-async fn first_news(rig: &Rig, positions: Positions, then: impl FnOnce()) -> Message {
+async fn first_news(rig: &Rig, from: Option<Positions>, then: impl FnOnce()) -> Message {
     let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
-    connection.send(&Request::Subscribe { from: Some(positions) });
+    connection.send(&Request::Subscribe { from });
     while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
     then();
     loop {
@@ -466,7 +466,10 @@ async fn a_cursor_gets_revived_orders_and_bare_positions_are_told_that_they_have
     for batch in [first, chain.next([3], b"x"), chain.open(9_000_000, [4], b"x")] {
         other.append(handed_over(batch));
     }
-    assert_eq!(first_news(&other, subscriber.positions(), || ()).await, Message::Closed { reason: DIVERGED });
+    assert_eq!(
+        first_news(&other, Some(subscriber.positions()), || ()).await,
+        Message::Closed { reason: DIVERGED }
+    );
     let news = next_where(&mut subscribe(&other, save_and_load(subscriber)).await, |event| match event {
         Event::Gap { .. } => Some(None),
         Event::Order(order) => Some(Some(order.sequence)),
@@ -488,8 +491,44 @@ async fn bare_positions_in_a_lost_epoch_get_no_false_gap_whatever_the_node_has_s
         let [early, late] = [false, true].map(|it| (it == resumes_before_the_loss).then(|| survivor.clone()));
         let append = |record: Option<Record>| record.map_or((), |it| rig.append(it));
         append(early);
-        let news = first_news(&rig, [(NodeId(1), 5_000_001)].into(), || append(late)).await;
+        let news = first_news(&rig, Some([(NodeId(1), 5_000_001)].into()), || append(late)).await;
         assert_eq!(news, Message::Closed { reason: DIVERGED });
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_from_now_outlasts_the_epoch_that_it_began_in() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    rig.append(handed_over(chain.clone().open(5_000_000, [2], b"x")));
+    let news = first_news(&rig, None, || rig.append(handed_over(chain.open(9_000_000, [3], b"x")))).await;
+    assert!(matches!(&news, Message::Event(Event::Order(it)) if it.sequence == 9_000_000), "{news:?}");
+}
+
+#[tokio::test]
+async fn a_library_that_began_in_a_lost_epoch_goes_on_and_withdraws_no_order_that_stands() {
+    for (has_taped_any, resumes) in [(true, false), (true, true), (false, true)] {
+        let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+        let standing = [chain.open(100, [1], b"x"), chain.next([2], b"x")];
+        standing.iter().for_each(|it| rig.append(handed_over(it.clone())));
+        rig.append(handed_over(chain.clone().open(5_000_000, [3], b"x")));
+        if has_taped_any {
+            rig.tape(&standing[0]);
+        }
+        let mut subscriber = subscribe(&rig, Start::Now).await;
+        if resumes {
+            subscriber = subscribe(&rig, save_and_load(subscriber)).await;
+        }
+        rig.append(handed_over(chain.open(9_000_000, [4], b"x")));
+        let mut withdrawn = Vec::new();
+        let first = loop {
+            match subscriber.next().await.unwrap() {
+                Event::Abandoned { from, to, .. } => withdrawn.push((from, to)),
+                Event::Order(order) => break order.sequence,
+                _ => {}
+            }
+        };
+        assert_eq!((withdrawn, first), (vec![(102, 5_000_001)], 9_000_000));
     }
 }
 

@@ -206,8 +206,9 @@ impl Stream {
         self.next = to;
     }
 
-    /// True if it undoes a jump.
+    /// True if it undoes a jump, even one from before the subscriber began.
     fn abandon(&mut self, from: u64) -> bool {
+        let leaves_its_epoch = self.next.saturating_sub(from) > MAX_UNCONFIRMED as u64;
         self.next = from;
         let jumps = self.jumps.len();
         while let Some((start, _)) = self.jumps.pop_back_if(|&mut (_, end)| from < end) {
@@ -221,7 +222,7 @@ impl Stream {
             self.abandoned.clear();
         }
         self.abandoned.extend(tail);
-        self.jumps.len() < jumps
+        leaves_its_epoch || self.jumps.len() < jumps
     }
 }
 
