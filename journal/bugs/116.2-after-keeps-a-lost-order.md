@@ -17,3 +17,5 @@ It is open, and no fix has been tried. The file could record `superseded` too, a
 ## State
 
 Fixed, by deleting plain lines from `--after`, and `FILE.repeats` with them. JSON lines have `superseded`. See [Only exact ways to resume](../exact-ways-to-resume.md).
+
+`tests/cases/resuming.py` plays the same situation on real daemons, with `--json --after`.

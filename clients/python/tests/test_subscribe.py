@@ -5,6 +5,7 @@ import json
 import os
 import select
 import signal
+import socket
 import struct
 import subprocess
 import sys
@@ -184,6 +185,23 @@ def test_a_stop_finishes_a_line_that_is_longer_than_the_pipe(node: StandIn, sign
         assert process.stdout.read().endswith(rb"\u{1}" * 4096 + b"\n")
 
 
+def test_a_reader_can_resume_behind_a_socket_or_a_terminal(node: StandIn) -> None:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as remote,
+        server.accept()[0] as accepted,
+        open((ends := os.openpty())[0]) as screen,
+        open(ends[1]) as terminal,
+    ):
+        for number, (out, reader) in enumerate([(remote, accepted), (terminal, screen)]):
+            run(node, *AFTER, "--count=1", stdout=out)
+            printed = b""
+            while not printed.rstrip().endswith(b'xxx"}'):
+                printed += os.read(reader.fileno(), 4096)
+            assert numbers(printed.splitlines()) == [number]
+            HANDLED.write_bytes(printed)
+
+
 def test_a_subscriber_that_is_turned_away_saves_its_whole_cursor(node: StandIn) -> None:
     unauthorized = frame(0x14, bytes([2]))
     node.feed = [(1, order(0, 0)), (1, unauthorized)]
@@ -209,7 +227,8 @@ def test_a_cut_line_on_standard_output_does_not_swallow_the_next(node: StandIn) 
         run(node, *AFTER, "--count=1", stdout=file)
         print('{"type":"or', end="", file=file, flush=True)
         run(node, *AFTER, "--count=1", stdout=file)
-    assert '{"type":"or' in OUTPUT.read_text().splitlines()
+    lines = OUTPUT.read_bytes().splitlines()
+    assert numbers(lines[lines.index(b'{"type":"or') + 1 :]) == [0]
 
 
 @pytest.mark.parametrize("kept_by", ["appending", "replacing", "dying", "an editor"])

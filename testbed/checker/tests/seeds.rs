@@ -1,6 +1,6 @@
 //! The quick set of the campaign in virtual time.
 
-use evencast_checker::campaign::virtual_time::{self, Setup};
+use evencast_checker::campaign::virtual_time::{self, Saving, Setup};
 use evencast_checker::record::{Fact, Sight};
 use evencast_checker::{Tally, judge};
 
@@ -46,13 +46,15 @@ fn withheld_batches_stop_no_publisher() {
 }
 
 #[test]
-fn whole_and_brief_cursors_outlast_a_revival() {
-    for saves_brief_cursors in [false, true] {
-        let setup = Setup { nodes: Some(5), has_revival: true, saves_brief_cursors, ..Setup::default() };
-        for (seed, verdict) in virtual_time::judge_seeds(1..5, &setup, || ()).unwrap() {
-            assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
-        }
+fn whole_and_brief_cursors_outlast_a_revival_and_positions_alone_do_not() {
+    let judge_seeds = |saving| {
+        let setup = Setup { nodes: Some(5), has_revival: true, saving, ..Setup::default() };
+        virtual_time::judge_seeds(1..5, &setup, || ()).unwrap()
+    };
+    for (seed, verdict) in [Saving::Whole, Saving::Brief].into_iter().flat_map(judge_seeds) {
+        assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
     }
+    assert!(judge_seeds(Saving::Positions).iter().any(|(_, verdict)| !verdict.is_clean()));
 }
 
 #[test]

@@ -77,8 +77,17 @@ pub struct Setup {
     pub posts: u8,
     /// So many rounds come before the last. With any, logs keep the least that they may.
     pub earlier_rounds: u16,
-    /// Subscribers save the brief form of their cursors.
-    pub saves_brief_cursors: bool,
+    pub saving: Saving,
+}
+
+/// What a subscriber keeps when it is started again.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Saving {
+    #[default]
+    Whole,
+    Brief,
+    /// Its positions and nothing else, which breaks promises. That tests the campaign.
+    Positions,
 }
 
 /// The verdict on each seed, worked out on all cores.
@@ -130,7 +139,7 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<TimedFact>> {
             run.play(cue.what);
         }
         run.courier.deliver(now_ms, &mut run.simulation);
-        run.restart_subscribers(setup.saves_brief_cursors);
+        run.restart_subscribers(setup.saving);
         run.trade();
     }
     Ok(run.log.entries)
@@ -360,12 +369,12 @@ impl Run {
         }
     }
 
-    fn restart_subscribers(&mut self, saves_brief_cursors: bool) {
+    fn restart_subscribers(&mut self, saving: Saving) {
         let rng = &mut self.restarters_rng;
         let stays_home = self.revival.as_ref().is_some_and(|it| self.log.now_ms < it.second_loss_ms);
         for (subscriber, home) in &mut self.restarters {
             if self.log.now_ms < self.round_ms + LOAD_UNTIL_MS && rng.random_ratio(1, 200) {
-                subscriber.restart(saves_brief_cursors);
+                subscriber.restart(saving);
                 subscriber.move_to(
                     home.filter(|_| stays_home)
                         .unwrap_or(*self.nodes.choose(rng).expect("a venue has nodes")),

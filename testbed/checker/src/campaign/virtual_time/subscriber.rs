@@ -7,7 +7,7 @@ use evencast_client::{Cursor, Health};
 use evencast_proto::{Record, Store};
 use evencast_types::{NodeId, Sequence};
 
-use super::{Log, Nodes};
+use super::{Log, Nodes, Saving};
 use crate::record::{Fact, Sight};
 
 struct Connection {
@@ -36,8 +36,12 @@ impl Subscriber {
     }
 
     /// The next process has only what this one saved.
-    pub fn restart(&mut self, saves_brief_cursors: bool) {
-        let saved = if saves_brief_cursors { self.cursor.save_brief() } else { self.cursor.save() };
+    pub fn restart(&mut self, saving: Saving) {
+        let saved = match saving {
+            Saving::Whole => self.cursor.save(),
+            Saving::Brief => self.cursor.save_brief(),
+            Saving::Positions => Cursor::unread_before(self.cursor.positions()).save(),
+        };
         self.cursor = Cursor::load(&saved).expect("a saved cursor opens");
     }
 
