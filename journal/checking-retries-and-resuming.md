@@ -12,6 +12,7 @@ It found [131.1](bugs/131.1-a-full-disk-forgets-a-sender.md), [131.2](bugs/131.2
 | Two tokens race under each of 300 ids | One won each |
 | A token is renewed under its name, or replaced by a new name | As the manual says |
 | 14 odd values of `first_sent_ns`, 10 of `--age`, and 6 of `age_s` | None published anything. An invalid `first_sent_ns` gave the first number, or `retry_refused` |
+| `--age` beside `--id` | 131.2 |
 | Several `terms`, of which one is stale or invalid | Refused as `expired` |
 | A retry that is refused for a full disk or a deadline, is too large, or has other bytes | `retry_refused` for the first two, and `refused` for the others |
 | A full disk, and then a restart | 131.1 |
@@ -31,6 +32,10 @@ The record was held against five promises. No order is on the tape twice. A conf
 |---|---|---:|---:|---:|---:|---:|
 | 1 | Before the fixes here | 16 | 11,493 | 527 | 65 | 0 |
 | 2 | 475c4788 | 12 | 10,212 | 435 | 90 | 0 |
+| 3, at four times the rate | After the fixes | 27 | 58,151 | 3,111 | 83 | 0 |
+| 4 | After the fixes | 12 | 8,978 | 324 | 41 | 0 |
+
+In the last run, the check caught a planted drop, a planted double and missing `repeat` marks. It did not catch the removal of every `abandoned`, since each abandoned order of that run came back and reached the tape. So these runs say little of an order that is lost for good, which `tests/cases/resuming.py` plays.
 
 ## Upgrading
 
