@@ -1,4 +1,4 @@
-# 128.5: After a restart that takes given-up blocks back, a node serves the tape that it replaced (open, no test in CI)
+# 128.5: After a restart that takes given-up blocks back, a node serves the tape that it replaced (open)
 
 A tester, a model, found it on real daemons.
 
@@ -6,8 +6,21 @@ A tester, a model, found it on real daemons.
 
 **Cause.** A restart names only a number and a hash. A tape that ends before that number cannot tell whether it leads there, and is taken to be merely behind. The mender later sees that the hashes do not join, but only refuses the fetched blocks.
 
-**What is done.** `venue review` now fails for such a restart beside the node whose tape it names, and the manual says what to do at the other nodes and at archives. Both remedies worked on real daemons, at an archive that had one file.
+**What is fixed.** The blocks since the earlier restart leave the files on either of two proofs.
 
-**What would fix it.** Once hashes from the named block lead to a block whose parent differs from the held one, the held blocks back to the earlier restart are proven astray, and must leave the files. That needs a cut in the middle of a tape, for nodes and archives alike, and was not built. Doubting every block since an earlier restart needs no hashes, but would hide months of sound blocks at an archive that is only a little behind at the second one.
+- A fetched block is proven by its hashes, lies after the held ones, and yet has a committee and a roster from before their restart. The mender then cuts the held blocks out of the middle of the tape, before it keeps the fetched one, so a crash only repeats the work. Nodes and archives share that code. The roster counts too because former clerks could sign a sound block again, and the block's hash covers its roster.
+- A proven checkpoint of later clerks has a publisher less far than the held blocks have. That was the case in which the node blamed the clerks. An archive cuts back to the restart. A node hides the blocks and asks for `tape` to be deleted, because its log has taken those orders for final. On real daemons it then mended itself after all, since the standing tape took up its orders from that log.
 
-**Script.** `tests/open_bugs/core_finds/taken-back-blocks-leave-another-tape.py`. It showed the bug in its one run, and its control did not.
+Readers wait for the blocks in question while a node takes its bearings, while it awaits the named block, and during an archive's first round of mending after its start or its leap. That also delays them briefly after an ordinary second restart.
+
+**What stays open.** If no source has any block between the held ones and the second restart, and no publisher is less far on the standing tape, neither proof exists, and the blocks are still served. An archive also serves them while no source answers, a running one until it next takes its bearings, and any for one round of mending if it restarts between the leap and the proof. Three restarts that go back and forth between two tapes were not tried.
+
+**Designs that lost, none of them built.**
+
+- The roster alone cannot show it. "Block 34 of the old tape" and "block 34 of the restarted one" are both a number and a hash. A restart that also named the block's committee would close the rest of this bug, but it changes the signed rosters' format.
+- The commands cannot refuse it. Only a node that holds the named block knows its committee, and signers sign offline. It may also be the right decision, when the old clerks return with more orders than the restarted tape has. `venue review` objects beside such a node.
+- Two restarts, one at the earlier place and then the one that takes blocks back, would make every node hide the blocks by the roster alone. But that is only advice, and an archive that missed the middle roster would not cut back.
+- Doubting every block since an earlier restart for good needs no proof, but would hide months of sound blocks at an archive that was down across an ordinary second restart.
+
+**Tests.** `crates/replica/tests/replicas/revoked.rs`. With `Tip::revocable_restart` giving nothing, its three tests of the fix fail. The fourth is the open part.
+The script that found the bug passed in both its runs, and is deleted. A variant with an archive passed twice with orders on the revoked tape, and twice without.

@@ -18,6 +18,7 @@ mod ranges;
 mod reach;
 mod repairs;
 mod replica;
+mod revoked;
 mod roll_call;
 mod second_copy;
 mod source;

@@ -22,8 +22,8 @@ pub fn check(node: Option<&NodeConfig>, roster: &Roster) -> anyhow::Result<()> {
         Ordering::Greater => "is beyond the end",
         Ordering::Equal if hex::encode(parent) != tape.hash => "names another hash than that",
         Ordering::Equal if is_given_up => bail!(
-            "this restart takes back blocks that an earlier one gave up. A node or an archive that has followed the \
-             earlier one would go on serving its blocks, so do not sign it until all of those have been stopped"
+            "this restart takes back blocks that an earlier one gave up, and so gives up every block since that \
+             one; do not sign it until that has been explained"
         ),
         Ordering::Equal => return Ok(()),
     };

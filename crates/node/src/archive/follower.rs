@@ -263,7 +263,7 @@ impl Follower {
         }
         let Some(checkpoint) = checkpoints.into_iter().min_by_key(Ledger::blocks) else { return false };
         let wanted = self.next();
-        let leapt = self.vault.borrow_mut().leap(checkpoint);
+        let leapt = self.vault.borrow_mut().leap(checkpoint, &self.venue.borrow().roster);
         self.note_write(matches!(leapt, Err(VaultError::Disk(_))));
         match &leapt {
             Ok(()) => {
@@ -281,6 +281,11 @@ impl Follower {
         for _ in 0..MOST_CHECKPOINTS {
             let bytes = self.download(source, Wanted::Checkpoint { after }).await.ok()?.whole().await.ok()?;
             let checkpoint = Ledger::decode(&bytes).filter(|it| it.blocks() > after)?;
+            if let Err(error) =
+                self.vault.borrow_mut().heed_checkpoint(&checkpoint, &self.venue.borrow().roster)
+            {
+                tracing::error!("{error}");
+            }
             if checkpoint.tip().term().1 >= committee
                 && self.vault.borrow().believes(&checkpoint, &self.venue.borrow().roster)
             {

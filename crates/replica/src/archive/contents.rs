@@ -103,6 +103,16 @@ impl Contents {
         Ranges::from(self.leapt.start.max(self.floor())..self.leapt.end.min(self.next())).without(&self.held)
     }
 
+    /// Whether the block lies between two restarts, and the node still awaits the block that the later one names. That
+    /// shows whether the signers have taken the earlier one back.
+    pub fn may_be_revoked(&self, number: u64) -> bool {
+        let Some(roster) = self.roster.as_ref().filter(|_| number < self.leapt.start) else { return false };
+        let ends = roster.committees().iter().filter_map(|it| Some(it.restart?.next));
+        ends.skip_while(|&end| end > number)
+            .skip(1)
+            .any(|end| end > number && self.awaited().contains(end - 1))
+    }
+
     pub fn index(&self, name: Name) -> Option<&Index> {
         let last = self.last.as_ref().filter(|it| it.name == name && it.writer.is_some());
         last.map(|it| &it.index).or(self.indexed.iter().find(|it| it.0 == name).map(|it| &it.1))

@@ -1,44 +1,85 @@
 //! Taking the blocks that a restart of the tape has given up out of the files, and keeping every earlier one.
 
 use std::io;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use evencast_durable::{DurableFile, make_folder, read_around_errors, rename, sync_folder};
+use evencast_types::Roster;
 
 use super::Archive;
+use super::contents::Kept;
 use super::file::{Kind, Name, Scan};
 
 impl Archive {
-    /// Leaves only the entries that end by block `end`. Each file that changes is first kept whole in the folder `aside`.
-    /// The archive must then be opened again.
-    pub(crate) fn cut_back(&mut self, end: u64, aside: &Path) -> io::Result<()> {
+    /// Leaves only the entries that end by block `end`. Each file that changes is first kept whole, in the folder that it
+    /// returns. The archive must then be opened again.
+    pub(crate) fn cut_back(&mut self, end: u64, roster: &Roster) -> io::Result<PathBuf> {
         self.sync()?;
         self.drop_patch();
-        make_folder(aside)?;
-        let contents = self.reader.lock();
-        let later = contents.files.iter().filter(|(name, kept)| name.first >= end || kept.held.end() > end);
-        let mut names = Vec::from_iter(later.map(|it| *it.0).rev());
-        drop(contents);
-        // Segments go last, so that after a crash the tape still ends too late, and is cut back again.
-        names.sort_by_key(|name| name.kind == Kind::Segment);
-        names.into_iter().try_for_each(|name| self.cut_file(name, end, &aside.join(name.to_string())))
+        let aside = self.make_aside(roster)?;
+        for name in self.files_within(end..u64::MAX) {
+            self.cut_file(name, end, &aside.join(name.to_string()))?;
+        }
+        Ok(aside)
     }
 
-    fn cut_file(&self, name: Name, end: u64, aside: &Path) -> io::Result<()> {
-        let Some(Scan { index, length, .. }) = self.reader.check(name)? else { return Ok(()) };
+    /// The same for blocks that a leap has left behind, so that the later files stay, and the archive stays open.
+    pub(crate) fn cut_out(&mut self, numbers: Range<u64>, roster: &Roster) -> io::Result<PathBuf> {
+        let aside = self.make_aside(roster)?;
+        let mut contents = self.reader.lock();
+        if !contents.is_for_good {
+            contents.leapt = numbers.start..contents.leapt.end.max(numbers.end);
+        }
+        drop(contents);
+        self.note([self.reader.missing(), vec![numbers.clone()]].concat());
+        for name in self.files_within(numbers.clone()) {
+            let left = self.cut_file(name, numbers.start, &aside.join(name.to_string()))?;
+            let mut contents = self.reader.lock();
+            let _closed = (contents.files.remove(&name), contents.unindex(name));
+            contents.files.extend(left);
+            contents.renamings += 1;
+            contents.recount();
+        }
+        Ok(aside)
+    }
+
+    fn make_aside(&self, roster: &Roster) -> io::Result<PathBuf> {
+        let aside = self.reader.dir.join(format!("given-up-by-roster-{}", roster.number()));
+        make_folder(&aside).map(|()| aside)
+    }
+
+    /// Segments come last, so that after a crash the tape still ends too late, and is cut again.
+    fn files_within(&self, numbers: Range<u64>) -> Vec<Name> {
+        let contents = self.reader.lock();
+        let earlier = contents.files.iter().filter(|(name, _)| name.first < numbers.end);
+        let within =
+            earlier.filter(|(name, kept)| name.first >= numbers.start || kept.held.end() > numbers.start);
+        let mut names = Vec::from_iter(within.map(|it| *it.0).rev());
+        names.sort_by_key(|name| name.kind == Kind::Segment);
+        names
+    }
+
+    /// Returns what is left of the file.
+    fn cut_file(&self, name: Name, end: u64, aside: &Path) -> io::Result<Option<(Name, Kept)>> {
+        let Some(Scan { mut index, length, .. }) = self.reader.check(name)? else { return Ok(None) };
         let (path, standing) =
             (self.reader.path(name), index.places.partition_point(|it| it.numbers.end <= end));
-        let Some(last) = index.places[..standing].last() else {
+        let given_up = index.places.split_off(standing);
+        let Some(last) = index.places.last() else {
             rename(&path, aside)?;
-            return sync_folder(&self.reader.dir);
+            return sync_folder(&self.reader.dir).map(|()| None);
         };
-        let Some(first_given_up) = index.places.get(standing) else { return Ok(()) };
+        let kept = Kept { bytes: length, held: index.held(), is_bare: last.numbers.is_empty() };
+        let Some(first_given_up) = given_up.first() else { return Ok(Some((name, kept))) };
         let bytes = read_around_errors(&index.file, length).0;
         DurableFile::replace(&self.reader.disk, &aside.with_extension("new"), aside, &bytes)?;
         if let Kind::Patch(_) = name.kind {
-            return rename(&path, &self.reader.path(Name { kind: Kind::Patch(last.numbers.end), ..name }));
+            let shorter = Name { kind: Kind::Patch(last.numbers.end), ..name };
+            return rename(&path, &self.reader.path(shorter)).map(|()| Some((shorter, kept)));
         }
         index.file.set_len(first_given_up.offset)?;
-        self.reader.disk.sync(&index.file)
+        self.reader.disk.sync(&index.file)?;
+        Ok(Some((name, Kept { bytes: first_given_up.offset, ..kept })))
     }
 }

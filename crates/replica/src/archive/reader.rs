@@ -125,7 +125,7 @@ impl Reader {
 
     /// Whether [`Self::entry`] gives the block, or an error that no wait is likely to end.
     pub fn has_come(&self, number: u64) -> bool {
-        number < self.shown_end() && !self.is_awaited(number)
+        number < self.shown_end() && !self.is_awaited(number) && !self.lock().may_be_revoked(number)
     }
 
     pub(crate) fn is_awaited(&self, number: u64) -> bool {
@@ -159,6 +159,11 @@ impl Reader {
     pub fn next_held(&self, number: u64) -> u64 {
         let contents = self.lock();
         contents.held.next(number).unwrap_or(u64::MAX).min(contents.numbers().end)
+    }
+
+    /// The last block that it holds before this one.
+    pub(crate) fn last_held_before(&self, number: u64) -> Option<u64> {
+        self.lock().held.within(0..number).end().checked_sub(1)
     }
 
     /// The record that has this block.

@@ -95,7 +95,7 @@ fn it_ends_with_every_block_that_any_source_has() {
         let (venue, dir, disk) = venue();
         let mut vault = open(&venue, dir.path(), &disk);
         follow(&mut vault, &venue, held);
-        vault.leap(venue.nodes[0].replica.as_ref().unwrap().ledger().clone()).unwrap();
+        vault.leap(venue.nodes[0].replica.as_ref().unwrap().ledger().clone(), &venue.roster).unwrap();
         mend(&mut vault, &venue, |it| (30..40).contains(it) || (60..100).contains(it));
         let mut vault = open(&venue, dir.path(), &disk);
         let missing = [10..30, 40..60];
@@ -106,7 +106,7 @@ fn it_ends_with_every_block_that_any_source_has() {
 }
 
 /// The venue's roster, after restarts at these places.
-fn restarted(venue: &Venue, ends: &[TapeEnd]) -> Roster {
+pub fn restarted(venue: &Venue, ends: &[TapeEnd]) -> Roster {
     let (first, mut committees) = (Roster::clone(&venue.roster), venue.roster.committees().to_vec());
     for (from, &end) in (1..).zip(ends) {
         committees.push(Committee { from, restart: Some(end), ..committees[0].clone() });
@@ -134,7 +134,7 @@ fn a_restart_of_the_tape_costs_no_block_that_stands() {
         let (venue, dir, disk) = venue();
         let mut vault = open(&venue, dir.path(), &disk);
         follow(&mut vault, &venue, 20);
-        vault.leap(ledger_at(&venue, 60)).unwrap();
+        vault.leap(ledger_at(&venue, 60), &venue.roster).unwrap();
         mend(&mut vault, &venue, |_| true);
         follow(&mut vault, &venue, 90);
         assert_eq!(unreadable(vault.reader()), []);
@@ -227,7 +227,7 @@ fn files_that_are_deleted_under_it_are_written_again_or_listed_as_missing() {
     let (venue, dir, disk) = venue();
     let mut vault = open(&venue, dir.path(), &disk);
     follow(&mut vault, &venue, 40);
-    vault.leap(ledger_at(&venue, 40)).unwrap();
+    vault.leap(ledger_at(&venue, 40), &venue.roster).unwrap();
     follow(&mut vault, &venue, 60);
     let mut scrubber = Scrubber::new(vault.reader().clone());
     let mut scrub = |span| {
