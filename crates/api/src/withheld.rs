@@ -71,7 +71,7 @@ impl Withheld {
             return true;
         }
         let (publisher, subject) = (batch.header().publisher, Subject::of(batch));
-        if self.facts.must_wait(subject, || (self.clock)().wall) {
+        if self.facts.must_wait(subject, (self.clock)().wall) {
             self.held.insert(publisher, Some(Wait::Firm(subject)));
             return false;
         }
@@ -134,7 +134,7 @@ impl Withheld {
         for awaited in self.held.values_mut() {
             awaited.take_if(|it| match *it {
                 Wait::FirstCopy(doubt) => new_end(doubt) != Some(doubt.1),
-                Wait::Firm(subject) => !self.facts.must_wait(subject, || (self.clock)().wall),
+                Wait::Firm(subject) => !self.facts.must_wait(subject, (self.clock)().wall),
             });
         }
     }

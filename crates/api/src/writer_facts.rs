@@ -18,6 +18,8 @@ use crate::shared::lock;
 const MOST_CACHED: usize = 1 << 16;
 /// A node's tape is not this far behind its orders in ordinary running.
 const FAR_BEHIND: Duration = Duration::from_secs(3);
+/// A node hears of a roster sooner than this, so an order that it reads later may be from a time when it heard nothing.
+const LIVE_FOR: Duration = Duration::from_secs(1);
 /// No order waits for what has come no nearer in this time, so a node whose tape has stopped still shows orders.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Only a wrong clock dates an order further ahead, and no tape would reach it soon.
@@ -62,33 +64,37 @@ impl WriterFacts {
         self.times.store(Arc::new(times));
     }
 
-    /// Whether the node's roster names a firm that its tape has yet to come to.
+    /// Whether the tape is yet to be read, or the node's roster names a firm that the tape has yet to come to.
     pub fn expects_change(&self) -> bool {
-        let roster = self.roster.load();
-        roster.firms().change_between(self.times.load().in_block(u64::MAX), roster.number())
+        let (roster, times) = (self.roster.load(), self.times.load());
+        !times.is_open() || roster.firms().change_between(times.in_block(u64::MAX), roster.number())
     }
 
     /// Whether the batch must wait, because its firm is in doubt and the node is getting what will settle that.
-    pub fn must_wait(&self, subject: Subject, clock: impl FnOnce() -> WallTime) -> bool {
-        let Some(lack) = self.lack(subject) else { return false };
-        let (now, mut lacks) = (clock(), lock(&self.lacks));
+    pub fn must_wait(&self, subject: Subject, now: WallTime) -> bool {
+        let Some(lack) = self.lack(subject, now) else { return false };
         if subject.instant > now + FARTHEST_AHEAD {
             return false;
         }
+        let mut lacks = lock(&self.lacks);
         let since = lacks.iter().find(|it| it.0 == lack).map_or(now, |it| it.1.min(now));
         lacks.retain(|it| discriminant(&it.0) != discriminant(&lack));
         lacks.push((lack, since));
         now < since + PATIENCE
     }
 
-    fn lack(&self, Subject { publisher, instant, opened }: Subject) -> Option<Lack> {
+    fn lack(&self, Subject { publisher, instant, opened }: Subject, now: WallTime) -> Option<Lack> {
         let (roster, times) = (self.roster.load(), self.times.load());
-        if opened.is_some_and(|it| times.in_block(it) > roster.number()) {
+        // However old its writer is, the publisher may have joined that writer's firm while this node heard nothing.
+        let is_old = instant + LIVE_FOR < now;
+        if is_old.then_some(u64::MAX).or(opened).is_some_and(|it| times.in_block(it) > roster.number()) {
             return Some(Lack::Roster(roster.number()));
         }
         // A node that was away may not know yet that it has missed a roster.
-        let is_far_behind = times.is_open() && times.last().is_none_or(|it| it.end + FAR_BEHIND < instant);
-        if is_far_behind && opened.is_some_and(|it| it >= times.unread()) {
+        let is_behind = |time| {
+            times.is_open() && times.last().is_none_or(|it| it.end <= instant && it.end + FAR_BEHIND < time)
+        };
+        if is_old && is_behind(now) || is_behind(instant) && opened.is_some_and(|it| it >= times.unread()) {
             return Some(Lack::LaterBlocks(times.unread()));
         }
         let (Bounds { mut rosters, lack }, firms) = (times.at(instant, roster.number()), roster.firms());
@@ -225,7 +231,7 @@ mod tests {
         /// Of an order in second `at`, when it is second `now`. None while it waits.
         fn firm(&self, publisher: u16, [opened, at, now]: [u64; 3]) -> Option<u16> {
             let batch = batch(publisher, MARKED, opened, at * SECOND);
-            let waits = self.facts.must_wait(Subject::of(&batch), || WallTime::from_nanos(now * SECOND));
+            let waits = self.facts.must_wait(Subject::of(&batch), WallTime::from_nanos(now * SECOND));
             shown(&self.facts, &batch).firm.map(|it| it.0).filter(|_| !waits)
         }
     }
@@ -243,6 +249,17 @@ mod tests {
             node.take_roster(1);
             assert_eq!([[110, 120, 120], [10, 99, 120]].map(|it| node.firm(2, it)), [Some(1), Some(2)]);
         }
+    }
+
+    /// 130.1. The writer opened before the node went away, and node 2 has joined its firm since.
+    #[test]
+    fn a_node_that_was_away_gives_an_older_writers_order_no_firm_by_a_roster_that_has_ended() {
+        let node = Node::new(0, 95);
+        assert_eq!([94, 101].map(|at| node.firm(2, [10, at, 104])), [Some(2), None]);
+        node.grow(104);
+        assert_eq!(node.firm(2, [10, 101, 104]), None);
+        node.take_roster(1);
+        assert_eq!(node.firm(2, [10, 101, 104]), Some(1));
     }
 
     #[test]
