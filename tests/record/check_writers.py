@@ -10,7 +10,7 @@ from check import read
 
 
 def load(folder):
-    names = ("faults", "tape-*", "writer-*")
+    names = ("faults", "tape-*", "writer-*", "watcher-*")
     return {it.stem: read(it) for name in names for it in sorted(Path(folder).glob(f"{name}.jsonl"))}
 
 
@@ -29,24 +29,29 @@ def judge(record):
     blocks = {}
     for number, *said in rows("tape", "writers"):
         check("OneTape", blocks.setdefault(number, said) == said, number)
-    check("Whole", len(blocks) == max(blocks) + 1 and not rows("writer", "crashed"))
+    check("Whole", len(blocks) == max(blocks) + 1 and not rows("w", "crashed"))
 
-    expiries, counted, holder, last_turn, last_call = dict(rows("writer", "call")), set(), None, 0, {}
+    expiries, counted, firms = dict(rows("writer", "call")), set(), {}
+    holders, last_turns, last_call = {}, collections.Counter(), {}
     numbers = dict(rows("writer", "opened"))
     tally = collections.Counter(writers=len(numbers), faults=len(rows("faults", "play")))
     for block, (lapsed, orders) in sorted(blocks.items()):
-        holder = None if holder in lapsed else holder
+        holders = {firm: number for firm, number in holders.items() if [firm, number] not in lapsed}
         tally["lapses"] += len(lapsed)
-        for text, void, time_ns, expires_ns, node, number, turn in orders:
+        for text, void, time_ns, expires_ns, node, number, turn, firm, sequence, is_late in orders:
+            holder = holders.get(firm)
+            if not is_late:  # a late order has the firm of its block, and not of its instant
+                firms[text, node, sequence] = firm
             is_stale = expires_ns is not None and time_ns > expires_ns
             check("Expiry", bool(void) if is_stale else void != "expired", block, text, void)
             tally[void or f"counted from node {node}"] += 1
             if number is None and not void:  # an opening, which has its `standby` in place of a turn
                 check("Fence", not (turn and holder is not None), block, "a standby took a held name")
-                holder, last_turn = block, 0
+                holders[firm], last_turns[firm] = block, 0
             elif number is not None and void in (None, "expired"):
                 check("Fence", number == holder, block, text, number, holder)
-                check("Turns", turn == (last_turn := last_turn + 1), block, text, turn)
+                last_turns[firm] += 1
+                check("Turns", turn == last_turns[firm], block, text, turn)
             if text and not void:
                 label, call = text.rsplit(" ", 1)
                 check("Turns", int(call) > last_call.get(label, 0) and numbers[label] == number, block, text)
@@ -62,6 +67,14 @@ def judge(record):
         tally[f"told {outcome}"] += 1
         holds = outcome == "OutcomeUnknown" or (text in counted) == (outcome == "confirmed")
         check("Turns", holds, text, outcome)
+    for name in [it for it in record if it.startswith("watcher")]:
+        firsts, has_gap = collections.Counter(), rows(name, "gap")
+        for text, node, sequence, firm, is_repeat, arrival in rows(name, "shown"):
+            check("Firm", firms.get((text, node, sequence), firm) == firm, name, text, node, firm)
+            firsts[text] += not is_repeat
+            tally["shown again" if is_repeat else f"shown {arrival}"] += 1
+        for text in counted:
+            check("Once", firsts[text] == 1 or not firsts[text] and has_gap, name, text, firsts[text])
     check("Whole", tally["told confirmed"], "no order was confirmed")
     check("GoesOn", not (died := rows("faults", "died")), "nodes ended by themselves", died)
     for kind, n, seconds in rows("faults", "goes-on"):

@@ -218,6 +218,14 @@ def play(kind):
         )
     elif kind == "loss":
         net(loss=rng.choice((2, 10, 30))), nap(1, 3), down(n), up(n), nap(1, 3), net()
+    elif kind == "firm":  # the firm of the first two nodes gets another id, perhaps while `n` is away
+        firm = rng.sample(members[:2], 2) + rng.sample(members[2:], rng.randint(0, 1))
+        rng.shuffle(firm)
+        leaves, returns = rng.choice(
+            ((tuple, tuple), (lambda: down(n), lambda: up(n)), (lambda: net(apart([n], members)), net))
+        )
+        leaves(), fault("firm", firm), change("firm", *[f"n{it}" for it in firm], away=n)
+        nap(1, 12), returns()
     elif kind == "clock":
         fault("clock", n, off := rng.choice((0, 0, 0.3, -0.3, 8, -8, 200, -200))), host(n, clock=off)
     elif kind in ("disk", "unreadable"):

@@ -50,7 +50,7 @@ from faults import (
 from run import KINDS, OPTIONS, OUT, now, recorder, rng
 from tape_readers import command_tape, library_tape, prove, replay_tape, tip, web_tape
 from wires import change_wire
-from writers import rival
+from writers import rival, watcher
 
 
 def tape_goes_on(after, limit):
@@ -111,6 +111,8 @@ if OPTIONS["archive"] == "1":
     spawn("reader", "tape-archive", library_tape, lambda _: "archive")
 for name in ("first", "standby", "standby2") if has_writers else ():
     spawn("trader", f"writer-{name}", rival, name, name != "first")
+for n in members if has_writers else ():
+    spawn("reader", f"watcher-{n}", watcher, n)
 stop_at, script = now() + float(OPTIONS["seconds"]), OPTIONS["script"].split(",")
 stalls = 0
 while script if OPTIONS["script"] else now() < stop_at:

@@ -8,7 +8,7 @@ import sys
 sys.dont_write_bytecode = True
 from check_writers import judge, load
 
-Order = collections.namedtuple("Order", "text void time_ns expires_ns node number turn")
+Order = collections.namedtuple("Order", "text void time_ns expires_ns node number turn firm sequence is_late")
 clean = load(sys.argv[1])
 checked, before, _ = judge(clean)
 TAPE = "tape-replay-1"
@@ -17,7 +17,7 @@ counted = [
     for row in clean[TAPE]
     if row[1] == "writers"
     for order in map(Order._make, row[4])
-    if order.text and order.expires_ns and not order.void
+    if order.text and order.expires_ns and not order.void and not order.is_late
 ]
 # The breaches concern the last confirmed order that has an expiry, and its block.
 confirmed = {it[2] for lines in clean.values() for it in lines if it[1:4:2] == ["ended", "confirmed"]}
@@ -41,7 +41,11 @@ def becomes(*orders, prefix="tape"):
 
 
 def opening(is_standby):
-    return Order("", None, ORDER.time_ns, None, 1, None, is_standby)
+    return Order("", None, ORDER.time_ns, None, 1, None, is_standby, ORDER.firm, 0, False)
+
+
+def shown(firm, is_repeat):
+    return add("watcher-1", "shown", ORDER.text, ORDER.node, ORDER.sequence, firm, is_repeat, "late")
 
 
 def add(name, *row):
@@ -68,9 +72,20 @@ PLANTS = [
         "an order counts though it ended as fenced",
         add("writer-first", "ended", ORDER.text, "Fenced"),
     ),
-    ("Fence", "an order counts after a lapse", in_block(lambda it: [[*it[:3], [ORDER.number], it[4]]])),
+    (
+        "Fence",
+        "an order counts after a lapse",
+        in_block(lambda it: [[*it[:3], [[ORDER.firm, ORDER.number]], it[4]]]),
+    ),
     ("Fence", "an order counts after a new opening", becomes(opening(False), ORDER)),
     ("Fence", "a standby takes a held name", in_block(lambda it: [[*it[:4], [*it[4], opening(True)]]])),
+    ("Firm", "a copy is shown under another firm", shown(ORDER.firm + 1, True)),
+    ("Once", "an order is shown twice", shown(ORDER.firm, False)),
+    (
+        "Once",
+        "an order is never shown",
+        {"watcher-1": [it for it in clean["watcher-1"] if ORDER.text not in it]},
+    ),
     ("GoesOn", "a node gets no new blocks", add("faults", "goes-on", "kill", 1, None)),
     ("GoesOn", "a node ends by itself", add("faults", "died", 1, 1)),
 ]

@@ -39,10 +39,11 @@ def note_writers(note, block):
     orders = [
         (it.data.decode(), it.void, it.time_ns, it.expires_ns, it.publisher)
         + ((it.writer.number, it.writer.turn) if hasattr(it.writer, "turn") else (None, it.writer.standby))
+        + (it.firm, it.sequence, it.late)
         for it in block.orders
         if it.writer
     ]
-    note("writers", block.number, [it.number for it in block.lapsed], orders)
+    note("writers", block.number, [(it.firm, it.number) for it in block.lapsed], orders)
 
 
 def note_block(note, it):

@@ -1,9 +1,11 @@
-"""The clients of `load.py writers=1`: rivals for one writer's name."""
+"""The clients of `load.py writers=1`: rivals for one writer's name, and subscribers that watch them."""
 
+import os
 import time
 
 from clients import is_set
 from run import now
+from tape_readers import is_over
 
 # isort: split
 import evencast
@@ -43,3 +45,14 @@ def trade(note, r, writer, label):
                 order.confirmed(), note("ended", text, "confirmed")
             except evencast.EvencastError as error:
                 note("ended", text, type(error).__name__)
+
+
+def watcher(note, _, home):
+    with evencast.Subscriber(f"unix:{home}.sock", start="beginning") as subscriber:
+        while not is_over(home):
+            it = subscriber.receive(0.2)
+            if isinstance(it, evencast.Order) and it.writer and it.data:
+                note("shown", it.data.decode(), it.publisher, it.sequence, it.firm, it.repeat, it.arrival)
+            elif isinstance(it, evencast.Gap):
+                note("gap")
+    os.path.exists(f"left{home}") and note("gap")
