@@ -1,0 +1,16 @@
+# 130.2: Notices make busy publishers' orders late on slow hosts (open)
+
+A tester, a model, found it as the second reader of the tests that the fix of [83.5](83.5-flooded-publisher-loses-its-place.md) changed.
+
+**How it shows.** Thirty simulated hosts are all clerks, and are offered 1,200 orders a second. Their test wants over 95% of the orders to be timely, and under 1% refused. It passed with a slowdown of 60 while busy publishers sent no notices. The fix of 83.5 made the hosts quicker, so no test showed what had been lost.
+
+| Slowdown | Timely, on three seeds | Refused |
+|---|---|---|
+| 60 | 82.9%, 82.5%, 83.4% | 0.8 to 1.5% |
+| 50 | 87.2%, 92.1%, 91.2% | Up to 0.3% |
+| 45 | 98.0%, 96.1%, 97.1% | Up to 0.13% |
+
+**Cause.** Every batch now costs each clerk a notice too. This was not traced further.
+
+## State
+It is open, and no fix was tried. The former test is back with its own hosts, load and limits, as the expected failure `so_do_they_on_hosts_that_are_a_third_slower` in `testbed/sim/tests/overload.rs`.
