@@ -263,6 +263,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug 130.3")]
+    fn nor_does_a_node_that_is_yet_to_hear_of_a_roster_that_has_just_come_into_force() {
+        assert_ne!(Node::new(0, 100).firm(2, [10, 100, 100]), Some(2), "open bug 130.3");
+    }
+
+    #[test]
     fn a_live_order_waits_only_if_its_own_firm_is_about_to_change() {
         // The writer may have opened in a block that is still on its way here.
         assert_eq!(Node::new(0, 50).firm(2, [50, 51, 51]), Some(2));
