@@ -23,6 +23,8 @@ Six nodes had four clerks and no delay between them. A trader at a node that was
 
 The tape went on whenever a quorum ran. No order's time was before its instant, but no altered node tried to backdate one: that is covered only in virtual time.
 
+In the script of 121.2, two clerks of four are stopped and started 22 times. It passed.
+
 **The late orders under load.** I took these for a fault of the new wait, since nearly all had reached the clerks in time. But they went with the machine's load, and a longer hold removed them. A notice has only 2 ms to spare, so most likely a publisher that waits for a processor sends it too late. Notices' arrivals were not recorded.
 
 | 20,000 orders a second | The machine's load | Late batches of the four publishers |
@@ -45,6 +47,7 @@ So these runs did not reach the backlog of 121.1 at either commit, and do not sh
 | Seed 1301 with rival writers, and 25 faults | Once, Turns, Fence and Expiry held, and no subscriber stalled. `Firm` broke, which is 130.3 |
 | Seed 1302 with six nodes, 40 ms of delay and 19 faults, of which five were changes of firm and four wrong clocks | Every promise held, for 58,954 confirmed orders |
 | Seed 1303 with rival writers, 100 ms of delay and no fault | None of 17,450 copies was held, which would have made it `replayed` |
+| The scripts of 121.3 and 121.4 | Both passed |
 
 ## The venue's time
 
@@ -60,13 +63,15 @@ Four clerks and a member had raw clocks that were off by +4%, +4%, -4%, 0 and +1
 | All step back 2 s. The clerks restart in a time namespace that is a day ahead, and then outside it with clocks 3 s further back | Within 25 ms |
 | All clerks' clocks are slewed back 0.6 s | The time follows them all the way |
 
-The last row is short of the stated allowance of a second. A host whose oscillator is wrong never has the calm that earns that allowance, so the limit is stated too narrowly.
+The last row is short of the stated allowance of a second. A host whose oscillator is wrong never has the calm that earns that allowance, so the limit was stated too narrowly. The guarantees now say so.
 
 Times on the tape never fell. All 50,130 confirmed orders were on it once, and none that had ended otherwise. In a first run the time lost 3 s at the last restart. My library had scaled the namespace's offset too, and the loss went once it did not. The script of the one-way queue passed.
 
 **Closed connections.** Eight clients sent orders with expiries while their node's time fell: a publisher and a writer, in Python and by the command, of this release and of 475c4788. With one fall of 45 ms, all 98,559 orders counted once and in turn. With six falls of 0.9 s and a kill after each, exactly the confirmed orders counted, once and in turn. The Rust library ran only as the command.
 
-Slews and steps with right oscillators, and owners of posts, were not tried on real daemons.
+**With right oscillators** the same steps kept every node within 22 ms, including the clerks' slew back, and all 52,469 confirmed orders counted once. A slew ahead by 0.6 s then outlasted the allowance, and left the venue 173 ms ahead. That faded by about 1 ms a second, and the nodes agreed throughout.
+
+Owners of posts were not tried.
 
 ## The tests that those commits changed
 
