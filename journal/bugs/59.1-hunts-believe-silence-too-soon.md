@@ -20,7 +20,7 @@ On seed 8 a member was still 3.2 ms late. On later code that seed is clean, and 
 A log of the tally showed it. When the panel's time ran out, six honest voters had ended their hunts and found no rise, which was short of a quorum. Three colluders had found 29 ms, through their own queues, and completed it.
 That finding counted as whole, so its tally was dropped. By reading, the honest votes that came later then had to add up from nothing.
 
-`a_flood_of_every_router_before_a_colluders_own_makes_nobody_late` is expected to fail.
+`a_flood_of_every_router_before_a_colluders_own_makes_nobody_late` is expected to fail. After [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md)'s fix, seed 18 gave 10 us, though nothing had touched this cause. Of seeds 1 to 67, only 50 then showed harm, of 2.5 ms, so the test runs that one.
 
 ## State
 Two fixes were built, and neither is proven yet. Keeping a flooded block's tally cut the harm on seed 18 to 10 us. Keeping a finding open until a whole quorum has found its rise cut it to 14 us.

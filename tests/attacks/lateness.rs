@@ -114,6 +114,6 @@ fn controls_that_float_to_a_router_just_as_far_cost_a_member_no_last_link() {
 #[test]
 #[should_panic(expected = "open bug 59.1")]
 fn a_flood_of_every_router_before_a_colluders_own_makes_nobody_late() {
-    let late_us = duel(&RunOptions { seed: 18, ..playing(NothingBefore) }, Anchor).harm_us;
+    let late_us = duel(&RunOptions { seed: 50, ..playing(NothingBefore) }, Anchor).harm_us;
     assert!(late_us <= HARM_TARGET_US, "open bug 59.1: {late_us} us");
 }
