@@ -39,3 +39,8 @@ No log of their failures had been kept, so I tried to cause them. On 22 cores at
 **Wrong guesses.** I thought that a lender which had been `Crowded` once would stay late while no orders flowed. The two runs with short stalls did not show that. I also suspected the kernel's table of neighbours, which had never overflowed.
 
 No test's limits, waits or workload changed. A machine that starves the rig for a third of the time can still fail all five.
+
+## Two tests that waited for `fair` under traffic
+
+Beside a load of 200, `a_rolling_crash_loses_nothing` and `a_venue_rolls_to_the_next_wire_and_every_order_is_on_every_tape_once` each waited 90 s for a restarted node's `status` to succeed. The nodes were taking and confirming orders, and said `degraded`. That was true: their own counters had 12 to 35% of the orders late, and a seventh or more of their bursts.
+Recovery allows `degraded`, so both tests now wait for exactly the health that it promises. What they assert of the orders is unchanged. A venue with no traffic must still say `fair`.

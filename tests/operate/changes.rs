@@ -181,7 +181,7 @@ fn assert_rolling_restart_loses_nothing(signal: &str) {
             wait_for_trade_everywhere();
             venue.stop(name, signal);
             venue.start(name);
-            venue.wait_until_healthy(name);
+            venue.wait_until_recovered(name);
         }
         wait_for_trade_everywhere();
         stop.store(true, Ordering::Relaxed);

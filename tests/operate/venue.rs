@@ -175,6 +175,16 @@ impl Venue {
         wait_until(|| self.run(&format!("status --api unix:{name}.sock")).status.success());
     }
 
+    /// As the manual's Recovery has it. While orders flow on cores that other tests share, `degraded` can be true for good.
+    #[track_caller]
+    pub fn wait_until_recovered(&self, name: &str) {
+        let sound = |fairness| {
+            serde_json::json!({"caught_up": true, "confirming": true, "cut_off": false, "disk_ok": true,
+                "fairness": fairness, "refusal": null, "roster_agreed": true})
+        };
+        wait_until(|| ["fair", "degraded"].map(sound).contains(&self.status(name)["health"]));
+    }
+
     /// Returns once the order is confirmed.
     #[track_caller]
     pub fn publish(&self, name: &str, order: &str) {

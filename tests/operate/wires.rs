@@ -18,7 +18,7 @@ impl Venue {
         let mut command = self.command(&format!("node --config {name}.toml"));
         command.env("EVENCAST_TEST_WIRES_AHEAD", "1");
         self.start_with(name, command);
-        self.wait_until_healthy(name);
+        self.wait_until_recovered(name);
     }
 
     fn roll(&mut self, name: &str) {
