@@ -43,4 +43,4 @@ No test's limits, waits or workload changed. A machine that starves the rig for 
 ## Two tests that waited for `fair` under traffic
 
 Beside a load of 200, `a_rolling_crash_loses_nothing` and `a_venue_rolls_to_the_next_wire_and_every_order_is_on_every_tape_once` each waited 90 s for a restarted node's `status` to succeed. The nodes were taking and confirming orders, and said `degraded`. That was true: their own counters had 12 to 35% of the orders late, and a seventh or more of their bursts.
-Recovery allows `degraded`, so both tests now wait for exactly the health that it promises. What they assert of the orders is unchanged. A venue with no traffic must still say `fair`.
+Recovery allows `degraded`, so both tests now wait for exactly the health that it promises. What they assert of the orders is unchanged. A second reader, a model, pointed out that this alone would pass a node that stayed `degraded` for good. So every node must also say `fair` once the traders have stopped.

@@ -187,6 +187,7 @@ fn assert_rolling_restart_loses_nothing(signal: &str) {
         stop.store(true, Ordering::Relaxed);
         wait_until(|| traders.iter().all(|trader| trader.is_finished()));
         wait_until(|| seen.iter().all(|seen| count(seen) >= count(&confirmed)));
+        NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
     };
     std::thread::scope(|scope| {
         let operator = scope.spawn(operate);

@@ -91,6 +91,7 @@ fn a_venue_rolls_to_the_next_wire_and_every_order_is_on_every_tape_once() {
 
     stop.store(true, Ordering::Relaxed);
     let sent = traders.map(|(name, trader)| (name, trader.join().unwrap()));
+    ["a", "b", "c", "d"].iter().for_each(|name| venue.wait_until_healthy(name));
     let count = 1 + sent.iter().map(|(_, orders)| orders.len()).sum::<usize>();
     let blocks = venue.blocks("a", count);
     ["b", "c", "d"].iter().for_each(|name| assert_eq!(venue.blocks(name, count), blocks, "{name}"));
