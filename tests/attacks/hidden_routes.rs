@@ -6,7 +6,7 @@ use evencast_measure::Variant;
 use evencast_netmodel::{Behaviour, Change};
 use evencast_sim::{Config, Simulation, StandIn};
 use evencast_types::{NodeId, PrefixNote};
-use evencast_world::{Action, RunOptions, Venue, Vouch};
+use evencast_world::{Action, ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{options, run};
 
@@ -52,6 +52,17 @@ fn a_site_that_has_moved_beside_a_few_senders_reads_no_order_early() {
     let opening = simulation.opening().unwrap();
     assert!(opening.seconds.last().is_some_and(|it| it.fair == 51), "{:?}", opening.seconds.last());
     assert!(opening.early_side_most_us <= 300, "{opening}");
+}
+
+/// The new hop's first reply, or the last of a trace, may be one that its router has held back.
+#[test]
+fn held_replies_earn_a_site_that_is_adrift_nothing() {
+    let attack = listed("hide-shortening:form=shorter-for-a-few", 13202);
+    let mut simulation = cold_start(&RunOptions { nodes: 80, profile: ProfileName::Noisy, ..attack });
+    simulation.watch_opening();
+    simulation.warm_up_within(70..=70, |_, _| ());
+    let opening = simulation.opening().unwrap();
+    assert!((1..=500).contains(&opening.early_side_most_us), "{opening}");
 }
 
 /// The last second of a minute in which some credit was false, if the sites move in the first.

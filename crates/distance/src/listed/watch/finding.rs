@@ -190,6 +190,7 @@ impl Listed {
         let reach = place.finding.reach().and_then(Reach::get).filter(|_| self.rests_on_a_trace(place));
         let by_trace = reach.map(|hop| hop + place.facts.last_link - place.length());
         if place.finding.is_adrift() {
+            let by_hop = by_hop.filter(|_| self.has_timed_its_hop(place));
             return by_hop.or(by_trace).or(Some(place.facts.last_link - place.length()));
         }
         let by_figure =

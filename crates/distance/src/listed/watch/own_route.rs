@@ -21,6 +21,8 @@ use crate::{Micros, Ttl};
 
 /// Many lots share the hops before an anchor, so one check in this many asks those again.
 const CHECKS_TO_A_TRACE: u32 = 8;
+/// One check asks a hop this often at most, until two of its replies agree.
+const MOST_TRIES: u8 = 4;
 
 /// What one sender knows of its route to a gateway that watchers find delayed.
 #[derive(Default)]
@@ -48,10 +50,12 @@ impl OwnRoute {
 /// How far one sender's traces have shown its route to go, to a site that has left its anchor.
 #[derive(Default)]
 pub(super) struct Reach {
-    /// The depth of the deepest hop that answers, and its round trips.
-    depth: Option<Ttl>,
+    /// The depth of the deepest hop that answers, with its latest round trip.
+    last: Option<(Ttl, Micros)>,
+    /// That hop's round trips, and how many in a row have been in doubt.
     rtts: Least<3>,
-    /// The least of those, once there are two. One reply may have been held back.
+    tries: u8,
+    /// The least of them, once two have agreed.
     shown: Option<Micros>,
     /// The first trace has had to wait behind those to other sites. Colluders can draw that out, so it must not pay.
     is_overdue: bool,
@@ -64,13 +68,17 @@ impl Reach {
         self.shown.or(self.is_overdue.then_some(Micros::ZERO))
     }
 
-    /// False if the hop is new, and must be asked again.
+    /// False if the hop must be asked again. A held reply is late by another amount each time, so two must agree.
     fn sample(&mut self, depth: Ttl, rtt: Micros) -> bool {
-        let is_known = self.depth.replace(depth) == Some(depth);
-        self.rtts.is_outdated = !is_known;
+        let last = self.last.replace((depth, rtt)).filter(|it| it.0 == depth).map(|it| it.1);
+        self.rtts.is_outdated = last.is_none();
         self.rtts.sample(rtt);
-        self.shown = if is_known { self.rtts.get() } else { self.shown.min(Some(rtt)) };
-        is_known
+        self.tries += 1;
+        let is_sure = last.is_some_and(|last| (last - rtt).abs() <= Micros::NOISE);
+        self.shown = if is_sure { self.rtts.get() } else { self.shown.min(Some(rtt)) };
+        let is_over = is_sure || self.tries >= MOST_TRIES;
+        self.tries *= u8::from(!is_over);
+        is_over
     }
 }
 
@@ -97,11 +105,18 @@ impl Listed {
         router.is_none_or(|router| by_gateway + TOLERANCE < router + place.length())
     }
 
+    /// Whether the hop that the place's watchers name has given two replies that agree.
+    pub(super) fn has_timed_its_hop(&self, place: &Place) -> bool {
+        place.finding.hop().and_then(|hop| self.stations[&hop].gauge).is_some_and(|it| it.is_borne_out())
+    }
+
     /// Whether the place has left its anchor, and neither a hop nor its gateway shows how far from this node it is now.
     pub(super) fn rests_on_a_trace(&self, place: &Place) -> bool {
         let is_uncapped = place.finding.is_adrift() || place.misses > MOST_LOST;
-        let is_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
-        place.finding.reach().is_some() && is_uncapped && !is_timed && !self.is_exempt(place)
+        place.finding.reach().is_some()
+            && is_uncapped
+            && !self.has_timed_its_hop(place)
+            && !self.is_exempt(place)
     }
 
     /// Checks one of the anchor's places. It comes with the anchor's own turn, so that all senders together stay within
