@@ -26,15 +26,31 @@ Those counts are from a build without the limit of 300 s. In it all said `fair` 
 I guessed that 300 nodes in two or three cities would make lots as large, and so a cheap test. Their sites were all seen by 180 s.
 
 ## State
-**The false `fair` is fixed.** A node holds back `fair` for as long as most watchers of over 0.5% of its peers say that they have yet to see them. `a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers` failed before, and passes.
+**The false `fair` is fixed.** A node holds back `fair` while over a third of the watchers of over 0.5% of its peers say that they have yet to see them, and for any unseen peers until five minutes after that. `a_node_does_not_say_fair_while_watchers_have_yet_to_see_many_of_its_peers` failed before, and passes.
 
 | Option | Outcome |
 |---|---|
 | Drop the limit of 300 s | Not taken. A site with 15 clear watchers, 10 that tell of a shortfall and 6 colluders that say `Unseen` never gets a first sight, and would hold `fair` back for good |
-| Count a peer while a third of its watchers are looking | Not built. Colluders hold eleven seats in about one lot of 250 (calculated) |
-| **Count a peer while most of its watchers are looking** | **Taken.** It also counts peers that the sender has yet to time, which the count of withheld credits leaves out |
+| Count a peer while most of its watchers are looking | In 2fae8936. A second reader, a model, broke it among 190 nodes on seed 13213, under `false-watch+hide-shortening:form=anchor-left-among-decoys`: all said `fair` at 300 s with 2.1% of their peers waiting. False reports of a shortfall had left fewer than sixteen looking |
+| **Count a peer while over a third are looking** | **Taken.** Colluders hold eleven seats in about one lot of 250 (calculated), and even there the honest twenty give the first sight unless they disagree. It also counts peers that the sender has yet to time, which the count of withheld credits leaves out |
 
 The rule rests on every honest look coming to an end. One did not: a walk that met a routing loop, or a router with no route, began again for ever. Such a look now lapses after a minute. `a_watcher_stops_looking_for_a_route_that_it_never_gets_to_see` holds that for floods, a loop and a silent detour.
+
+### At full size
+    evencast sim run --seed 120402 --cipher stand-in --no-noise --no-twin --vouch all --pin-subnets --nodes 4000 --rate 20000 --seconds 1 --warm-up-least 320 --warm-up-limit 760 --watch-opening --attack host-only:without=queue-at-sender
+
+No order is published during the warm-up, so `--watch-opening` sets the credits of every sender that would take one beside the model's delays, once a second. The last three rows are of one second of real orders.
+
+| Simulated, one run each | An early build, seed 120401, stopped at 320 s | 2fae8936, seed 120402 |
+|---|---|---|
+| Early side from the first order, at 37 s, at p99 and at most | 143 and 185 us | 146 and 234 us |
+| The first and the last node said `fair` at | None did, with 162 peers waiting | 265 and 375 s |
+| Most peers waiting at a node that said `fair` | | 0.48% |
+| Early side of orders, at p99 | 174 us | 169 us, at 492 s |
+| Head start at p99 | 110 ms | 281 us |
+| Deliveries missing, of 64 million | 0 | 0 |
+
+The second run took 7,000 core-seconds and 22 GB. At its end a few honest members were 103 ms late with the cause `Silent`, which was not traced.
 
 The wait is still open, as that of [76.10](76.10-floods-keep-sites-unseen-after-a-cold-start.md). These ways to shorten it were not built.
 

@@ -36,8 +36,27 @@ The wire is unchanged. A node of 475c4788 reads that shortfall as no credit unti
 | A watcher that meets a far last hop looks again at once | The first build. `listed_venues_with_slower_branches_are_fair` then had a member 1.8 ms early. I guessed at the new rule for sites with no anchor, which a log cleared. The second look asked the very router whose branches that sender was timing, and probably spent its errors. It is now made only if the gateway has just become late, and the test passes |
 
 ## Results
-RESULTS
+These are of 2fae8936, under `shorter-for-a-few`. "From the first order" is the worst pair in any second, by `--watch-opening`.
+
+| Nodes, seed | Early side at 475c4788 | Now | From the first order |
+|---|---|---|---|
+| 1,000, 8101 | 36 ms | 157 us | 177 us |
+| 400, on the new seeds 120301 to 120303 | Not run | 118 to 141 us | 146 us |
+| 60, 12006 and 12005, on the first build | 38 and 2.2 ms | 120 and 134 us | 130 us |
+
+No honest member's credit was too low in any of them. Under each of the twelve forms alone, among 100 nodes on seed 120320, nobody was over 161 us early from the first order on. Three forms kept some node from `fair` for all 80 s.
+Five tests in `tests/attacks/hidden_routes.rs` hold the fix: from the start, after it, behind a silent gateway, with a queue that swings, and with held replies. The first four fail without it.
+**Rule 4 rests on reading alone.** `a_site_with_no_anchor_that_moves_beside_a_few_senders_soon_loses_its_credit` also passes without it, since senders among 60 trace again within 11 s anyway.
+
+A second reader, a model, found that on `noisy` a colluder was then 6 to 10 ms early for a second. A named hop's first reply, or two of a trace, had been held. Two replies must now agree, and `held_replies_earn_a_site_that_is_adrift_nothing` holds that.
+
+On real Linux routers, 14 of 16 and 15 of 16 listed venues of 8 were fair, on seeds from 120101 and 120201 with `--busy`. In the other three an honest member was 3.6, 15 and 23 ms late, and by just as much with 475c4788. With an earlier build, one run had an honest member 695 us early while the machine was overloaded, which did not recur.
+
+## What it costs
+- The busiest router got 2,952 probes a second among 1,000 nodes, where 150 sites had moved behind it (5.12).
+- Under `host-only` among 200, the last node said `fair` after 81 s on `routed`, 51 s on `internet` and 36 s on `noisy`, where 475c4788 took 62, 44 and 49 s. On `routed` under this attack it took 93 to 107 s on two seeds, against 28 and 60 s, and on one of those a few nodes stayed off `fair` for another reason, which was not traced.
 
 ## What it leaves
+**On `routed`, the attack still wins up to 38 ms on some seeds**, which is [71.2](71.2-routed-venues-miss-two-targets.md).
 A move still pays until it is found, and a route that shortens for a few senders and for no watcher is still found only by the gateway. Both are [5.1](5.1-lying-pays.md).
 Behind a silent gateway, a site whose route has shortened for most watchers is credited by their figure until the sender has missed that gateway four times and checked its own route. A check comes with each turn of the anchor, which is 100 s for an idle sender among 4,000, and the lot's sites take turns.

@@ -1,4 +1,4 @@
-# 71.2: With false watchers, a routed and listed venue misses two targets
+# 71.2: With false watchers, a routed and listed venue misses two targets (open)
 
 A tester, a model, found it at 7e3ac058. Figures are simulated, and are the worst of two new seeds. It is open.
 
@@ -29,6 +29,8 @@ Node 59 still keeps 2.3 ms on one sender, for 18 s of the 20.
 The harm under the second attack no longer shows. After 200 s of warm-up it was 99 and 28 us on the two seeds, over 20 s. It had been 94 and 346 us, and I did not find which change ended it.
 
 ## State
-**Fixed with [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md).** The fix above [was taken back](../routes-taken-back.md#taken-back-again), since the changes that it came with failed three other tests.
-A site that has left its anchor behind a late gateway now earns its timed hop, or the least of several traces less the widest branch. `false_watchers_hide_no_shorter_route_on_a_routed_network` passes, and its run was not traced again.
-A site whose route has shortened for no watcher still keeps what one probe shows, on whichever branch that took. That is part of [5.1](5.1-lying-pays.md).
+**Open, and smaller.** The fix above [was taken back](../routes-taken-back.md#taken-back-again). With [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md), a site that has left its anchor behind a late gateway earns its timed hop, or the least of several traces less the widest branch.
+`false_watchers_hide_no_shorter_route_on_a_routed_network` passed at 2fae8936, and this bug was closed too soon. Once a hop needed two replies that agree, the test showed 1.2 ms, against 4.6 ms at first. That was not traced, and the test is expected to fail again.
+
+A second reader, a model, found more on `routed`, among 80 nodes under `shorter-for-a-few`. On seed 13202, 47 pairs still had 17 ms too much credit after 240 s, where 475c4788 had 173 pairs and 63 ms. Seed 13205 had 7.6 ms, and seed 13210 had 38 ms, as before.
+In the one pair that I looked at, the credit was that of the sender's own trace. The likely cause is a router on the route that answers by a longer way back than the gateway does. Only the hop before the gateway would show that, and it is flooded.
