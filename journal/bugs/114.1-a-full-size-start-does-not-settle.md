@@ -34,6 +34,8 @@ I guessed that 300 nodes in two or three cities would make lots as large, and so
 | Count a peer while most of its watchers are looking | In 2fae8936. A second reader, a model, broke it among 190 nodes on seed 13213, under `false-watch+hide-shortening:form=anchor-left-among-decoys`: all said `fair` at 300 s with 2.1% of their peers waiting. False reports of a shortfall had left fewer than sixteen looking |
 | **Count a peer while over a third are looking** | **Taken.** Colluders hold eleven seats in about one lot of 250 (calculated), and even there the honest twenty give the first sight unless they disagree. It also counts peers that the sender has yet to time, which the count of withheld credits leaves out |
 
+The same reader then found no peer waiting under `fair` on either of its seeds, and all `fair` at 405 and 327 s.
+
 The rule rests on every honest look coming to an end. One did not: a walk that met a routing loop, or a router with no route, began again for ever. Such a look now lapses after a minute. `a_watcher_stops_looking_for_a_route_that_it_never_gets_to_see` holds that for floods, a loop and a silent detour.
 
 ### At full size
