@@ -54,6 +54,9 @@ No order is published during the warm-up, so `--watch-opening` sets the credits 
 
 The second run took 7,000 core-seconds and 22 GB. At its end a few honest members were 103 ms late with the cause `Silent`, which was not traced.
 
+The final estimator, of ff3abe9b, ran on seed 120403 with the warm-up stopped at 320 s. From the first order, the early side was 157 us at p99 and 224 us at most. By then 104 of 3,400 honest nodes said `fair`, and none had done so with over 0.50% of its peers waiting.
+In the second of real orders, the early side was 198 us and the head start 360 us at p99, and 0 deliveries were missing.
+
 The wait is still open, as that of [76.10](76.10-floods-keep-sites-unseen-after-a-cold-start.md). These ways to shorten it were not built.
 
 | Option | Doubt |
