@@ -20,7 +20,7 @@ Each job prints its time and its CPU time, and the summary lists each test of ov
 **Not taken.** The package could be built in the tests' profile, which would save most of a release build. But then nothing would run the program that is shipped. Daemons could keep their files in memory, but that changes what their tests do.
 
 ## The first run
-It met a load of up to 890 from other work, and was ended after 23 minutes, so its times say little. The lints took 13 core-minutes, and the package 25. The simulations had not finished. **CI has not yet been timed on idle cores.**
+It met a load of up to 890 from other work, and was ended after 23 minutes, so its times say little. The lints took 13 core-minutes, and the package 25. The simulations had not finished.
 
 Nine of the 509 tests in real time failed there, and the five below were not among them. Only one was traced. `a_client_that_is_in_does_not_wait_for_a_flood_of_handshakes` made its TLS greeting after it had connected, and its connection was closed, most likely by the server's limit of 5 s for a greeting. It now makes the greeting first.
 
@@ -44,3 +44,7 @@ No test's limits, waits or workload changed. A machine that starves the rig for 
 
 Beside a load of 200, `a_rolling_crash_loses_nothing` and `a_venue_rolls_to_the_next_wire_and_every_order_is_on_every_tape_once` each waited 90 s for a restarted node's `status` to succeed. The nodes were taking and confirming orders, and said `degraded`. That was true: their own counters had 12 to 35% of the orders late, and a seventh or more of their bursts.
 Recovery allows `degraded`, so both tests now wait for exactly the health that it promises. What they assert of the orders is unchanged. A second reader, a model, pointed out that this alone would pass a node that stayed `degraded` for good. So every node must also say `fair` once the traders have stopped.
+
+## On idle cores
+
+One run of 104ed81e, from nothing on 32 idle cores, passed in 604 s, where 475c4788 took 984 to 1,324 s. The tests were built at 167 s, and those of real daemons had ended by 363 s. The simulations are the longest pole, with 139 core-minutes of 243. Their slowest test alone takes 277 s.
