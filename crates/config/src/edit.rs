@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
 use evencast_roster::{Founding, Signers};
-use evencast_types::{Anchor, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_types::{Anchor, Member, NodeId, PrefixNote, PublicKey, Roster, Rules, WireSwitch};
 use ipnet::Ipv4Net;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
@@ -27,13 +27,14 @@ pub struct VenueEdit {
 }
 
 impl VenueEdit {
-    /// Writes a venue file with a fresh seed, the default rules and no members.
+    /// Writes a venue file with a fresh seed, the newest wire, the default rules and no members.
     pub fn create(path: &Path, name: &str) -> Result<(), FileError> {
         if path.exists() {
             return Err(FileError::new(path, "the file exists already"));
         }
         let roster = Roster::new(name.to_owned(), rand::random(), Rules::default(), Vec::new(), Vec::new());
-        save(path, &venue_text(&roster.expect("an empty roster with the default rules is valid")))
+        let roster = roster.expect("an empty roster with the default rules is valid");
+        save(path, &venue_text(&roster.with_wire(WireSwitch::NEWEST)))
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use evencast_distance::Readiness;
 use evencast_proto::fairness::Claim;
 use evencast_proto::fairness::Summary;
-use evencast_proto::wire::WIRE_VERSION;
+use evencast_proto::wire::Release;
 use evencast_types::WallTime;
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
@@ -202,7 +202,7 @@ impl Page {
         self.table(
             "build_info",
             "Always 1, with the release and its version of the wire as labels",
-            [sample(&[("version", &env!("CARGO_PKG_VERSION")), ("wire", &WIRE_VERSION)], 1)],
+            [sample(&[("version", &env!("CARGO_PKG_VERSION")), ("wire", &Release::THIS.wire)], 1)],
         );
         self.gauge("uptime_seconds", "Since the start", uptime_s);
     }

@@ -127,6 +127,11 @@ impl Context {
         self.venue_wire().clamp(self.release.wire - 1, self.release.wire)
     }
 
+    /// Whether the frames and lanes of wire 5 may be sent.
+    pub fn has_wire_5(&self) -> bool {
+        self.wire() >= 5
+    }
+
     pub fn send(&mut self, to: NodeId, frame: &Frame<'_>) {
         if self.is_up(to) {
             self.outbox.push_back((to, frame.to_bytes()));

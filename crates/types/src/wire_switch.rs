@@ -10,6 +10,8 @@ pub struct WireSwitch {
 impl WireSwitch {
     /// The wire of a roster that names none. No node can speak it and an earlier one.
     const FIRST: u8 = 4;
+    /// The wire of this release, on which a new venue begins.
+    pub const NEWEST: Self = Self { wire: 5, from_block: 0 };
 
     pub fn new(wire: u8, from_block: u64) -> Result<Self, String> {
         if wire < Self::FIRST + u8::from(from_block > 0) {
@@ -21,7 +23,7 @@ impl WireSwitch {
         Ok(Self { wire, from_block })
     }
 
-    pub fn wire(self) -> u8 {
+    pub const fn wire(self) -> u8 {
         self.wire
     }
 
@@ -33,6 +35,11 @@ impl WireSwitch {
     /// The wire in force while the tape has so many blocks.
     pub fn wire_after(self, blocks: u64) -> u8 {
         self.wire - u8::from(self.from_block > 0 && blocks <= self.from_block)
+    }
+
+    /// Whether the frames and lanes of wire 5 may be sent while the tape has so many blocks.
+    pub fn has_wire_5(self, blocks: u64) -> bool {
+        self.wire_after(blocks) >= 5
     }
 }
 

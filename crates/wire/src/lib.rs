@@ -37,9 +37,18 @@ pub enum Lane {
     Timed = 2,
     Body = 3,
     Share = 4,
+    /// From one clerk's own thread to another's. It is of wire 5.
+    Clerk = 5,
+    /// From any member's core to a clerk's own thread. It is of wire 5.
+    Notice = 6,
 }
 
-pub const LANES: usize = 4;
+impl Lane {
+    /// The lanes that the kernel steers to a clerk's own socket.
+    pub const OF_CLERKS: [Self; 2] = [Self::Clerk, Self::Notice];
+}
+
+pub const LANES: usize = 6;
 
 /// The clear header of a sealed datagram. It is authenticated with the frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +98,8 @@ impl Datagram {
             2 => Lane::Timed,
             3 => Lane::Body,
             4 => Lane::Share,
+            5 => Lane::Clerk,
+            6 => Lane::Notice,
             _ => return None,
         };
         Some(Self::Sealed(Envelope { lane, from, counter: Field::get(bytes)? }))

@@ -1,17 +1,16 @@
 //! Which wires a release speaks.
 //!
-//! A wire is a set of frames. To change a frame, give its new form a new tag and raise [`NEWEST_WIRE`]. Send that form only
+//! A wire is a set of frames. To change a frame, give its new form a new tag and raise [`WireSwitch::NEWEST`]. Send that form only
 //! while the core's wire in force is the new one, and read both forms at all times. The release after that deletes the old form.
 //! Each frame so says which wire it is of, and nodes need not switch at the same moment.
 
 use std::fmt;
 
+use evencast_types::WireSwitch;
 use serde::{Deserialize, Serialize};
 
 use crate::Field;
 use crate::batch::take;
-
-const NEWEST_WIRE: u8 = 4;
 
 /// What a node says of its software in each handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +28,7 @@ impl Release {
             number(env!("CARGO_PKG_VERSION_MINOR")),
             number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
-        wire: NEWEST_WIRE,
+        wire: WireSwitch::NEWEST.wire(),
     };
 
     /// The stand-in for the release that comes so many wires after this one.

@@ -65,6 +65,7 @@ impl Cast {
             seed: options.seed,
             colluders: 0.0,
             flow: role.flow(),
+            wire: options.wire,
             ..RunOptions::default()
         })?;
         let subject = if role == Role::Busiest { venue.busiest() } else { most_average(&venue) };

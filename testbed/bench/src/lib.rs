@@ -79,6 +79,9 @@ pub struct Options {
     /// Another build of this program, to run as the node
     #[arg(long, value_name = "PATH")]
     pub program: Option<PathBuf>,
+    /// The wire that the venue file names. An earlier release's program needs its own
+    #[arg(long, default_value_t = evencast_types::WireSwitch::NEWEST.wire(), value_parser = clap::value_parser!(u8).range(4..=i64::from(evencast_types::WireSwitch::NEWEST.wire())))]
+    pub wire: u8,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]

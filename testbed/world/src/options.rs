@@ -110,6 +110,9 @@ pub struct RunOptions {
     /// The share of honest probes that a flooded router still answers
     #[arg(long, value_name = "FRACTION", default_value_t = Profile::CLEAN.flood_leak)]
     pub flood_leak: f64,
+    /// The wire that the venue file names. An earlier release's program needs its own
+    #[arg(long, default_value_t = evencast_types::WireSwitch::NEWEST.wire(), value_parser = clap::value_parser!(u8).range(4..=i64::from(evencast_types::WireSwitch::NEWEST.wire())))]
+    pub wire: u8,
 }
 
 /// What the command line gives with no options.

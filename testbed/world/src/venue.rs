@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use evencast_netmodel::{HostId, Map, Network};
 use evencast_proto::crypto::SecretKey;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules, TapeRules};
+use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules, TapeRules, WireSwitch};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
@@ -223,6 +223,7 @@ impl Venue {
         Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
             .with_tape(TapeRules { auction, ..TapeRules::default() })
+            .with_wire(WireSwitch::new(self.options.wire, 0).expect("the options allow no earlier wire"))
             .with_lenders(&self.lenders)
     }
 

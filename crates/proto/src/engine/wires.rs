@@ -29,6 +29,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.wire()
     }
 
+    /// Whether the frames and lanes of wire 5 may be sent.
+    pub fn has_wire_5(&self) -> bool {
+        self.context.has_wire_5()
+    }
+
     pub fn check_release(&self, now: Instant) -> Result<(), WrongRelease> {
         let (release, wire) = (self.context.release, self.context.venue_wire());
         // Until its opening is final, a node's roster and its last block may be old ones.

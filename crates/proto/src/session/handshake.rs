@@ -136,6 +136,7 @@ impl<S: Suite> Sessions<S> {
             cipher: S::cipher(&key),
             seen: Default::default(),
             sent: 0,
+            notices_sent: 0,
             key: hello.key,
             hello: print(hello),
             release: hello.release,
@@ -147,7 +148,7 @@ impl<S: Suite> Sessions<S> {
             self.progress.cap(now, MOST_HEADWAY);
         }
         pair.generation += 1;
-        self.links = None;
+        self.note_change(hello.from);
     }
 
     /// Returns whether a session has opened.

@@ -21,6 +21,7 @@ impl Seen {
             Lane::Body => self.body.is_new(counter),
             Lane::Timed => self.timed.is_new(counter),
             Lane::Share => self.share.as_ref().is_none_or(|it| it.is_new(counter)),
+            Lane::Clerk | Lane::Notice => false,
         }
     }
 
@@ -30,6 +31,7 @@ impl Seen {
             Lane::Body => self.body.insert(counter),
             Lane::Timed => self.timed.insert(counter),
             Lane::Share => self.share.get_or_insert_default().insert(counter),
+            Lane::Clerk | Lane::Notice => unreachable!("only a clerk's channel opens these"),
         }
     }
 }

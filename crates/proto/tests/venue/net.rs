@@ -43,7 +43,11 @@ pub fn member(node: usize) -> Member {
 }
 
 pub fn roster(members: Vec<Member>, rules: Rules) -> Arc<Roster> {
-    Arc::new(Roster::new("test".into(), [7; 32], rules, members, Vec::new()).unwrap())
+    Arc::new(
+        Roster::new("test".into(), [7; 32], rules, members, Vec::new())
+            .unwrap()
+            .with_wire(evencast_types::WireSwitch::NEWEST),
+    )
 }
 
 enum Event {

@@ -227,7 +227,8 @@ impl Line {
             (0..NODES).map(member).collect(),
             vec![note],
         )
-        .unwrap();
+        .unwrap()
+        .with_wire(evencast_types::WireSwitch::NEWEST);
         let mut line = Self {
             now: Instant::from_nanos(1_000_000_000),
             nodes: Vec::new(),

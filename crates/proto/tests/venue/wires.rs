@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_proto::wire::Release;
-use evencast_proto::{RoutePolicy, WrongRelease};
+use evencast_proto::{ClerkChannel, MAX_DATAGRAM_BYTES, RoutePolicy, WrongRelease};
 use evencast_types::{Roster, Sequence, WireSwitch};
 
 use crate::net::{Net, id, ms};
@@ -20,7 +20,12 @@ struct Trading {
 
 impl Trading {
     fn new() -> Self {
+        Self::on(THIS)
+    }
+
+    fn on(wire: u8) -> Self {
         let mut net = Net::new(NODES, 1);
+        net.roster = Roster::clone(&net.roster).with_wire(WireSwitch::new(wire, 0).unwrap()).into();
         net.route = RoutePolicy::Direct;
         Self { net: net.started(), orders: vec![Vec::new(); NODES] }
     }
@@ -107,6 +112,53 @@ fn a_venue_rolls_to_the_next_wire_under_load_and_loses_nothing_and_stays_as_fair
     // The release after that no longer reads the old frame.
     (0..NODES).for_each(|node| venue.upgrade(node, 2));
     venue.assert_nothing_is_lost();
+}
+
+#[test]
+fn a_venue_on_the_last_wire_switches_to_this_one_under_load_and_loses_nothing() {
+    let mut venue = Trading::on(THIS - 1);
+    venue.trade(ms(2000));
+    assert!(!venue.net.core(0).has_wire_5());
+    let block = venue.blocks() + 40;
+    venue.sign(THIS, block);
+    venue.trade(ms(4000));
+    assert!((0..NODES).all(|node| venue.net.core(node).has_wire_5()));
+    venue.assert_nothing_is_lost();
+}
+
+#[test]
+fn clerks_channels_open_each_datagram_once_and_follow_a_new_session() {
+    let Trading { mut net, .. } = Trading::new();
+    let mut channels = [0, 1].map(|node| net.core(node).take_clerk_channel().unwrap());
+    assert!(net.core(0).take_clerk_channel().is_none());
+    let follow = |net: &mut Net, node, channel: &mut ClerkChannel<_>| {
+        std::iter::from_fn(|| net.core(node).poll_session_change()).for_each(|it| channel.follow(it))
+    };
+    channels.iter_mut().enumerate().for_each(|(node, channel)| follow(&mut net, node, channel));
+    let [sender, receiver] = &mut channels;
+    let mut out = [0; MAX_DATAGRAM_BYTES];
+    let length = sender.seal(id(1), b"vote", &mut out).unwrap().1;
+    let vote = out[..length].to_vec();
+    let notice = |net: &mut Net| {
+        let mut out = [0; MAX_DATAGRAM_BYTES];
+        let length = net.core(0).seal_for_clerk(id(1), b"notice", &mut out).unwrap().1;
+        out[..length].to_vec()
+    };
+    let opened = |channel: &mut ClerkChannel<_>, datagram: &[u8]| {
+        channel.open(&mut datagram.to_vec()).map(|(envelope, frames)| (envelope.from, frames.to_vec()))
+    };
+    for (datagram, frames) in [(vote, &b"vote"[..]), (notice(&mut net), b"notice")] {
+        assert_eq!(opened(receiver, &datagram), Some((id(0), frames.to_vec())));
+        assert_eq!(opened(receiver, &datagram), None);
+    }
+
+    let stale = notice(&mut net);
+    net.kill(0);
+    net.start(0);
+    net.run(ms(3000));
+    follow(&mut net, 1, receiver);
+    assert_eq!(opened(receiver, &stale), None);
+    assert!(opened(receiver, &notice(&mut net)).is_some());
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::inbox::Inbox;
 use super::option;
 use super::option::WANTED_BUFFER_BYTES;
 use super::siding::Siding;
+use super::steering::{Share, Steering};
 
 /// The most datagrams in one `sendmmsg`. Past this the system call's own cost no longer shows.
 const GROUP: usize = 64;
@@ -27,34 +28,31 @@ pub struct SendReport {
 
 /// It never blocks, and any number of threads may send on it at once.
 #[derive(Debug)]
-pub struct UdpSocket(Socket, Arc<Siding>);
+pub struct UdpSocket(Arc<Socket>, Arc<Siding>, Arc<Steering>);
 
 impl UdpSocket {
     pub fn bind(address: SocketAddrV4) -> io::Result<Self> {
         let socket = Self::unbound()?;
         socket.bind(&address.into())?;
-        Ok(Self(socket, Arc::default()))
+        let socket = Arc::new(socket);
+        Ok(Self(Arc::clone(&socket), Arc::default(), Arc::new(Steering::new(socket))))
     }
 
     /// Another socket that sends from the same port, and receives nothing. Threads that send on one
     /// socket contend for its buffer accounting, which can double the cost of a datagram.
     pub fn sending_twin(&self) -> io::Result<Self> {
-        // Only now, so that `bind` still fails if the port is taken.
-        self.0.set_reuse_port(true)?;
-        let twin = Self::unbound()?;
-        twin.set_reuse_port(true)?;
-        twin.bind(&self.0.local_addr()?)?;
-        let mut first_socket =
-            libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 0 };
-        let steering = libc::sock_fprog { len: 1, filter: &raw mut first_socket };
-        option::set(&twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, steering)?;
-        Ok(Self(twin, Arc::clone(&self.1)))
+        self.receiving_twin(Share::of_kinds(&[]))
+    }
+
+    /// Another socket on the same port, which from now on receives `share` in place of this one.
+    pub fn receiving_twin(&self, share: Share) -> io::Result<Self> {
+        Ok(Self(self.2.join(Self::unbound()?, share)?, Arc::clone(&self.1), Arc::clone(&self.2)))
     }
 
     /// From now on, datagrams for just these addresses take no room in this socket or its twins.
     pub fn set_aside(&self, unresolved: HashSet<Ipv4Addr>) -> io::Result<()> {
         if !unresolved.is_empty() && self.1.socket.get().is_none() {
-            let twin = self.sending_twin()?.0;
+            let twin = self.sending_twin()?.0.try_clone()?;
             self.1.socket.get_or_init(|| twin);
         }
         self.1.set(unresolved);
@@ -217,6 +215,31 @@ mod tests {
             assert_eq!(inbox.iter_mut().next().unwrap().from, sender.local_address().unwrap());
         }
         assert_eq!(twins[0].local_address().unwrap(), address);
+    }
+
+    #[test]
+    fn each_datagram_reaches_the_twin_whose_share_it_is() {
+        let ((socket, address), (sender, _)) = (loopback(), loopback());
+        drop(socket.sending_twin().unwrap());
+        let whole = socket.receiving_twin(Share::of_kinds(&[5, 6])).unwrap();
+        let odd = socket.receiving_twin(Share { part: 1, parts: 2, ..Share::of_kinds(&[2]) }).unwrap();
+        let _later = socket.sending_twin().unwrap();
+        let mut inbox = Inbox::new(1, 8);
+        let cases: [(&[u8], _); 6] = [
+            (&[4, 5, 0], &whole),
+            (&[4, 6], &whole),
+            (&[4, 2, 7], &odd),
+            (&[4, 2, 8], &socket),
+            (&[4, 1, 7], &socket),
+            (&[4], &socket),
+        ];
+        for (datagram, receiver) in cases {
+            sender.send([(address, datagram)]);
+            let deadline = clock::mono() + Duration::from_secs(20);
+            assert_eq!(wait_readable([receiver.as_fd()], deadline).unwrap(), [true], "{datagram:?}");
+            receiver.receive(&mut inbox).unwrap();
+            assert_eq!(inbox.iter_mut().next().unwrap().bytes, datagram);
+        }
     }
 
     #[test]

@@ -73,6 +73,9 @@ pub struct Options {
     /// Another build of this program, to run as the daemons
     #[arg(long, value_name = "PATH")]
     pub program: Option<PathBuf>,
+    /// The wire that the venue file names. An earlier release's program needs its own
+    #[arg(long, default_value_t = evencast_types::WireSwitch::NEWEST.wire(), value_parser = clap::value_parser!(u8).range(4..=i64::from(evencast_types::WireSwitch::NEWEST.wire())))]
+    pub wire: u8,
 }
 
 /// The real daemons, the clerks first, and the cast by which the script is written.
@@ -85,6 +88,7 @@ fn draw(options: &Options) -> anyhow::Result<(Vec<Cast>, Cast)> {
         seed: options.seed,
         colluders: 0.0,
         flow: options.flow,
+        wire: options.wire,
         ..RunOptions::default()
     })?;
     let (clerks, real) = (usize::from(options.clerks), usize::from(options.clerks + options.others));
