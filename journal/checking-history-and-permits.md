@@ -10,7 +10,7 @@ A tester, a model that had written none of them, tried these fixes on real daemo
 | [128.2](bugs/128.2-restart-at-block-0-is-a-permit-for-ever.md) | A second tape from a backup whose roster restarts at block 0. The permit had made this worse | Fixed |
 | [128.3](bugs/128.3-races-fill-an-archives-own-link.md) | An archive on a stalling link falls behind for good. The fix of 117.1 had caused it | Fixed |
 | [128.4](bugs/128.4-full-archive-serves-given-up-blocks.md) | A full archive serves given-up blocks | Fixed |
-| [128.5](bugs/128.5-taken-back-blocks-leave-another-tape.md) | Nodes and archives serve a replaced tape after a restart that takes blocks back | Fixed while some source has a block that shows it |
+| [128.5](bugs/128.5-taken-back-blocks-leave-another-tape.md) | Nodes and archives serve a replaced tape after a restart that takes blocks back | Fixed |
 
 My first case for 128.3 had two stalls of 3 s. It failed while the machine was overloaded and passed afterwards, so it proved nothing. Frequent short stalls showed the bug on a calmer machine, beside the old release.
 

@@ -128,9 +128,10 @@ def test_rosters_that_name_lenders_and_restart_the_tape_verify(tmp_path, foundin
     file.write_text((VECTORS.parent / "release-0.3.0/unsigned/venue.toml").read_text())
     script = f"""{founding}; $0 venue found; $0 venue remove fra
         $0 venue add lon 127.0.9.1:7400 $($0 keygen lon.key); $0 venue lenders lon ams nyc
-        $0 venue propose restart-tape 7 {"ab" * 32}; $0 venue sign --key venue.toml.key; $0 venue submit"""
+        $0 venue propose restart-tape 7 {"ab" * 32}; $0 venue sign --key venue.toml.key; $0 venue submit
+        $0 venue propose restart-tape 9 {"cd" * 32} 5; $0 venue sign --key venue.toml.key; $0 venue submit"""
     subprocess.run(["sh", "-ec", script, BINARY], cwd=tmp_path, check=True)
-    assert _in_force.read_keys(file).number == 5
+    assert _in_force.read_keys(file).number == 6
 
 
 def test_the_library_knows_every_kind_of_change_and_each_of_its_fields(tmp_path) -> None:

@@ -11,6 +11,7 @@ mod entry;
 mod feeder;
 mod follower;
 mod foresight;
+mod lineage;
 mod mender;
 mod note;
 mod proof;

@@ -16,8 +16,6 @@ use crate::mender::Tape;
 pub(crate) struct Origin {
     number: u64,
     parent: Hash,
-    /// The number of its committee or of its roster, whichever is later. Former clerks could sign a sound block again,
-    /// but its hash covers its roster.
     era: u32,
 }
 
@@ -25,8 +23,7 @@ impl Origin {
     /// Of the entry's first block.
     pub fn of(entry: &Entry) -> Self {
         let block = &entry.certified.blocks[0];
-        let era = entry.certified.tip().committee.max(block.roster.number);
-        Self { number: block.number, parent: block.parent, era }
+        Self { number: block.number, parent: block.parent, era: entry.era() }
     }
 
     /// The last held blocks before this one, back to their restart, if they cannot be on one tape with it.

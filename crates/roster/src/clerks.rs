@@ -17,6 +17,7 @@ pub(crate) struct Clerks {
     committees: Vec<Committee>,
     /// Of the roster that is not yet settled.
     restart: Option<TapeEnd>,
+    continues: Option<u32>,
 }
 
 impl Clerks {
@@ -26,6 +27,7 @@ impl Clerks {
             founders: roster.ids().iter().copied().collect(),
             committees: roster.committees().to_vec(),
             restart: None,
+            continues: None,
         }
     }
 
@@ -46,14 +48,22 @@ impl Clerks {
         Ok(())
     }
 
-    pub fn restart(&mut self, end: TapeEnd) {
-        self.restart = Some(end);
+    pub fn restart(&mut self, end: TapeEnd, continues: Option<u32>) -> Result<(), String> {
+        if let Some(from) = continues.filter(|&from| self.committees.iter().all(|it| it.from != from)) {
+            return Err(format!("roster {from} began no committee, so no block can be of that one"));
+        }
+        (self.restart, self.continues) = (Some(end), continues);
+        Ok(())
     }
 
     /// None unless the last roster of `target` restarts the tape, and these terms lack that.
     pub fn restart_to(&self, target: &Self) -> Option<Change> {
         let last = target.committees.last().filter(|it| !self.committees.contains(it))?;
-        last.restart.map(|TapeEnd { next, parent }| Change::RestartTape { next, parent })
+        last.restart.map(|TapeEnd { next, parent }| Change::RestartTape {
+            next,
+            parent,
+            committee: last.continues,
+        })
     }
 
     /// None if `target` names no clerks, or only those of these that stay.
@@ -87,10 +97,10 @@ impl Clerks {
                 return Err("it removes the last clerk; name others in the same roster".into());
             }
         }
-        let restart = self.restart.take();
+        let (restart, continues) = (self.restart.take(), self.continues.take());
         let is_new = restart.is_some() || self.committees.last().is_none_or(|it| it.clerks != clerks);
         if is_new && !clerks.is_empty() {
-            self.committees.push(Committee { from: number, clerks, restart });
+            self.committees.push(Committee { from: number, clerks, restart, continues });
         }
         Ok(())
     }

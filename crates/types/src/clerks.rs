@@ -35,6 +35,8 @@ pub struct Committee {
     pub clerks: Vec<Clerk>,
     /// Present if the signers put these clerks in office there, without the last ones' certificate.
     pub restart: Option<TapeEnd>,
+    /// The committee that made the block which the restart names, if the signers have said so.
+    pub continues: Option<u32>,
 }
 
 /// Where a tape ends.

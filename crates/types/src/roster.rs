@@ -242,7 +242,7 @@ impl Roster {
         let clerks: Vec<_> = self.members().filter(|it| ids.contains(&it.id)).map(Into::into).collect();
         self.with_committees(
             (!clerks.is_empty())
-                .then_some(Committee { from: 0, clerks, restart: None })
+                .then_some(Committee { from: 0, clerks, restart: None, continues: None })
                 .into_iter()
                 .collect(),
         )

@@ -93,7 +93,7 @@ pub enum Edit {
     },
     /// Go on with the tape although too few of its clerks are left to hand over
     ///
-    /// Take both values from `evencast status` at the node that has the most blocks. Any later block is given up, with
+    /// Take the values from `evencast status` at the node that has the most blocks. Any later block is given up, with
     /// its orders, even if it was final.
     RestartTape {
         /// The number of the next block
@@ -102,6 +102,8 @@ pub enum Edit {
         /// The hash of the block before it
         #[arg(value_parser = block_hash)]
         parent: [u8; 32],
+        /// The committee that made that block. After an earlier restart, it tells archives which tape stands
+        committee: Option<u32>,
     },
     /// Switch the venue to another wire, once the members run a release that speaks it
     ///

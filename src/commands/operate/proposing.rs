@@ -117,8 +117,8 @@ impl Open {
     }
 
     fn with_edit(mut self, edit: Edit) -> anyhow::Result<(Self, String)> {
-        if let Edit::RestartTape { next, parent } = edit {
-            self.changes.push(Change::RestartTape { next, parent });
+        if let Edit::RestartTape { next, parent, committee } = edit {
+            self.changes.push(Change::RestartTape { next, parent, committee });
             return Ok((self, format!("the roster's clerks go on from block {next}")));
         }
         if let Edit::Wire { wire, at_block } = edit {

@@ -12,6 +12,7 @@ use super::setup::statuses_at;
 pub fn check(node: Option<&NodeConfig>, roster: &Roster) -> anyhow::Result<()> {
     let committee = roster.committees().last().filter(|it| it.from == roster.number());
     let Some(TapeEnd { next, parent }) = committee.and_then(|it| it.restart) else { return Ok(()) };
+    let continues = committee.and_then(|it| it.continues);
     let status = node.and_then(|node| statuses_at(node).find(|it| it.venue == roster.name()));
     let Some(tape) = status.map(|it| it.tape) else { return Ok(()) };
     // A node that knows of no clerks for its next block is not on the tape that the last restart began.
@@ -25,12 +26,14 @@ pub fn check(node: Option<&NodeConfig>, roster: &Roster) -> anyhow::Result<()> {
             "this restart takes back blocks that an earlier one gave up, and so gives up every block since that \
              one; do not sign it until that has been explained"
         ),
+        Ordering::Equal if continues.zip(tape.committee).is_some_and(|(named, own)| named != own) => {
+            "names another committee than that"
+        }
         Ordering::Equal => return Ok(()),
     };
     bail!(
-        "this restart {fault} of this node's tape, which would go on by `restart-tape {} {}`; do not sign it until that \
+        "this restart {fault} of this node's tape, which would go on by `{}`; do not sign it until that \
          has been explained",
-        tape.next,
-        tape.hash
+        tape.restart_command()
     )
 }

@@ -86,7 +86,12 @@ impl Signers {
         let roster = roster.expect("the members are distinct");
         let clerks: Vec<_> = self.clerks.iter().filter_map(|&id| roster.member(id)).map(Into::into).collect();
         if self.restart.is_some() || self.committees.last().is_none_or(|it| it.clerks != clerks) {
-            self.committees.push(Committee { from: number, clerks, restart: self.restart.take() });
+            self.committees.push(Committee {
+                from: number,
+                clerks,
+                restart: self.restart.take(),
+                continues: None,
+            });
         }
         self.digests.push(blake3::hash(&number.to_le_bytes()).into());
         let roster = roster.with_history(number, self.spans.clone()).with_committees(self.committees.clone());

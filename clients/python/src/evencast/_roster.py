@@ -37,7 +37,7 @@ _FIELDS = {
     "reseed": ["seed"],
     "set_clerks": ["ids"],
     "set_firm": ["ids"],
-    "restart_tape": ["next", "parent"],
+    "restart_tape": ["next", "parent", "committee"],
     "set_wire": ["wire", "from_block"],
     "set_tape": list(_TAPE),
     "set_lenders": ["ids"],
@@ -210,6 +210,8 @@ def _change(change: Table) -> Table:
             return {"do": kind, **_listing(change)}
         case "admit":
             change = {**change, "name": unicodedata.normalize("NFC", change["name"])}
+        case "restart_tape" if "committee" not in change:
+            return {"do": kind, "next": change.get("next"), "parent": change.get("parent")}
     return {"do": kind} | {field: change.get(field) for field in _FIELDS[kind]}
 
 

@@ -421,6 +421,8 @@ impl Keeper {
             disk_fails: self.setup.reader.fails_reads() || self.clerking.has_failed(),
             next: self.replica.ledger().blocks(),
             hash: hex::encode(self.replica.ledger().tip().hash),
+            committee: (self.outlook.roster.committees().iter().any(|it| it.restart.is_some()))
+                .then(|| self.replica.ledger().tip().committee),
             needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,
             ahead_ms: self.time.lead().as_millis() as u64,
             clerks: bench.as_ref().map_or(0, |it| it.ids().count()),

@@ -19,6 +19,9 @@ pub struct TapeStatus {
     pub missing: Vec<std::ops::Range<u64>>,
     /// What block `next` will name as its parent.
     pub hash: String,
+    /// The committee that made the last block. It is given once the tape has been restarted, for the next restart to name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committee: Option<u32>,
     /// Too few of the clerks in office are left to go on from there.
     pub needs_restart: bool,
     /// How long ago the last block ended. With no block, it is how long the node has waited for one.
@@ -79,6 +82,12 @@ impl TimeToFinal {
 }
 
 impl TapeStatus {
+    /// The words after `evencast venue` that restart the tape where this node's ends.
+    pub fn restart_command(&self) -> String {
+        let committee = self.committee.map(|it| format!(" {it}")).unwrap_or_default();
+        format!("restart-tape {} {}{committee}", self.next, self.hash)
+    }
+
     pub(super) fn completed(self, now: Instant, tape: &Reader, hold: Duration) -> Self {
         let (numbers, lag) = (tape.numbers(), tape.lag(now));
         let is_stopped = lag > STOPPED_AFTER && tape.is_still(now);
@@ -94,8 +103,8 @@ impl TapeStatus {
                     }
                 };
                 return format!(
-                    "{cause}; if no node has more blocks, the signers can go on with `evencast venue restart-tape {} {}`",
-                    self.next, self.hash
+                    "{cause}; if no node has more blocks, the signers can go on with `evencast venue {}`",
+                    self.restart_command()
                 );
             }
             if tape.shown_end() < numbers.end {

@@ -8,6 +8,7 @@ use evencast_durable::DurableFile;
 use evencast_types::{Instant, Roster};
 
 use super::file::{Index, Kind, Name};
+use crate::lineage::Lineage;
 use crate::ranges::Ranges;
 
 #[derive(Default)]
@@ -60,6 +61,9 @@ pub(super) struct Contents {
     pub gone: Ranges,
     /// The first block that only peers may have as yet.
     pub withheld: u64,
+    pub lineage: Arc<Lineage>,
+    /// The blocks that it does not uphold, as far as the files have been read. Readers are told that they are missing.
+    pub hidden: Ranges,
     /// When the last block ended, and when it came.
     pub ended_at: Instant,
     pub grown_at: Instant,
@@ -96,21 +100,18 @@ impl Contents {
     }
 
     pub fn lacking(&self) -> Ranges {
-        Ranges::from(self.numbers()).without(&self.held)
+        Ranges::from(self.numbers()).without(&self.held.without(&self.hidden))
     }
 
     pub fn awaited(&self) -> Ranges {
         Ranges::from(self.leapt.start.max(self.floor())..self.leapt.end.min(self.next())).without(&self.held)
     }
 
-    /// Whether the block lies between two restarts, and the node still awaits the block that the later one names. That
-    /// shows whether the signers have taken the earlier one back.
-    pub fn may_be_revoked(&self, number: u64) -> bool {
-        let Some(roster) = self.roster.as_ref().filter(|_| number < self.leapt.start) else { return false };
-        let ends = roster.committees().iter().filter_map(|it| Some(it.restart?.next));
-        ends.skip_while(|&end| end > number)
-            .skip(1)
-            .any(|end| end > number && self.awaited().contains(end - 1))
+    /// The first block that readers wait for. Hidden blocks may prove to stand once the tape has come to the last restart.
+    pub fn shown_end(&self) -> u64 {
+        let numbers = self.numbers();
+        let undecided = self.hidden.next(numbers.start).filter(|_| self.next() < self.lineage.end());
+        self.withheld.min(numbers.end).min(undecided.unwrap_or(u64::MAX))
     }
 
     pub fn index(&self, name: Name) -> Option<&Index> {

@@ -8,6 +8,7 @@ mod contents;
 mod file;
 mod given_up;
 mod gleaner;
+mod hidden;
 mod holes;
 mod open;
 mod patch;
@@ -51,6 +52,7 @@ pub struct Archive {
     /// What the files took when one last had to go.
     crowded_bytes: u64,
     noted: Holes,
+    grounds: Option<hidden::Grounds>,
     /// The missing blocks that have been sought in its own damaged records.
     pub(crate) salvaged: Ranges,
 }

@@ -49,8 +49,9 @@ impl Archive {
         (contents.last, contents.renamings) = (last, contents.renamings + 1);
         let _unindexed = std::mem::take(&mut contents.indexed);
         drop(contents);
-        let (share, looked_at, crowded_bytes, salvaged) = Default::default();
-        let mut archive = Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted, salvaged };
+        let (share, looked_at, crowded_bytes, salvaged, grounds) = Default::default();
+        let mut archive =
+            Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted, grounds, salvaged };
         archive.take_up_share();
         Ok(archive)
     }

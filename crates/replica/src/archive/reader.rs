@@ -84,7 +84,12 @@ impl Reader {
         if !self.has_come(number) {
             return Err(ReadError::NotYet);
         }
-        self.held_entry(number)
+        let stored = self.held_entry(number)?;
+        let contents = self.lock();
+        if contents.hidden.contains(number) || contents.lineage.upholds(&stored.0) != Some(true) {
+            return Err(io::Error::other("a later restart of the tape may have given the block up").into());
+        }
+        Ok(stored)
     }
 
     /// The same, even if it is withheld or lies beyond the tape's end.
@@ -125,7 +130,10 @@ impl Reader {
 
     /// Whether [`Self::entry`] gives the block, or an error that no wait is likely to end.
     pub fn has_come(&self, number: u64) -> bool {
-        number < self.shown_end() && !self.is_awaited(number) && !self.lock().may_be_revoked(number)
+        let contents = self.lock();
+        let awaited = contents.awaited();
+        let may_yet_stand = contents.hidden.contains(number) && !awaited.is_empty();
+        number < contents.shown_end() && !awaited.contains(number) && !may_yet_stand
     }
 
     pub(crate) fn is_awaited(&self, number: u64) -> bool {
@@ -138,7 +146,7 @@ impl Reader {
         awaited.next(0).unwrap_or(0)..awaited.end()
     }
 
-    /// The other blocks among [`Self::numbers`] that are in no file, as far as the files have been read.
+    /// The other blocks among [`Self::numbers`] that are in no file, as far as the files have been read, or are hidden.
     pub fn missing(&self) -> Vec<Range<u64>> {
         let contents = self.lock();
         contents.lacking().without(&contents.awaited()).iter().collect()
@@ -146,8 +154,7 @@ impl Reader {
 
     /// The first block that [`Self::entry`] does not give yet.
     pub fn shown_end(&self) -> u64 {
-        let contents = self.lock();
-        contents.withheld.min(contents.numbers().end)
+        self.lock().shown_end()
     }
 
     /// The blocks that it holds, awaits or misses.
@@ -155,10 +162,10 @@ impl Reader {
         self.lock().numbers()
     }
 
-    /// The first block that it holds from this one on, or else where it ends.
+    /// The first block from this one on that it holds and does not hide, or else where it ends.
     pub fn next_held(&self, number: u64) -> u64 {
         let contents = self.lock();
-        contents.held.next(number).unwrap_or(u64::MAX).min(contents.numbers().end)
+        contents.held.without(&contents.hidden).next(number).unwrap_or(u64::MAX).min(contents.numbers().end)
     }
 
     /// The last block that it holds before this one.

@@ -102,19 +102,35 @@ impl Tapes {
         self.shown(&self.venue.nodes[2].reader)
     }
 
-    /// An archive that has followed the first restart leaps to the end, and mends from a source that lacks these blocks.
-    fn catch_up(&self, dir: &Path, lacked: Range<u64>) -> Vault {
-        let [first, last] = &self.rosters;
+    /// The second restart says whose block it names.
+    fn name_committee(&mut self) {
+        let mut committees = self.rosters[1].committees().to_vec();
+        committees[2].continues = Some(self.standing[33].tip().committee);
+        self.rosters[1] = self.rosters[1].clone().with_committees(committees);
+    }
+
+    fn follow(&self, dir: &Path) -> Vault {
         let mut vault = Vault::open(self.venue.now(), dir, &self.venue.roster).unwrap();
         for certified in &self.followed {
-            vault.append(entry(certified), first).unwrap();
+            vault.append(entry(certified), &self.rosters[0]).unwrap();
         }
+        vault
+    }
+
+    /// An archive that has followed the first restart leaps to the end, and mends from a source that lacks these blocks.
+    fn catch_up(&self, dir: &Path, lacked: Range<u64>) -> Vault {
+        let (mut vault, last) = (self.follow(dir), &self.rosters[1]);
         self.shown(Vault::open(self.venue.now(), dir, last).unwrap().reader());
         let end = ledger_of(last, &self.standing);
         vault.heed_checkpoint(&end, last).unwrap();
         assert!(vault.believes(&end, last));
         vault.leap(end, last).unwrap();
-        let mender = &mut Mender::default();
+        self.mend(&mut vault, lacked);
+        vault
+    }
+
+    fn mend(&self, vault: &mut Vault, lacked: Range<u64>) {
+        let (mender, last) = (&mut Mender::default(), &self.rosters[1]);
         while let Some(number) = vault.wanted(mender) {
             self.shown(vault.reader());
             match lacked.contains(&number) {
@@ -124,7 +140,6 @@ impl Tapes {
             .unwrap();
         }
         vault.stop_awaiting(last);
-        vault
     }
 }
 
@@ -169,8 +184,60 @@ fn an_archive_sets_aside_just_the_blocks_of_a_restart_that_was_taken_back() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 128.5")]
 fn nor_does_it_show_them_if_no_source_has_any_block_from_before_the_second_restart() {
     let (tapes, dir) = (Tapes::new(Second::TakesBack), tempfile::tempdir().unwrap());
-    assert!(tapes.catch_up(dir.path(), 0..34).reader().entry(17).is_err(), "open bug 128.5");
+    assert!(tapes.catch_up(dir.path(), 0..34).reader().entry(17).is_err());
+}
+
+#[test]
+fn with_no_such_block_it_shows_them_just_if_the_restart_says_that_it_goes_on_from_them() {
+    for (second, is_named) in
+        [Second::GoesOn, Second::TakesBack].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut tapes, dir) = (Tapes::new(second), tempfile::tempdir().unwrap());
+        if is_named {
+            tapes.name_committee();
+        }
+        let own = if is_named && second == Second::GoesOn { 22 } else { 17 };
+        let vault = tapes.catch_up(dir.path(), 0..34);
+        let mut reopened = Vault::open(tapes.venue.now(), dir.path(), &tapes.rosters[1]).unwrap();
+        for reader in [vault.reader(), reopened.reader()] {
+            assert_eq!(tapes.shown(reader), Vec::from_iter((0..own).chain(34..40)));
+            assert_eq!(
+                (reader.missing().into_iter().flatten().min(), reader.next_held(own)),
+                (Some(own), 34)
+            );
+        }
+        tapes.mend(&mut reopened, 0..0);
+        assert_eq!(tapes.shown(reopened.reader()), Vec::from_iter(0..40));
+    }
+}
+
+#[test]
+fn a_running_archive_hides_them_from_when_it_has_the_roster_though_no_source_answers() {
+    for is_named in [false, true] {
+        let (mut tapes, dir) = (Tapes::new(Second::TakesBack), tempfile::tempdir().unwrap());
+        if is_named {
+            tapes.name_committee();
+        }
+        let mut vault = tapes.follow(dir.path());
+        assert!(vault.reader().entry(21).is_ok());
+        vault.tend(&tapes.rosters[1]).unwrap();
+        vault.stop_awaiting(&tapes.rosters[1]);
+        assert_eq!(tapes.shown(vault.reader()), Vec::from_iter(0..17));
+    }
+}
+
+/// The third restart names block 37 of the first restart's tape, which the second gave up.
+#[test]
+fn three_restarts_can_go_back_and_forth_between_two_tapes() {
+    let (mut tapes, dir) = (Tapes::new(Second::TakesBack), tempfile::tempdir().unwrap());
+    let mut vault = tapes.catch_up(dir.path(), 0..0);
+    let again = grown(&tapes.rosters[0], &tapes.followed, 38, |_| {});
+    let ends = [&tapes.followed[16], &tapes.standing[33], &again[37]].map(|it| it.tip().place());
+    tapes.rosters[1] = restarted(&tapes.venue, &ends);
+    tapes.standing = grown(&tapes.rosters[1], &again, 40, |_| {});
+    let _ = vault.tend(&tapes.rosters[1]);
+    vault.stop_awaiting(&tapes.rosters[1]);
+    assert_eq!(tapes.shown(vault.reader()), Vec::from_iter(0..17));
 }

@@ -113,8 +113,12 @@ fn the_last_founder_in_the_venue_cannot_sign_for_the_founders_alone() {
         ..KeySpan::open(NodeId(id as u16), key(id as usize).public(), 0)
     };
     let founders = &tape.roster.committees()[0].clerks;
-    let committees =
-        (0..4).map(|from| Committee { from, clerks: founders[..4 - from as usize].to_vec(), restart: None });
+    let committees = (0..4).map(|from| Committee {
+        from,
+        clerks: founders[..4 - from as usize].to_vec(),
+        restart: None,
+        continues: None,
+    });
     let now =
         roster("venue", 1).with_history(3, (0..4).map(span).collect()).with_committees(committees.collect());
     let now = now.with_digests(vec![tape.roster.digest(); 4]);

@@ -115,7 +115,7 @@ impl Registrar {
     pub fn restart_tape(&mut self, TapeEnd { next, parent }: TapeEnd) -> anyhow::Result<Roster> {
         let notary =
             self.notary.as_mut().context("the tape needs a restart, though no roster has changed")?;
-        notary.enact(vec![Change::RestartTape { next, parent }])?;
+        notary.enact(vec![Change::RestartTape { next, parent, committee: None }])?;
         Ok(notary.roster())
     }
 

@@ -77,7 +77,7 @@ impl Venue {
             return false;
         };
         let parent = hex::decode(&advice.hash).unwrap().try_into().unwrap();
-        self.enact(Change::RestartTape { next: advice.next, parent });
+        self.enact(Change::RestartTape { next: advice.next, parent, committee: advice.committee });
         self.shown.split_off(&advice.next);
         self.run(2000);
         true
