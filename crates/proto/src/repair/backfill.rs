@@ -50,7 +50,7 @@ struct Filling {
     /// When this node was last cut off, paused or without most of its peers. Its peers' silence before then says nothing of them.
     away_at: Instant,
     /// When a round last ended in which most peers had denied holding the range.
-    denied_at: Instant,
+    denied_at: Option<Instant>,
     due: Instant,
     window_bytes: u32,
     spacing: Spacing,
@@ -264,7 +264,7 @@ impl Filling {
             hole,
             progress_at: now,
             away_at: now,
-            denied_at: now,
+            denied_at: None,
             due: now,
             window_bytes: WINDOW_BYTES[0],
             spacing: Spacing::default(),
@@ -310,9 +310,10 @@ impl Filling {
     /// Peers that return together do not answer together, so a replay's wait for a holder begins again once most are back.
     fn end_round(&mut self, now: Instant, context: &Context) {
         if self.round.do_most_lack(context) {
-            self.denied_at = now;
-        } else if !self.hole.is_damage && now - self.denied_at >= BRIEF_WAIT {
-            (self.away_at, self.excused) = (now, None);
+            self.denied_at = Some(now);
+        } else if !self.hole.is_damage && self.denied_at.is_none_or(|it| now - it >= BRIEF_WAIT) {
+            self.away_at = now;
+            self.excused.take_if(|_| now - self.denied_at.unwrap_or(self.progress_at) >= BRIEF_WAIT);
         }
         let rest = if self.hole.is_damage { REST } else { LOOK_EVERY };
         (self.round, self.due) = (Round::default(), now + rest);

@@ -83,11 +83,11 @@ fn the_time_for_which_a_node_was_cut_off_does_not_count_against_a_holder() {
 /// 128.1. The reader's node stays in touch with the other half.
 #[test]
 fn a_holder_that_returns_just_after_most_of_the_venue_is_waited_for() {
-    for (keeper, comes) in [(Some(2), true), (None, false)] {
+    for (keeper, comes, away_ms) in [(Some(2), true, 30_000), (Some(2), true, 2000), (None, false, 30_000)] {
         let (mut net, holes) = retire_all_but_at(keeper);
         (0..4).for_each(|node| net.kill(node));
         ask(&mut net, holes[19]);
-        net.run(ms(30_000));
+        net.run(ms(away_ms));
         assert!(net.core(READER).store().asked.is_some());
         for node in [0, 1, 3] {
             net.start(node);
@@ -97,7 +97,7 @@ fn a_holder_that_returns_just_after_most_of_the_venue_is_waited_for() {
         net.start(2);
         net.wrap_logs(keeper.is_none().then_some(2), 2);
         let (waited, has_come) = outcome(&mut net, holes[19]);
-        assert!(has_come == comes && waited < ms(3000), "{keeper:?}: {waited:?}");
+        assert!(has_come == comes && waited < ms(3000), "{keeper:?}, {away_ms}: {waited:?}");
     }
 }
 
