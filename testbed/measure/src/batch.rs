@@ -45,8 +45,10 @@ pub struct Assessed {
 pub(crate) enum Verdict {
     Measured(Figures),
     FromColluder,
-    /// Its publisher went down before it could send every copy.
-    Interrupted,
+    /// Its publisher went down before it could send every copy. It has a head start if any host read it.
+    Interrupted {
+        head_start_ns: Option<i64>,
+    },
     /// It has no orders, or no peer to read them.
     Void,
 }
@@ -177,7 +179,8 @@ impl Scene {
         } else if self.plan.peers[publisher].colluder {
             Verdict::FromColluder
         } else if self.went_down(publisher, submitted..submitted + longest + TIME_TO_SEND) {
-            Verdict::Interrupted
+            let (earliest, late) = extremes(&reads.times(), &counted);
+            Verdict::Interrupted { head_start_ns: (earliest != INFINITE).then(|| span(earliest, late)) }
         } else {
             let key = hash((reads.publisher, submitted - self.plan.span.start));
             let times = reads.times();

@@ -26,6 +26,7 @@ pub struct Meter {
     race: Race,
     deliveries: Deliveries,
     interrupted: u64,
+    interrupted_head_start: Spread,
     refused_while_joining: u64,
     refused_by_reason: BTreeMap<String, u64>,
     timeliness: Timeliness,
@@ -54,6 +55,7 @@ impl Meter {
             race: Race::default(),
             deliveries: Deliveries::default(),
             interrupted: 0,
+            interrupted_head_start: Spread::default(),
             refused_while_joining: 0,
             refused_by_reason: BTreeMap::new(),
             timeliness: Timeliness::new(scene.plan.phases.len()),
@@ -132,7 +134,13 @@ impl Meter {
     pub fn record(&mut self, batch: Assessed) {
         match &batch.verdict {
             Verdict::Void => {}
-            Verdict::Interrupted => self.interrupted += batch.reads.submitted.len() as u64,
+            Verdict::Interrupted { head_start_ns } => {
+                let orders = batch.reads.submitted.len() as u64;
+                self.interrupted += orders;
+                if let Some(head_start_ns) = *head_start_ns {
+                    self.interrupted_head_start.add(head_start_ns, orders);
+                }
+            }
             Verdict::FromColluder => self.race.keep(&batch, true),
             Verdict::Measured(figures) => {
                 self.race.keep(&batch, false);
@@ -299,6 +307,7 @@ impl Meter {
             colluders: plan.peers.iter().filter(|peer| peer.colluder).count(),
             seconds: (plan.span.end - plan.span.start).as_secs_f64(),
             interrupted: self.interrupted,
+            interrupted_head_start_us: self.interrupted_head_start.quantiles(),
             refused_while_joining: self.refused_while_joining,
             refused_by_reason: self.refused_by_reason,
             causes: crate::tables::causes(&self.scene.causes.names, &self.by_cause),

@@ -30,6 +30,9 @@ pub struct Report {
     pub orders: u64,
     /// Orders left out because their publisher went down while it was sending them.
     pub interrupted: u64,
+    /// The head start of those among them that any host read.
+    #[serde(default)]
+    pub interrupted_head_start_us: Quantiles,
     /// Honest publishers' orders that were refused.
     pub refused: u64,
     pub refused_by_reason: BTreeMap<String, u64>,

@@ -74,6 +74,7 @@ impl Report {
             row(f, &format!("  {}", phase.name.escape_debug()), &phase.age_us.unwrap_or_default())?;
         }
         row(f, "repair", &self.repair_us)?;
+        row(f, "last orders' spread", &self.interrupted_head_start_us)?;
         if let Some(error) = &self.estimate_error {
             row(f, "estimate too high", &error.all.too_high_us)?;
             row(f, "estimate too low", &error.all.too_low_us)?;
