@@ -55,6 +55,10 @@ pub struct Report {
     /// with a queue on their way in.
     #[serde(default)]
     pub settled_head_start_us: Quantiles,
+    /// Over the batches that go as a body and a key: how long before the instant a host could first tell the size.
+    /// Only the simulator takes it.
+    #[serde(default)]
+    pub size_lead_us: Quantiles,
     /// In a large run, over a sample of the orders.
     pub floor_us: Quantiles,
     /// What each cause adds to the floor, on average over orders. Largest first.

@@ -73,6 +73,7 @@ impl Report {
         for phase in &self.phases {
             row(f, &format!("  {}", phase.name.escape_debug()), &phase.age_us.unwrap_or_default())?;
         }
+        row(f, "size lead", &self.size_lead_us)?;
         row(f, "repair", &self.repair_us)?;
         row(f, "last orders' spread", &self.interrupted_head_start_us)?;
         if let Some(error) = &self.estimate_error {

@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     pub probes: ProbeCounter,
     /// For a sample of what it has fed to posts, how long before its instant that got there.
     pub fed_ahead_ns: Vec<i64>,
+    /// For each of its bodies, how long before the instant the first shard reached a peer.
+    pub size_leads_ns: Vec<i64>,
 }
 
 impl Machine {
@@ -66,6 +68,7 @@ impl Machine {
             usage: Usage::default(),
             probes: ProbeCounter::default(),
             fed_ahead_ns: Vec::new(),
+            size_leads_ns: Vec::new(),
         }
     }
 

@@ -92,6 +92,9 @@ impl<S: Suite> Simulation<S> {
             .filter_map(|owner| Some((owner.to_string(), self.core(owner)?.fleet())));
         let fleets: BTreeMap<_, _> = fleets.collect();
         report.extra.extend((!fleets.is_empty()).then(|| ("fleets".into(), json!(fleets))));
+        let honest = self.hosts().filter(|host| !host.machine.colludes);
+        let size_leads = honest.flat_map(|host| &host.machine.size_leads_ns).map(|&ns| (ns, 1));
+        report.size_lead_us = evencast_measure::Quantiles::of(size_leads);
         let fed = || self.hosts().flat_map(|host| &host.machine.fed_ahead_ns).map(|&ns| (ns, 1));
         report.posts.iter_mut().for_each(|posts| posts.fed_ahead_us = evencast_measure::Quantiles::of(fed()));
         outcome

@@ -36,6 +36,9 @@ pub(crate) struct Sending<S: Suite> {
     /// When the sending threads were given it.
     pub given_ns: u64,
     pub last_left_ns: u64,
+    /// When its copies are to arrive, and when its first shard did.
+    pub instant_ns: u64,
+    pub first_shard_ns: Option<u64>,
     /// Copies that were lost, and are sent a second time.
     pub lost_once: Vec<Departure>,
 }

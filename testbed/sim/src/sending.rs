@@ -6,7 +6,7 @@ use std::sync::Arc;
 use evencast_netmodel::{HostId, mix};
 use evencast_proto::batch::Batch;
 use evencast_proto::crypto::Suite;
-use evencast_proto::wire::{Frame, MAX_DATAGRAM_BYTES};
+use evencast_proto::wire::{Frame, Lane, MAX_DATAGRAM_BYTES};
 use evencast_proto::{Burst, BurstId, Departure, postpone};
 use evencast_types::Instant;
 
@@ -54,7 +54,7 @@ impl<S: Suite> Sender<S> {
     pub fn take(&mut self, mut burst: Burst<S>, signed: Option<(BatchId, Batch)>, machine: &Machine) {
         let first_order = signed.as_ref().and_then(|(_, batch)| Some(batch.orders().next()?.id.0 as u64));
         let given = machine.clock.mono(machine.planned_ns);
-        postpone(&mut burst.departures, given);
+        let delay = postpone(&mut burst.departures, given);
         let sending = Sending {
             departures: std::mem::take(&mut burst.departures).into(),
             batch: signed.map(|(id, _)| id),
@@ -65,6 +65,8 @@ impl<S: Suite> Sender<S> {
             }),
             given_ns: machine.planned_ns,
             last_left_ns: 0,
+            instant_ns: machine.clock.when(burst.instant + delay),
+            first_shard_ns: None,
             lost_once: Vec::new(),
             burst: Arc::new(Shared(burst)),
         };
@@ -75,6 +77,8 @@ impl<S: Suite> Sender<S> {
     pub fn send_wave(&mut self, wake_ns: u64, machine: &mut Machine, step: &mut Step<S>) -> Option<BurstId> {
         let mut sending = self.take_due()?;
         let Some(wave) = sending.departures.front().map(|first| first.at) else {
+            let size_lead_ns = sending.first_shard_ns.map(|at_ns| sending.instant_ns as i64 - at_ns as i64);
+            machine.size_leads_ns.extend(size_lead_ns);
             return Some(sending.burst.0.id);
         };
         // After a pause the wave is overdue. Otherwise it is on time, whatever the core has done since.
@@ -94,7 +98,10 @@ impl<S: Suite> Sender<S> {
                 Sent::Lost if is_second => lost.extend(sending.lost_once.iter().find(|it| **it == first)),
                 Sent::Lost if burst.has_seconds && departure.timed => sending.lost_once.push(first),
                 Sent::Lost => lost.push(departure),
-                Sent::OnItsWay => {}
+                Sent::Arrives(at_ns) if burst.payloads[usize::from(departure.payload)].lane == Lane::Body => {
+                    sending.first_shard_ns = Some(sending.first_shard_ns.map_or(at_ns, |it| it.min(at_ns)))
+                }
+                Sent::Arrives(_) | Sent::OnItsWay => {}
             }
         }
         if let (Some(batch), true) = (sending.batch, step.world.notes_reads) {
@@ -109,6 +116,8 @@ impl<S: Suite> Sender<S> {
 }
 
 enum Sent {
+    Arrives(u64),
+    /// It went by its address, so the network decides the rest.
     OnItsWay,
     Lost,
 }
@@ -152,7 +161,7 @@ fn send_copy<S: Suite>(
         return Sent::Lost;
     };
     step.travel(&mut machine.origin, peer.into(), left_ns, trip, copy);
-    Sent::OnItsWay
+    Sent::Arrives(left_ns + trip.delay_ns)
 }
 
 /// Whether its receiver cannot read the batch without it. A shard for relaying has spares.
