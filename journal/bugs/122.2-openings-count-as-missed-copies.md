@@ -28,5 +28,18 @@ With the fix, five such runs at 70 ms had no further opening and no such reason.
 
 **Tests.** Both are in crates/proto/tests/venue/openings.rs. Without the fix, `a_node_that_has_its_opening_from_a_peer_before_its_block_signs_no_other` saw 30 openings in place of 2, and in `openings_have_no_timed_copies_for_members_to_miss` all six peers reported misses.
 
+## A second tester
+
+A model that wrote none of the fix ran `evencast routers run --members 20 --facts listed` for twelve minutes, on six cores that other tests were loading.
+
+| Build | Seeds | Nodes that said that members miss over a tenth of their copies |
+|---|---|---|
+| b03e568d | 7011 to 7013 | None of 60. No delivery was missing |
+| 475c4788 | 7011 | Not known. The venue was judged fair, but the time ran out before the run wrote its nodes' reasons |
+
+So the reason did not show with the fix, and the first sighting has still not been reproduced without slowed disks. Three venues are few, since 25 had not shown it before the fix either.
+
+Most nodes of b03e568d were `degraded` for other reasons: late peers, orders placed late, and queues that liars held. Those fit the load, since the rig's wires were behind on 39% of frames on seed 7011, but I did not trace them. On seed 7013, which is one LAN with a held queue, the judge found a gain of 3.4 ms while the senders said `degraded`.
+
 ## State
 It is fixed.
