@@ -27,9 +27,9 @@ impl WrittenTape {
         let (rules, ms) = (roster.tape(), |time: Duration| unplaced(time.as_millis() as u32));
         let lead = Some(rules.receipt_lead).filter(|&it| it != TapeRules::default().receipt_lead);
         let auction_ms = Some(rules.auction).filter(|it| !it.is_zero()).map(ms);
-        let switch = Some(roster.wire()).filter(|&it| it != WireSwitch::default());
+        let switch = Some(roster.wire()).filter(|it| it.block() > 0);
         let wire = switch.map(|it| unplaced(it.wire()));
-        let wire_from_block = switch.map(WireSwitch::block).filter(|&it| it > 0).map(unplaced);
+        let wire_from_block = switch.map(WireSwitch::block).map(unplaced);
         Some(Self {
             clerks,
             receipt_lead_ms: lead.map(ms),
@@ -39,6 +39,16 @@ impl WrittenTape {
             wire_from_block,
         })
         .filter(|it| *it != Self::default())
+    }
+
+    /// A wire that waits for no block is written outside this table, so that a new venue's file has no such table.
+    pub fn wire_from_the_start(roster: &Roster) -> Option<Spanned<u8>> {
+        let switch = roster.wire();
+        (switch.block() == 0 && switch != WireSwitch::default()).then(|| unplaced(switch.wire()))
+    }
+
+    pub fn or_wire(self, wire: Option<Spanned<u8>>) -> Self {
+        Self { wire: self.wire.or(wire), ..self }
     }
 
     /// A clerk whose id is retired is one no more.

@@ -41,6 +41,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
         version: unplaced(VERSION),
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
+        wire: WrittenTape::wire_from_the_start(roster),
         retired_ids: roster.retired_ids().to_vec(),
         lenders: roster.lenders().iter().copied().map(unplaced).collect(),
         departures: roster.departures().iter().map(WrittenDeparture::from).collect(),
@@ -71,6 +72,7 @@ pub(crate) struct WrittenVenue {
     version: Spanned<u32>,
     name: Spanned<String>,
     seed: Spanned<String>,
+    wire: Option<Spanned<u8>>,
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,
@@ -250,7 +252,7 @@ impl WrittenVenue {
             }
             lenders.push(id);
         }
-        self.tape.unwrap_or_default().added_to(roster.with_lenders(&lenders), source)
+        self.tape.unwrap_or_default().or_wire(self.wire).added_to(roster.with_lenders(&lenders), source)
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {
