@@ -1,9 +1,9 @@
-# 130.3: Just after a change of firm, a writer's order is shown under the former one (open)
+# 130.3: Just after a change of firm, a writer's order is shown under the former one
 
 A tester, a model, found it in a record of real daemons, by comparing the `firm` that subscribers were shown with the tape's. Release 475c4788 has it too.
 
 ```sh
-tests/record/load.py target/debug/evencast OUT seed=1301 nodes=5 seconds=120 rate=100 clients=few writers=1 faults=firm,firm,firm,kill,pause,wipe
+EVENCAST_FOUND=1 tests/record/load.py target/debug/evencast OUT seed=1301 nodes=5 seconds=120 rate=100 clients=few writers=1 faults=firm,firm,firm,kill,pause,wipe
 ```
 
 **How it shows.** Of 50,045 copies that five subscribers were shown, 1,126 had the firm from before the change. At 475c4788, in a shorter run on that seed, 2,724 of 30,895 had.
@@ -15,11 +15,7 @@ No order that counted was shown twice or missed, in 42,385 checks. By the code, 
 
 **Cause.** A roster can come into force before every member has it. A node that has not heard of it sees no doubt, unless the writer opened under it or the rule of [130.1](130.1-an-older-writers-order-is-doubled-after-an-absence.md) applies.
 
-| Option, none of them built | What it takes |
-|---|---|
-| Each batch names its publisher's roster, and a node that lacks that one waits | A change of the wire. The publisher can lack the roster too, but the copies would match |
-| A change of firm takes effect some seconds after its roster does | A change of the tape's rules. It would end both kinds above |
-| Every writer's order waits while the tape names a roster that the node lacks | It would only shorten the spell, and delay live orders at every change of roster |
-
 ## State
-It is open. `nor_does_a_node_that_is_yet_to_hear_of_a_roster_that_has_just_come_into_force` in `crates/api/src/writer_facts.rs` is expected to fail, and the record's check `Firm` fails under the fault `firm`.
+It is fixed from wire 5 on, by [notice of a change of firm](../notice-of-a-firm.md), which has the options. `nor_does_a_node_that_is_yet_to_hear_of_a_roster_that_has_just_come_into_force` in `crates/api/src/writer_facts.rs` tries every state of a node's tape and roster around a change, and `a_change_of_firm_takes_effect_once_its_notice_has_run_and_at_once_on_wire_4` in `crates/tape/tests/rules/writers.rs` holds the tape to the same instant.
+
+The command above then gave the right firm for all 56,100 copies, through 25 faults, and `Once` held in 52,990 checks.

@@ -1,8 +1,9 @@
 //! Which roster was in force when, as far as this node's tape shows it and a firm depends on it.
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
-use evencast_types::{Roster, WallTime};
+use evencast_types::{Firms, Roster, WallTime};
 
 use crate::blocks::Blocks;
 
@@ -16,7 +17,8 @@ pub struct Sample {
 
 #[derive(Clone, Default)]
 pub struct RosterTimes {
-    /// In order of block: the first that was held, the last that was read, and the nearest on both sides of each change.
+    /// In order of block: the first that was held, the last that was read, and the nearest on both sides of each change
+    /// and of the end of its notice.
     samples: Vec<Sample>,
     /// The blocks that the node was still fetching. None until its tape is open.
     awaited: Option<Range<u64>>,
@@ -39,6 +41,8 @@ pub enum Lack {
     EarlierBlocks(u64),
     /// The number of the node's own roster.
     Roster(u32),
+    /// When the node last came into touch with the venue.
+    Contact(WallTime),
 }
 
 impl RosterTimes {
@@ -69,10 +73,10 @@ impl RosterTimes {
         }
         let mut at = 0;
         while let Some(&[low, high]) = self.samples.get(at..at + 2) {
-            let has_change = may_differ(roster, low.roster, high.roster);
+            let has_change = self.may_change(roster, at, high);
             if let Some(middle) = has_change.then(|| middle(tape, low.block + 1..high.block)).flatten() {
                 self.samples.insert(at + 1, middle);
-            } else if at > 0 && !may_differ(roster, self.samples[at - 1].roster, high.roster) {
+            } else if at > 0 && !self.may_change(roster, at - 1, high) {
                 self.samples.remove(at);
             } else {
                 at += 1;
@@ -80,13 +84,51 @@ impl RosterTimes {
         }
     }
 
+    /// Whether a firm may be named, or a notice may end, after the sample at `low` and up to `high`.
+    fn may_change(&self, roster: &Roster, low: usize, high: Sample) -> bool {
+        let (until_low, low) = (&self.samples[..=low], self.samples[low]);
+        let mut running = until_low.windows(2).rev().take_while(|it| it[1].end + Firms::NOTICE >= low.end);
+        may_differ(roster, low.roster, high.roster)
+            || running.any(|it| {
+                it[1].end + Firms::NOTICE < high.end && may_differ(roster, it[0].roster, it[1].roster)
+            })
+    }
+
     /// The roster in force in that block, or an earlier one.
     pub fn in_block(&self, block: u64) -> u32 {
         self.samples.iter().rfind(|it| it.block <= block).map_or(0, |it| it.roster)
     }
 
+    /// The roster whose firms held in that block, or an earlier one.
+    pub fn firms_in_block(&self, block: u64, roster: &Roster) -> u32 {
+        let Some(sample) = self.samples.iter().rfind(|it| it.block <= block) else { return 0 };
+        let then = self.noticed_by(sample.end - Duration::from_nanos(1), roster.number());
+        roster.firms().in_effect(*then.rosters.start(), sample.roster).min(roster.number())
+    }
+
+    /// The rosters whose firms may hold at that instant.
+    pub fn at(&self, instant: WallTime, roster: &Roster) -> Bounds {
+        let (now, then) =
+            (self.in_force(instant, roster.number()), self.noticed_by(instant, roster.number()));
+        let [low, high] = [RangeInclusive::start, RangeInclusive::end]
+            .map(|bound| roster.firms().in_effect(*bound(&then.rosters), *bound(&now.rosters)));
+        Bounds { rosters: low..=high, lack: now.lack.or(then.lack) }
+    }
+
+    /// The last roster whose notice has run by that instant. Those of the first block need none.
+    pub fn noticed_by(&self, instant: WallTime, newest: u32) -> Bounds {
+        let then = instant - Firms::NOTICE;
+        let (before, after) = self.samples.split_at(self.samples.partition_point(|it| it.end <= then));
+        match (before.last(), after.first()) {
+            (Some(last), Some(next)) if next.block == last.block + 1 => {
+                Bounds { rosters: last.roster.min(newest)..=last.roster.min(newest), lack: None }
+            }
+            _ => self.in_force(then, newest),
+        }
+    }
+
     /// The node's own roster is the `newest`.
-    pub fn at(&self, instant: WallTime, newest: u32) -> Bounds {
+    fn in_force(&self, instant: WallTime, newest: u32) -> Bounds {
         let (before, after) = self.samples.split_at(self.samples.partition_point(|it| it.end <= instant));
         let (unknown, low) = before.last().map_or((0, 0), |it| (it.block + 1, it.roster));
         let (low, high, lack) = match after.first() {

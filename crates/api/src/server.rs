@@ -188,6 +188,7 @@ impl Server {
         if is_tick {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
+            context.writer_facts.handle_tick(context.clocks.wall, context.health.cut_off);
             context.old_orders.handle_tick(context.now);
             let restart =
                 context.roster.load().committees().iter().rfind(|it| it.restart.is_some()).map(|it| it.from);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use evencast_client::{Event, writers_mark};
 use evencast_proto::batch::Batch;
-use evencast_types::{Act, NodeId, Roster, WallTime};
+use evencast_types::{Act, Firms, NodeId, Roster, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::blocks::Blocks;
@@ -24,6 +24,8 @@ const LIVE_FOR: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Only a wrong clock dates an order further ahead, and no tape would reach it soon.
 const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
+/// A process that has had no tick for so long has been paused.
+const LONGEST_TICK: Duration = Duration::from_millis(1500);
 
 /// A publisher, and the first and last of some rosters.
 type Span = (NodeId, u32, u32);
@@ -49,12 +51,31 @@ pub struct WriterFacts {
     times: ArcSwap<RosterTimes>,
     /// The last lack of each kind that an order has waited for, and since when.
     lacks: Mutex<Vec<(Lack, WallTime)>>,
+    /// The first and last tick of the present spell in which the node has run, and has not been cut off.
+    contact: Mutex<(WallTime, WallTime)>,
     aliases: Mutex<FxHashMap<Span, Vec<NodeId>>>,
 }
 
 impl WriterFacts {
     pub fn new(roster: Arc<ArcSwap<Roster>>) -> Self {
-        Self { roster, times: ArcSwap::default(), lacks: Mutex::default(), aliases: Mutex::default() }
+        let (times, lacks, contact, aliases) = Default::default();
+        Self { roster, times, lacks, contact, aliases }
+    }
+
+    pub fn handle_tick(&self, now: WallTime, is_cut_off: bool) {
+        let (first, last) = &mut *lock(&self.contact);
+        if is_cut_off || now < *last || *last + LONGEST_TICK < now {
+            *first = now;
+        }
+        *last = now;
+    }
+
+    /// Whether the roster gives the node a firm that may be yet to take effect.
+    pub fn is_changing(&self, node: NodeId, now: WallTime) -> bool {
+        let roster = self.roster.load();
+        let (first, firms) = (*self.times.load().at(now, &roster).rosters.start(), roster.firms());
+        Firms::need_notice(roster.wire())
+            && (first..roster.number()).any(|it| firms.of(node, it) != firms.of(node, roster.number()))
     }
 
     /// Call it at each tick, and at each block while [`Self::expects_change`].
@@ -90,6 +111,19 @@ impl WriterFacts {
         if is_old.then_some(u64::MAX).or(opened).is_some_and(|it| times.in_block(it) > roster.number()) {
             return Some(Lack::Roster(roster.number()));
         }
+        if Firms::need_notice(roster.wire()) {
+            let noticed = times.noticed_by(instant, u32::MAX);
+            if *noticed.rosters.start() > roster.number() {
+                return Some(Lack::Roster(roster.number()));
+            }
+            // Where the tape does not reach the notice, the peers have had as long to pass the roster on.
+            if let Some(Lack::LaterBlocks(_)) = noticed.lack {
+                let (first, last) = *lock(&self.contact);
+                if last + LONGEST_TICK < now || now < first + Firms::NOTICE {
+                    return Some(Lack::Contact(first));
+                }
+            }
+        }
         // A node that was away may not know yet that it has missed a roster.
         let is_behind = |time| {
             times.is_open() && times.last().is_none_or(|it| it.end <= instant && it.end + FAR_BEHIND < time)
@@ -97,7 +131,7 @@ impl WriterFacts {
         if is_old && is_behind(now) || is_behind(instant) && opened.is_some_and(|it| it >= times.unread()) {
             return Some(Lack::LaterBlocks(times.unread()));
         }
-        let (Bounds { mut rosters, lack }, firms) = (times.at(instant, roster.number()), roster.firms());
+        let (Bounds { mut rosters, lack }, firms) = (times.at(instant, &roster), roster.firms());
         let first = firms.of(publisher, *rosters.start());
         lack.filter(|_| {
             firms.change_between(*rosters.start(), *rosters.end())
@@ -108,7 +142,7 @@ impl WriterFacts {
     /// Whether one writer, which opened in that block, may have written through both nodes.
     pub fn have_shared_a_firm(&self, [one, other]: [NodeId; 2], since: u64) -> bool {
         let roster = self.roster.load();
-        let first = self.times.load().in_block(since).min(roster.number());
+        let first = self.times.load().firms_in_block(since, &roster);
         (first..=roster.number()).any(|it| roster.firms().of(one, it) == roster.firms().of(other, it))
     }
 
@@ -117,14 +151,14 @@ impl WriterFacts {
         let Event::Order(order) = &mut event else { return event };
         let Some(tag) = order.conditions.writer else { return event };
         let (roster, times) = (self.roster.load(), self.times.load());
-        let Bounds { rosters, lack } = times.at(order.instant, roster.number());
+        let Bounds { rosters, lack } = times.at(order.instant, &roster);
         // A doubt that remains must not yield a roster from before the writer opened, which no other copy would name.
         let has_read_opening = opened_in(tag.act).is_some_and(|it| it < times.unread());
         let is_past_tape = matches!(lack, Some(Lack::LaterBlocks(_)));
         let then = if is_past_tape && has_read_opening { *rosters.start() } else { *rosters.end() };
         let firm = *order.firm.insert(roster.firms().of(order.publisher, then));
         if let Act::Write { number, .. } = tag.act {
-            let first = times.in_block(number).min(then);
+            let first = times.firms_in_block(number, &roster).min(then);
             // Only a mark tells two writers apart whose firms have since become one.
             let last = if writers_mark(order.id).is_some() { roster.number() } else { then };
             if roster.firms().change_between(first, last) {
@@ -150,7 +184,7 @@ mod tests {
     use evencast_client::Order;
     use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::{Production, SecretKey};
-    use evencast_types::{Arrival, Conditions, Firms, OrderId, Sequence, WriterTag};
+    use evencast_types::{Arrival, Conditions, Firms, OrderId, Sequence, WireSwitch, WriterTag};
 
     use super::*;
     use crate::blocks::stand_in::{Tape, roster};
@@ -202,14 +236,30 @@ mod tests {
     struct Node {
         facts: WriterFacts,
         tape: Tape,
+        wire: WireSwitch,
     }
 
     const SECOND: u64 = 1_000_000_000;
 
     impl Node {
         fn new(roster_number: u32, blocks: u64) -> Self {
+            Self::on_wire(4, roster_number, blocks)
+        }
+
+        /// The firm takes effect at second 104. The node has been in touch with the venue until its tape's end.
+        fn with_notice(roster_number: u32, blocks: u64) -> Self {
+            let node = Self::on_wire(5, roster_number, blocks);
+            node.tick(0..=blocks, false);
+            node
+        }
+
+        fn tick(&self, seconds: std::ops::RangeInclusive<u64>, is_cut_off: bool) {
+            seconds.for_each(|it| self.facts.handle_tick(WallTime::from_nanos(it * SECOND), is_cut_off));
+        }
+
+        fn on_wire(wire: u8, roster_number: u32, blocks: u64) -> Self {
             let facts = WriterFacts::new(Arc::new(ArcSwap::from_pointee(roster())));
-            let node = Self { facts, tape: Tape::default() };
+            let node = Self { facts, tape: Tape::default(), wire: WireSwitch::new(wire, 0).unwrap() };
             node.take_roster(roster_number);
             node.grow(blocks);
             node
@@ -218,7 +268,9 @@ mod tests {
         fn take_roster(&self, number: u32) {
             let mut firms = Firms::default();
             (1..=number).for_each(|it| firms.name(it, &[NodeId(1), NodeId(2)]));
-            self.facts.roster.store(Arc::new(roster().with_firms(firms).with_history(number, Vec::new())));
+            (1..=number).filter(|_| Firms::need_notice(self.wire)).for_each(|it| firms.give_notice(it));
+            let roster = roster().with_firms(firms).with_history(number, Vec::new()).with_wire(self.wire);
+            self.facts.roster.store(Arc::new(roster));
         }
 
         fn grow(&self, blocks: u64) {
@@ -262,10 +314,47 @@ mod tests {
         assert_eq!(node.firm(2, [10, 101, 104]), Some(1));
     }
 
+    /// 130.3. Whatever a node that has just come back has of the tape and the roster, it waits or is right.
     #[test]
-    #[should_panic(expected = "open bug 130.3")]
     fn nor_does_a_node_that_is_yet_to_hear_of_a_roster_that_has_just_come_into_force() {
-        assert_ne!(Node::new(0, 100).firm(2, [10, 100, 100]), Some(2), "open bug 130.3");
+        for (roster_number, blocks) in
+            [0, 1].into_iter().flat_map(|it| (90..115).map(move |blocks| (it, blocks)))
+        {
+            for at in 95..115 {
+                let firm = Node::with_notice(roster_number, blocks).firm(2, [10, at, at.max(blocks)]);
+                let (on_tape, what) = (if at < 104 { 2 } else { 1 }, (roster_number, blocks, at));
+                assert!(firm.is_none_or(|it| it == on_tape), "{what:?}");
+                // No live order waits at a node that keeps up.
+                let keeps_up = (blocks..blocks + 3).contains(&at) && (roster_number == 1 || at < 104);
+                assert!(firm.is_some() || !keeps_up, "{what:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_stalled_tape_holds_live_orders_only_at_a_node_that_has_been_out_of_touch() {
+        let node = Node::with_notice(1, 150);
+        node.tick(151..=210, false);
+        assert_eq!(node.firm(2, [110, 210, 210]), Some(1));
+        for second in 211..=230 {
+            node.tick(second..=second, true);
+            assert_eq!(node.firm(2, [110, second, second]), None);
+        }
+        let in_touch = |second| {
+            node.tick(second..=second, false);
+            node.firm(2, [110, second, second])
+        };
+        assert_eq!([231, 232, 233].map(in_touch), [None, None, Some(1)]);
+    }
+
+    #[test]
+    fn a_writer_that_opened_during_a_notice_may_have_gone_by_the_former_firm() {
+        let node = Node::with_notice(1, 300);
+        let others = |opened| shown(&node.facts, &batch(2, MARKED, opened, 200 * SECOND)).other_firms;
+        assert_eq!([99, 103, 104].map(others), [vec![NodeId(2)], vec![NodeId(2)], vec![]]);
+        let is_changing =
+            |(id, second)| node.facts.is_changing(NodeId(id), WallTime::from_nanos(second * SECOND));
+        assert_eq!([(1, 103), (2, 103), (2, 104)].map(is_changing), [false, true, false]);
     }
 
     #[test]

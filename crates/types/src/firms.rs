@@ -1,8 +1,9 @@
 //! Which nodes are one firm's, and so share its writers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use crate::NodeId;
+use crate::{NodeId, WireSwitch};
 
 /// A firm goes by the id of the first node that was named for it. A node that is in no firm is one by itself.
 ///
@@ -12,9 +13,29 @@ pub struct Firms {
     /// By node, and the roster from which it holds.
     named: BTreeMap<(NodeId, u32), NodeId>,
     rosters: BTreeSet<u32>,
+    /// Those of the rosters whose firms take effect only after [`Self::NOTICE`].
+    on_notice: BTreeSet<u32>,
 }
 
 impl Firms {
+    /// A change of firm takes effect so long after the end of the first block that has its roster. A node whose tape is
+    /// less than this behind therefore knows the firms of the present. See `journal/notice-of-a-firm.md`.
+    pub const NOTICE: Duration = Duration::from_secs(3);
+
+    /// Whether a roster with that wire gives notice of its firms. The clerks of wire 4 know of no notice.
+    pub fn need_notice(wire: WireSwitch) -> bool {
+        wire.wire() >= 5
+    }
+
+    pub fn give_notice(&mut self, roster: u32) {
+        self.on_notice.insert(roster);
+    }
+
+    /// The roster whose firms hold while `now` is in force, if `then` was in force [`Self::NOTICE`] earlier.
+    pub fn in_effect(&self, then: u32, now: u32) -> u32 {
+        self.on_notice.range(then..).find(|&&it| it > then).map_or(now, |it| now.min(it - 1))
+    }
+
     /// The node's firm in the roster with that number.
     pub fn of(&self, node: NodeId, roster: u32) -> NodeId {
         self.named.range((node, 0)..=(node, roster)).next_back().map_or(node, |(_, &firm)| firm)

@@ -181,6 +181,9 @@ impl Connection {
     }
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
+        if self.is_streaming() && self.awaits_firm() {
+            self.tell_settled_firm(context);
+        }
         let mut has_more = self.take_input(context)?;
         self.check_rights(context);
         if self.phase == Phase::Streaming {
@@ -290,9 +293,9 @@ impl Connection {
         let denial = self.pass.denial(of_orders).or(self.pass.denial(of_tape));
         match denial.filter(|_| self.is_streaming()) {
             // The roster that names a writer's firm may be yet to come, so it gets no final answer.
-            Some(_) if self.firm.is_some() && !context.has_caught_up => self.stop_streaming(context),
+            Some(_) if self.is_writer() && !context.has_caught_up => self.stop_streaming(context),
             Some(reason) => {
-                if self.firm.is_some() && self.pass.is_known() {
+                if self.is_writer() && self.pass.is_known() {
                     self.tell_firm(context);
                 }
                 self.close(reason, context);
@@ -369,8 +372,8 @@ impl Connection {
                 self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n", context);
             }
             Phase::Streaming => {
-                if self.firm.is_some() {
-                    self.tell_firm(context);
+                if self.is_writer() {
+                    self.tell_settled_firm(context);
                 }
                 self.tape.iter_mut().for_each(|it| it.handle_tick(&mut self.wire));
                 let behind_since =

@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
 use evencast_config::Scope;
-use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Sequence};
+use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
 use super::{Connection, Input, NextOrder, Phase};
 use crate::access::Reach;
@@ -71,6 +71,7 @@ impl Connection {
             Phase::Asking(_) | Phase::Over => false,
             Phase::Streaming => {
                 self.acks.unanswered < MAX_UNANSWERED
+                    && !self.awaits_firm()
                     // Its first order always gets in, so that busy clients cannot starve a quiet one.
                     && context.unanswered < MAX_UNANSWERED_IN_ALL * if self.acks.unanswered == 0 { 2 } else { 1 }
                     && self.wire.buffers.output.len() < MAX_OUTPUT_BYTES
@@ -254,9 +255,10 @@ impl Connection {
                 self.tape = Some(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::Writer { name, from }), _) => {
-                let (own, (firm, from)) = (self.tell_firm(context), from.unzip());
+                let (firm, from) = from.unzip();
                 let reading = tape::Reading::new(&context.passages, from);
-                self.tape = Some(reading.of_writer(firm.unwrap_or(own), name));
+                self.tape = Some(reading.of_writer(firm.unwrap_or(context.firm()), name));
+                self.tell_settled_firm(context);
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: self.wire.time((context.venue_clock)()) });
@@ -371,13 +373,28 @@ impl Connection {
         }
     }
 
-    /// The node's firm. The client is told that and the step of the auctions, unless it knows both.
-    pub(super) fn tell_firm(&mut self, context: &Context) -> NodeId {
+    /// A writer hears of a new firm only once that has taken effect, since the tape would fence what it sent sooner.
+    pub(super) fn tell_settled_firm(&mut self, context: &Context) {
+        if !context.writer_facts.is_changing(context.welcome.node, context.clocks.wall) {
+            self.tell_firm(context);
+        }
+    }
+
+    /// Tells the node's firm and the step of the auctions, unless the client knows both.
+    pub(super) fn tell_firm(&mut self, context: &Context) {
         let (firm, auction_ms) = (context.firm(), context.roster.load().tape().auction.as_millis() as u16);
         if self.firm.replace((firm, auction_ms)) != Some((firm, auction_ms)) {
             self.wire.send(&Message::Firm { firm, auction_ms });
         }
-        firm
+    }
+
+    /// Its later requests wait meanwhile, because their answers must follow that one.
+    pub(super) fn awaits_firm(&self) -> bool {
+        self.is_writer() && self.firm.is_none()
+    }
+
+    pub(super) fn is_writer(&self) -> bool {
+        self.tape.as_ref().is_some_and(|it| it.firm().is_some())
     }
 
     fn subscribe(&mut self, from: Option<Positions>, context: &mut Context) {
