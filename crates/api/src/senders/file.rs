@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use nix::fcntl::{FallocateFlags, fallocate};
+
 use super::{MOST_RUNS, Run, push};
 use crate::access::{Sender, digest};
 
@@ -16,6 +18,9 @@ const RECORD_BYTES: usize = 32;
 const WRITE_PERIOD: Duration = Duration::from_millis(10);
 const SYNC_PERIOD: Duration = Duration::from_millis(200);
 const MOST_WAITING_TURNS: usize = 4096;
+/// The file keeps this much of the disk beyond its end. An order can take the log's last room, and a node that then
+/// stops has no other record of its sender.
+const RESERVED_BYTES: u64 = 256 << 10;
 
 /// The oldest first. What is missing or damaged is left out.
 pub(super) fn read(path: &Path) -> Vec<Run> {
@@ -37,6 +42,7 @@ pub(super) fn start_saver(path: PathBuf) -> io::Result<SyncSender<Vec<Run>>> {
 fn save_all(path: &Path, turns: &Receiver<Vec<Run>>) {
     let (mut unwritten, mut has_failed) = (Vec::new(), false);
     let (mut unsynced, mut synced_at) = (None, Instant::now());
+    drop(open(path));
     loop {
         let is_idle = unwritten.is_empty() && unsynced.is_none();
         let first = match turns.recv_timeout(if is_idle { Duration::MAX } else { SYNC_PERIOD }) {
@@ -70,8 +76,7 @@ fn append(path: &Path, runs: &[Run]) -> io::Result<File> {
     if fs::metadata(path).is_ok_and(|it| it.len() >= (MOST_RUNS * RECORD_BYTES) as u64) {
         fs::rename(path, older(path))?;
     }
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    let length = file.metadata()?.len();
+    let (file, length) = open(path)?;
     // A crash or a full disk may have cut the last record.
     let mut end = length - length % RECORD_BYTES as u64;
     // A run that has grown takes the place of its shorter self, or one busy token would push out all the others.
@@ -84,6 +89,15 @@ fn append(path: &Path, runs: &[Run]) -> io::Result<File> {
     }
     file.write_all_at(Vec::from_iter(runs.iter().map(encode)).as_flattened(), end)?;
     Ok(file)
+}
+
+/// Also gives its length.
+fn open(path: &Path) -> io::Result<(File, u64)> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let length = file.metadata()?.len();
+    // On a full disk this fails, and the room that was reserved earlier serves.
+    let _ = fallocate(&file, FallocateFlags::FALLOC_FL_KEEP_SIZE, length as i64, RESERVED_BYTES as i64);
+    Ok((file, length))
 }
 
 fn older(path: &Path) -> PathBuf {
@@ -103,6 +117,8 @@ fn decode(record: &[u8; RECORD_BYTES]) -> Option<Run> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     #[test]
@@ -121,6 +137,21 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().len(), RECORD_BYTES as u64);
         file.set_len(3 * RECORD_BYTES as u64).unwrap();
         assert_eq!(read(&path), [runs[1], runs[3], runs[4]]);
+    }
+
+    /// 142.1.
+    #[test]
+    fn the_disk_has_room_for_a_record_before_its_order_comes() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("senders");
+        let spare_bytes = || fs::metadata(&path).map_or(0, |it| it.blocks() * 512 - it.len());
+        let (_, turns) = sync_channel(1);
+        save_all(&path, &turns);
+        assert!(spare_bytes() >= RESERVED_BYTES);
+        for first in 0..100 {
+            append(&path, &[Run { first, end: first + 1, sender: Sender(0) }; 100]).unwrap();
+            assert!(spare_bytes() >= RESERVED_BYTES / 2);
+        }
     }
 
     #[test]
