@@ -39,6 +39,14 @@ def test_an_order_with_an_age_is_never_published_as_a_new_one(node: StandIn, opt
     assert done.returncode == 2 and b"--age" in done.stderr and not node.streams
 
 
+@pytest.mark.parametrize("other", ["--id=7f", "--retry=7f", "--fail-fast"])
+@pytest.mark.parametrize("option", ["--standby", "--lease=2"])
+def test_a_writers_option_is_never_ignored(node: StandIn, option: str, other: str) -> None:
+    words = [BINARY, "publish", "buy", option, other, "--timeout=1", "--api", node.endpoint]
+    done = subprocess.run(words, capture_output=True, timeout=PATIENCE_S)
+    assert done.returncode == 2 and not node.streams
+
+
 def test_a_last_line_with_no_end_is_an_order_only_in_a_file(node: StandIn, tmp_path: Path) -> None:
     command, path = [BINARY, "publish", "--api", node.endpoint], tmp_path / "orders.txt"
     path.write_bytes(b"buy 100 at 99\nsell 1")

@@ -40,6 +40,8 @@ Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
 and otherwise 1: something was refused, not sent, expired or fenced. A retry that
 cannot reach the node is unknown.";
 
+/// The writer's own options name these too, since clap waives a requirement that conflicts with a given argument.
+const NOT_A_WRITERS: [&str; 3] = ["id", "retry", "fail_fast"];
 const UNKNOWN_OUTCOME: u8 = 3;
 const MAX_UNREPORTED_ORDERS: usize = 1 << 16;
 const CONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -73,13 +75,13 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     expires_in: Option<Duration>,
     /// Publish as the writer of this name, through any of the firm's nodes. That fences the last one
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["id", "retry", "fail_fast"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = NOT_A_WRITERS)]
     writer: Option<WriterName>,
     /// The writer lapses this long after the command has ended or lost its nodes
-    #[arg(long, value_name = "SECONDS", value_parser = lease, default_value = "1", requires = "writer")]
+    #[arg(long, value_name = "SECONDS", value_parser = lease, default_value = "1", requires = "writer", conflicts_with_all = NOT_A_WRITERS)]
     lease: Duration,
     /// Fence nobody: wait until the name is free. A pipe's lines time out or expire meanwhile
-    #[arg(long, requires = "writer")]
+    #[arg(long, requires = "writer", conflicts_with_all = NOT_A_WRITERS)]
     standby: bool,
     /// Give up on an order at its first refusal
     #[arg(long)]
