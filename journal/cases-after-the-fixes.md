@@ -23,4 +23,17 @@ Three have other causes.
 
 - `restart-reads-whole-log` fails, as it does at 475c4788.
 - `clock-step-gives-a-neighbour-the-whole-queue` fails its set-up, as it did twice at 475c4788. It waits in vain for `fair`.
-- `flaky-disk-drops-young-orders` failed its set-up twice on busy cores, since its retry came after its 88 s. At 475c4788, on quieter ones, the retry came after 81 s. That was not traced.
+- `flaky-disk-drops-young-orders` failed its set-up twice on busy cores, since its retry came after its 88 s. It failed a third time on idle cores, where the node was ready and had replayed at 97 s, against 81 s at 475c4788.
+
+## The flaky disk
+
+That looked like a regression, and the first guess was the 30 s for which a node now stays `degraded` after spells of loss. Both were wrong. A copy of the script that only prints times ran five times on each build, all ten at once on six busy cores. Its disk is mended at 76 s.
+
+| Seconds, in each run | 475c4788 | b03e568d |
+|---|---|---|
+| From the mending until the tape confirms again | 0.6, 0.7, 1.5, 12.4, 17.3 | 1.5, 7.5, 13.1, 15.5, 15.6 |
+| From then until the node is `fair` | 5.0, 0, 4.9, 5.1, 5.0 | 5.0, 5.0, 4.9, 5.1, 5.0 |
+| From its restart until it takes orders | 0.4, 0.5, 16.9, 16.8, 16.9 | 8.2, 0.5, 16.5, 16.5, 16.6 |
+| Runs whose retry came within 88 s | 2 | 0 |
+
+Both builds wait for the same two things, and chance decides how much of each. The first and third rows are the clerks' stretched timeouts, which is [bug 142.3](bugs/142.3-stretched-timeouts-outlast-a-stall.md), and their code has not changed. The second is the window in which late places count against `fair`, and is right. The longer `degraded` did show in the new build, but had ended 40 s before the disk was mended. Five runs cannot rule out that the new build is a little worse.
