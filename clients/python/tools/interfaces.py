@@ -7,9 +7,11 @@ Each case has a new venue of three nodes on loopback. Its clients are processes,
     tape       Each client reads them from that node's tape.
     subscribe  Each client follows a steady flow from a Rust publisher. This is timed as timing.py does it.
 
-Rates are orders a second over all clients, and include connecting. The tape must hold each confirmed order
-once, in its client's own order, and every reader must get the bytes that the tape holds. It prints a line of
-JSON for each case, and a table last.
+Rates are orders a second over all clients, and include connecting. While clients read back, a trader at
+their node notes its longest wait for an order to be accepted.
+
+The tape must hold each confirmed order once, in its client's own order, and every reader must get the bytes
+that the tape holds. It prints a line of JSON for each case, and a table last.
 
 Build first: cargo build --release --workspace --bin evencast --example timing
 EVENCAST_BIN names another build of the nodes and commands, and PYTHONPATH chooses the Python library.
@@ -23,7 +25,8 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import pairwise, product, takewhile
 from pathlib import Path
@@ -46,6 +49,7 @@ COLUMNS = {
     "refused": "refused",
     "replayed_per_s": "replay/s",
     "taped_per_s": "tape/s",
+    "trader_ms": "trader ms",
     "p50_us": "live p50 us",
     "p99_us": "p99 us",
 }
@@ -55,20 +59,41 @@ class Wrong(Exception):
     pass
 
 
-def together(part: str, endpoint: str, arguments: list[str]) -> tuple[float, list[Tally]]:
-    """Runs a client for each argument. Returns the time from their cue until the last had finished."""
+def longest_wait_s(publisher: evencast.Publisher, is_over: Callable[[], bool]) -> float:
+    waits = [0.0]
+    while not is_over():
+        began = time.monotonic()
+        publisher.submit(b"bystander").accepted()
+        waits.append(time.monotonic() - began)
+        time.sleep(0.005)
+    return max(waits)
+
+
+def together(
+    part: str, endpoint: str, arguments: list[str], trader: evencast.Publisher | None = None
+) -> tuple[float, list[Tally], float]:
+    """Runs a client for each argument. Returns the time from their cue until the last had finished,
+    their tallies, and the trader's longest wait meanwhile."""
     cue, cueing = os.pipe()
     with ExitStack() as stack, open(cue) as _, open(cueing, "w") as to_begin:
-        outputs = [stack.enter_context(started(part, endpoint, it, cue=cue)).stdout for it in arguments]
+        clients = stack.enter_context(ExitStack())
+        outputs = [clients.enter_context(started(part, endpoint, it, cue=cue)).stdout for it in arguments]
         if any(not output or output.readline() != "ready\n" for output in outputs):
             raise RuntimeError(f"{part} did not start")
         began = time.monotonic()
         to_begin.close()
-        lines = [output.readline() for output in outputs if output]
-        took_s = time.monotonic() - began
+        reading = stack.enter_context(ThreadPoolExecutor(1)).submit(
+            lambda: ([output.readline() for output in outputs if output], time.monotonic() - began)
+        )
+        try:
+            waited_s = longest_wait_s(trader, reading.done) if trader else 0.0
+            lines, took_s = reading.result()
+        except BaseException:
+            clients.close()
+            raise
     if not all(lines):
         raise RuntimeError(f"{part} failed")
-    return took_s, [Tally(**json.loads(line)) for line in lines]
+    return took_s, [Tally(**json.loads(line)) for line in lines], waited_s
 
 
 def read_tape(venue: Venue) -> list[bytes]:
@@ -109,17 +134,20 @@ def time_case(
 
     with Venue(3, binary=BINARY, rules=RULES) as venue:
         endpoint = venue.tcp if INTERFACES[NAMES.get(interface, "python")][1] == "tcp" else venue.unix
-        took_s, tallies = together(f"publish-{interface}", endpoint(0), files)
+        took_s, tallies, _ = together(f"publish-{interface}", endpoint(0), files)
         check_tape(taped := read_tape(venue), shares, tallies)
         yield {"published_per_s": round(len(taped) / took_s), "refused": count - len(taped)}
         if interface == WRITER:
             return
-        expected = digest(taped, len(taped))
+        expected, worst_s = digest(taped, len(taped)), 0.0
         for part, figure in [("replay", "replayed_per_s"), ("tape", "taped_per_s")]:
-            took_s, tallies = together(f"{part}-{interface}", endpoint(1), [str(len(taped))] * clients)
+            with evencast.Publisher(venue.unix(1)) as trader:
+                counts = [str(len(taped))] * clients
+                took_s, tallies, waited_s = together(f"{part}-{interface}", endpoint(1), counts, trader)
+            worst_s = max(worst_s, waited_s)
             if any((it.read, it.crc) != (expected.read, expected.crc) for it in tallies):
                 raise Wrong(f"a client's {part} gave other orders")
-            yield {figure: round(clients * len(taped) / took_s)}
+            yield {figure: round(clients * len(taped) / took_s), "trader_ms": round(worst_s * 1000)}
 
     write_orders(file, options.rate, options.seconds, size)
     live = time_nodes(NAMES[interface], "rust-unix", clients, file, round(options.rate * options.seconds))
