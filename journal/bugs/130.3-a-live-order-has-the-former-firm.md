@@ -18,4 +18,4 @@ No order that counted was shown twice or missed, in 42,385 checks. By the code, 
 ## State
 It is fixed from wire 5 on, by [notice of a change of firm](../notice-of-a-firm.md), which has the options. `nor_does_a_node_that_is_yet_to_hear_of_a_roster_that_has_just_come_into_force` in `crates/api/src/writer_facts.rs` tries every state of a node's tape and roster around a change, and `a_change_of_firm_takes_effect_once_its_notice_has_run_and_at_once_on_wire_4` in `crates/tape/tests/rules/writers.rs` holds the tape to the same instant.
 
-The command above then gave the right firm for all 56,100 copies, through 25 faults, and `Once` held in 52,990 checks.
+The command above then gave the right firm for all 56,100 copies, through 25 faults, and `Once` held in 52,990 checks. Just before the fix, the same run had 1,337 of 42,860 wrong.

@@ -87,6 +87,23 @@ def test_a_writer_ends_when_its_token_is_withdrawn(node: Secure) -> None:
         node.reload(lambda: "unauthorized" in (writer.ended or ""))
 
 
+def test_a_token_is_only_its_own_writers(node: Secure) -> None:
+    told = node.run("token add desk --scope publish --writers desk-* --rate 500 --config 0.toml")
+    assert "publish is no longer the only token that may publish" in told
+    node.run("token limit publish --writers maker --connections 8 --config 0.toml")
+    assert node.run("token list --config 0.toml").splitlines()[-2:] == [
+        "publish publish writers=maker connections=8",
+        "desk publish writers=desk-* rate=500",
+    ]
+    node.reload(lambda: node.page("/health", "desk")[0] != 401)
+    with Writer("maker", node.endpoint, lease_s=60, **node.as_("publish")) as maker:
+        with pytest.raises(Rejected, match="not among its `writers`"):
+            Writer("maker", node.endpoint, **node.as_("desk"))
+        with Writer("desk-1", node.endpoint, lease_s=60, **node.as_("desk")) as desk:
+            desk.publish(b"sell")
+        maker.publish(b"buy")
+
+
 def test_a_reload_leaves_a_writer_alone_whose_token_may_only_publish(node: Secure) -> None:
     with node.stream("publish") as socket:
         socket.send(json.dumps({"type": "writer", "name": "maker"}))

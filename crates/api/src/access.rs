@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use evencast_client::CloseReason;
-use evencast_config::{Scope, Token, TokenHash};
+use evencast_config::{MAX_STREAMS, Scope, Token, TokenHash, TokenLimits, WriterPattern};
+use evencast_types::WriterName;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+
+use crate::rates::Quota;
 
 const EVERY_SCOPE: &[Scope] = &[Scope::Metrics, Scope::Read, Scope::Publish];
 
@@ -30,10 +33,10 @@ impl Access {
 
     /// Says whether anything has changed. The server then closes each connection that is no longer allowed.
     pub fn admit_only(&self, credential: &str, tokens: &[Token]) -> bool {
-        let tokens = tokens.iter().map(|token| (token.sha256, Grant::new(&token.name, &token.scopes)));
-        // No token's name is empty.
-        let credential = (TokenHash::of(credential), Grant::new("", EVERY_SCOPE));
-        let gate = Arc::new(Gate(tokens.chain([credential]).collect()));
+        let publishers = 1 + tokens.iter().filter(|it| it.may_publish()).count() as u32;
+        let credential = all_powerful(TokenHash::of(credential));
+        let grant = |token: &Token| (token.sha256, Grant::new(token, tokens, publishers));
+        let gate = Arc::new(Gate(tokens.iter().chain([&credential]).map(grant).collect()));
         self.gate.swap(Arc::clone(&gate)) != gate
     }
 
@@ -54,22 +57,37 @@ impl ResolvesServerCert for Access {
 }
 
 /// A token, by its name, which outlasts a renewal of its secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Sender(pub u64);
 
 pub(crate) fn digest(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
 }
 
+/// The credential, as a token. No other's name is empty.
+fn all_powerful(sha256: TokenHash) -> Token {
+    let writers = Some(Vec::from_iter("*".parse()));
+    Token::new("", EVERY_SCOPE, sha256, TokenLimits { writers, ..TokenLimits::default() })
+}
+
 #[derive(Debug, PartialEq, Eq)]
 struct Grant {
     sender: Sender,
     scopes: Vec<Scope>,
+    writers: Vec<WriterPattern>,
+    quota: Quota,
+    most_streams: usize,
 }
 
 impl Grant {
-    fn new(name: &str, scopes: &[Scope]) -> Self {
-        Self { sender: Sender(digest(name.as_bytes())), scopes: scopes.into() }
+    fn new(token: &Token, all: &[Token], publishers: u32) -> Self {
+        Self {
+            sender: Sender(digest(token.name.as_bytes())),
+            scopes: token.scopes.clone(),
+            writers: token.writers_among(all),
+            quota: Quota { orders_per_s: token.orders_per_s, publishers },
+            most_streams: token.connections.unwrap_or(MAX_STREAMS),
+        }
     }
 }
 
@@ -86,6 +104,12 @@ impl Gate {
         self.0.values().any(|it| it.sender == sender)
     }
 
+    /// Those that may open a stream, each with the most that it may have.
+    pub fn streamers(&self) -> impl Iterator<Item = (Sender, usize)> {
+        let streaming = self.0.values().filter(|it| it.scopes.iter().any(|&scope| scope != Scope::Metrics));
+        streaming.map(|it| (it.sender, it.most_streams))
+    }
+
     /// A program may have read its token from a file, with the line's end.
     pub fn pass(&self, shown: &str) -> Pass {
         self.pass_for(TokenHash::of(shown.trim()))
@@ -99,7 +123,13 @@ impl Gate {
     fn pass_for(&self, shown: TokenHash) -> Pass {
         let grant = self.0.get(&shown);
         let scopes = if self.is_open() { EVERY_SCOPE } else { grant.map_or(&[][..], |it| &it.scopes) };
-        Pass { shown, sender: grant.map(|it| it.sender), scopes: scopes.into() }
+        Pass {
+            shown,
+            sender: grant.map(|it| it.sender),
+            quota: grant.map(|it| it.quota),
+            scopes: scopes.into(),
+            writers: grant.map(|it| it.writers.clone()),
+        }
     }
 }
 
@@ -108,7 +138,7 @@ impl Gate {
 pub(crate) enum Reach {
     Nobodys,
     /// Those of one writer of the node's own firm.
-    OwnWriters,
+    OwnWriter(WriterName),
     Anyones,
 }
 
@@ -118,7 +148,9 @@ pub(crate) struct Pass {
     shown: TokenHash,
     /// None if the node asks for no token.
     pub sender: Option<Sender>,
+    pub quota: Option<Quota>,
     scopes: Vec<Scope>,
+    writers: Option<Vec<WriterPattern>>,
 }
 
 impl Pass {
@@ -130,12 +162,18 @@ impl Pass {
         self.scopes.contains(&scope)
     }
 
+    /// Whether it may open that writer, take its turns and read its orders.
+    pub fn may_be(&self, name: &WriterName) -> bool {
+        self.allows(Scope::Publish)
+            && self.writers.as_ref().is_none_or(|it| it.iter().any(|it| it.matches(name)))
+    }
+
     /// The one check of a stream's rights. It runs at each request, and again before anything more is sent.
     pub fn denial(&self, reach: Reach) -> Option<CloseReason> {
         let is_allowed = match reach {
             // A token for metrics alone must not take the room of traders.
             Reach::Nobodys => self.allows(Scope::Read) || self.allows(Scope::Publish),
-            Reach::OwnWriters => self.allows(Scope::Publish),
+            Reach::OwnWriter(name) => self.may_be(&name),
             Reach::Anyones => self.allows(Scope::Read),
         };
         let reason = if self.is_known() { CloseReason::Forbidden } else { CloseReason::Unauthorized };

@@ -18,6 +18,8 @@ use crate::finality::FinalEnds;
 use crate::mail::{Question, Submission};
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
+use crate::rates::Rates;
+use crate::room::Streams;
 use crate::silence::Listener;
 use crate::steps::Steps;
 use crate::writer_facts::WriterFacts;
@@ -57,8 +59,8 @@ pub struct Context {
     pub questions: Vec<Question>,
     /// Submissions of all connections, closed ones included, that the core has yet to answer.
     pub unanswered: usize,
-    /// Connections that have been welcomed, and have not begun to close.
-    pub streams: usize,
+    pub streams: Streams,
+    pub rates: Rates,
     /// What this turn has left for TLS handshakes.
     pub handshake_time: Duration,
     pub subscribers_changed: bool,

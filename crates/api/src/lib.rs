@@ -23,6 +23,7 @@ mod old_orders;
 mod outcomes;
 mod pages;
 mod passages;
+mod rates;
 mod room;
 mod roster_times;
 mod senders;

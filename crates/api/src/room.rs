@@ -4,17 +4,51 @@
 
 use std::os::fd::RawFd;
 
+use evencast_config::MAX_STREAMS;
 use evencast_sys::host::checks::descriptor_limit;
+use rustc_hash::FxHashMap;
 
-const MAX_STREAMS: usize = 256;
+use crate::access::{Gate, Pass, Sender};
+
 /// Past this, the oldest connection that is not being served goes.
 const MAX_CONNECTIONS: usize = MAX_STREAMS + 32;
 /// No client may have these. The log and the tape need about twenty in time, and operators a few.
 const KEPT_DESCRIPTORS: u64 = 32;
+/// So many streams are kept for each token, and for the credential, as long as that takes at most half of all.
+const KEPT_FOR_EACH: usize = 16;
 
-/// Whether a connection on `socket` may publish and subscribe, beside `streams` others.
-pub fn for_stream(streams: usize, socket: RawFd) -> bool {
-    streams < MAX_STREAMS && socket as u64 + KEPT_DESCRIPTORS < descriptor_limit()
+/// The connections that have been welcomed, and have not begun to close.
+#[derive(Default)]
+pub struct Streams {
+    all: usize,
+    by_sender: FxHashMap<Sender, usize>,
+}
+
+impl Streams {
+    pub fn clear(&mut self) {
+        self.all = 0;
+        self.by_sender.clear();
+    }
+
+    pub fn add(&mut self, pass: &Pass) {
+        self.all += 1;
+        if let Some(sender) = pass.sender {
+            *self.by_sender.entry(sender).or_default() += 1;
+        }
+    }
+
+    /// Whether the holder of `pass` may have one more, on `socket`.
+    pub fn has_room(&self, gate: &Gate, pass: &Pass, socket: RawFd) -> bool {
+        let open = |sender| self.by_sender.get(&sender).copied().unwrap_or(0);
+        let each = (MAX_STREAMS / 2 / gate.streamers().count().max(1)).clamp(1, KEPT_FOR_EACH);
+        let unused = |(sender, most): (Sender, usize)| each.min(most).saturating_sub(open(sender));
+        let kept = match gate.streamers().find(|it| Some(it.0) == pass.sender) {
+            Some((sender, most)) if open(sender) >= most => return false,
+            Some(own) if unused(own) == 0 => gate.streamers().map(unused).sum(),
+            _ => 0,
+        };
+        self.all + kept < MAX_STREAMS && socket as u64 + kept as u64 + KEPT_DESCRIPTORS < descriptor_limit()
+    }
 }
 
 /// Whether all `connections` may stay, of which the highest descriptor is `socket`.

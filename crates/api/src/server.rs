@@ -20,6 +20,7 @@ use crate::kept_outcomes::{self, Kept};
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
+use crate::rates::Rates;
 use crate::room;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
@@ -44,6 +45,8 @@ pub struct Server {
     /// The last try failed, and that has been logged.
     cannot_accept: bool,
     connections: BTreeMap<usize, Arc<Mutex<Connection>>>,
+    /// Where a turn counts the streams anew.
+    counted: room::Streams,
     next_key: usize,
     next_tick: Instant,
     /// As of the last turn.
@@ -108,7 +111,8 @@ impl Server {
             submissions: Vec::new(),
             questions: Vec::new(),
             unanswered: 0,
-            streams: 0,
+            streams: room::Streams::default(),
+            rates: Rates::default(),
             handshake_time: HANDSHAKE_TIME,
             subscribers_changed: false,
             scratch: vec![0; 32 * 1024].into(),
@@ -120,6 +124,7 @@ impl Server {
             may_accept: false,
             cannot_accept: false,
             connections: BTreeMap::new(),
+            counted: room::Streams::default(),
             next_key: FIRST_CONNECTION,
             next_tick: context.now,
             tape_end: 0,
@@ -203,7 +208,7 @@ impl Server {
         }
         is_busy |= context.outcomes.take_turn(context.marks.confirmed);
         context.handshake_time = HANDSHAKE_TIME;
-        let mut streams = 0;
+        self.counted.clear();
         self.connections.retain(|_, connection| {
             let mut connection = lock(connection);
             is_busy |= connection.take_turn(context);
@@ -212,10 +217,10 @@ impl Server {
                 connection.handle_tick(context);
                 is_busy = true;
             }
-            streams += usize::from(connection.is_streaming());
+            connection.count_in(&mut self.counted);
             !connection.is_over()
         });
-        context.streams = streams;
+        std::mem::swap(&mut context.streams, &mut self.counted);
         self.tell_core();
         self.context.silences.listen(self.context.now, false);
         is_busy |= self.context.old_orders.take_turn(self.context.now);

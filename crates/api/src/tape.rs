@@ -107,9 +107,9 @@ impl Reading {
         Self { writer: Some((firm, name)), ..self }
     }
 
-    /// The firm of the only writer that it shows.
-    pub fn firm(&self) -> Option<NodeId> {
-        self.writer.map(|(firm, _)| firm)
+    /// The firm and the name of the only writer that it shows.
+    pub fn writer(&self) -> Option<(NodeId, WriterName)> {
+        self.writer
     }
 
     /// It is to start with the next block, whose number it has yet to tell.

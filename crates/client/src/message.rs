@@ -383,7 +383,9 @@ pub enum CloseReason {
     ShuttingDown,
     #[error("the credential is missing or wrong")]
     Unauthorized,
-    #[error("the token lacks a scope: a stream needs `read` or `publish`, and orders and blocks need `read`")]
+    #[error(
+        "the token lacks a scope or a writer: a stream needs `read` or `publish`, orders and blocks need `read`, and a writer's name must be among the token's `writers`"
+    )]
     Forbidden,
     #[error("this is an archive, which serves only the tape")]
     TapeOnly,
@@ -397,6 +399,8 @@ pub enum CloseReason {
         "diverged: the subscriber has read orders of node {publisher} that do not stand here, and its cursor cannot say what to undo; drop that node's orders from your state and its entries from the cursor, and resume"
     )]
     Diverged { publisher: NodeId },
-    #[error("the node has no room for another client: its limit is 256, or fewer if its `ulimit -n` is low")]
+    #[error(
+        "the node has no room for another client: its limit is 256, or fewer if its `ulimit -n` is low, and a token gets only its share"
+    )]
     Full,
 }

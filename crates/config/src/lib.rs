@@ -46,6 +46,6 @@ pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
 pub use tape_rosters::TapeRosters;
-pub use token::{Scope, Token, TokenEdit, TokenHash, read_tokens};
+pub use token::{MAX_STREAMS, Scope, Token, TokenEdit, TokenHash, TokenLimits, WriterPattern, read_tokens};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use evencast_types::WriterName;
 use hex::FromHex;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::lock::{DirectoryLock, lock_directory_of};
 use crate::{ApiConfig, ArchiveConfig, NodeConfig};
 
 const MAX_NAME_BYTES: usize = 64;
+/// How many clients a node takes, whatever their tokens.
+pub const MAX_STREAMS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -73,12 +76,87 @@ impl From<TokenHash> for String {
     }
 }
 
+/// A writer's name, or the start of some names and then `*`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct WriterPattern(String);
+
+impl WriterPattern {
+    pub fn matches(&self, name: &WriterName) -> bool {
+        self.0.strip_suffix('*').map_or(self.0 == name.as_str(), |start| name.as_str().starts_with(start))
+    }
+}
+
+impl FromStr for WriterPattern {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.strip_suffix('*').unwrap_or(text).parse::<WriterName>() {
+            Err(error) if text != "*" => Err(format!("{error}, and a pattern may end with '*'")),
+            _ => Ok(Self(text.into())),
+        }
+    }
+}
+
+impl TryFrom<String> for WriterPattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for WriterPattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// What a new token may take of its node. [`Token`] says what each means.
+#[derive(Clone, Debug, Default)]
+pub struct TokenLimits {
+    pub writers: Option<Vec<WriterPattern>>,
+    pub orders_per_s: Option<u32>,
+    pub connections: Option<usize>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Token {
     pub name: String,
     pub scopes: Vec<Scope>,
     pub sha256: TokenHash,
+    /// The writers that it may be. See [`Self::writers_among`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub writers: Option<Vec<WriterPattern>>,
+    /// The most that it may publish, over all its connections.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orders_per_s: Option<u32>,
+    /// The most streams that it may have open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connections: Option<usize>,
+}
+
+impl Token {
+    pub fn new(name: &str, scopes: &[Scope], sha256: TokenHash, limits: TokenLimits) -> Self {
+        let TokenLimits { writers, orders_per_s, connections } = limits;
+        Self { name: name.into(), scopes: scopes.into(), sha256, writers, orders_per_s, connections }
+    }
+
+    pub fn may_publish(&self) -> bool {
+        self.scopes.contains(&Scope::Publish)
+    }
+
+    /// The writers that it may be, at a node that has `all` these tokens. Unless it lists some, that is the writer of
+    /// its own name, or any if no other token may publish.
+    pub fn writers_among(&self, all: &[Self]) -> Vec<WriterPattern> {
+        let is_alone = || all.iter().all(|it| it.name == self.name || !it.may_publish());
+        match &self.writers {
+            _ if !self.may_publish() => Vec::new(),
+            Some(listed) => listed.clone(),
+            None => Vec::from_iter(if is_alone() { "*" } else { &self.name }.parse()),
+        }
+    }
 }
 
 pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), FileError> {
@@ -91,6 +169,12 @@ pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), Fil
             )
         } else if token.scopes.is_empty() {
             "a token needs a scope: metrics, read or publish".into()
+        } else if !token.may_publish() && (token.writers.is_some() || token.orders_per_s.is_some()) {
+            "only a token with the scope publish can have writers or a rate of orders".into()
+        } else if token.orders_per_s == Some(0) {
+            "a token's orders_per_s is at least 1; to stop it, take away the scope publish".into()
+        } else if token.connections.is_some_and(|it| !(1..=MAX_STREAMS).contains(&it)) {
+            format!("a token has 1 to {MAX_STREAMS} connections")
         } else if earlier.clone().any(|it| it.name == token.name) {
             format!("there is a token named {} already", token.name)
         } else if let Some(twin) = earlier.find(|it| it.sha256 == token.sha256) {
@@ -137,24 +221,43 @@ impl TokenEdit {
 
     /// Puts a new token in the file `out`. If the config had no credential, it gets one, whose file is returned.
     /// A failure leaves no new file.
-    pub fn add(mut self, name: &str, scopes: &[Scope], out: &Path) -> Result<Option<PathBuf>, FileError> {
+    pub fn add(
+        mut self,
+        name: &str,
+        scopes: &[Scope],
+        limits: &TokenLimits,
+        out: &Path,
+    ) -> Result<Option<PathBuf>, FileError> {
         write_new_credential(out)?;
         let added = read_credential(out).and_then(|secret| {
-            self.tokens().push(Table::from_iter([
+            let mut table = Table::from_iter([
                 ("name", value(name)),
                 ("scopes", value(Array::from_iter(scopes.iter().map(Scope::to_string)))),
                 ("sha256", value(String::from(TokenHash::of(&secret)))),
-            ]));
+            ]);
+            write_limits(&mut table, limits);
+            self.tokens().push(table);
             self.save_with_credential()
         });
         added.inspect_err(|_| drop(std::fs::remove_file(out)))
     }
 
+    /// Sets those of the token's limits that are given.
+    pub fn limit(mut self, name: &str, limits: &TokenLimits) -> Result<(), FileError> {
+        let index = self.index_of(name)?;
+        write_limits(self.tokens().get_mut(index).expect("the config has it"), limits);
+        self.save()
+    }
+
     pub fn remove(mut self, name: &str) -> Result<(), FileError> {
-        let index = self.api.tokens.iter().position(|token| token.name == name);
-        let index = index.ok_or_else(|| FileError::new(&self.path, format!("no token is named {name:?}")))?;
+        let index = self.index_of(name)?;
         self.tokens().remove(index);
         self.save()
+    }
+
+    fn index_of(&self, name: &str) -> Result<usize, FileError> {
+        let index = self.api.tokens.iter().position(|token| token.name == name);
+        index.ok_or_else(|| FileError::new(&self.path, format!("no token is named {name:?}")))
     }
 
     fn save_with_credential(&mut self) -> Result<Option<PathBuf>, FileError> {
@@ -188,5 +291,17 @@ impl TokenEdit {
         let tokens = &mut self.table()["token"];
         *tokens = std::mem::take(tokens).into_array_of_tables().unwrap_or_default().into();
         tokens.as_array_of_tables_mut().expect("it has just been made one")
+    }
+}
+
+fn write_limits(token: &mut Table, TokenLimits { writers, orders_per_s, connections }: &TokenLimits) {
+    if let Some(writers) = writers {
+        token["writers"] = value(Array::from_iter(writers.iter().map(WriterPattern::to_string)));
+    }
+    if let Some(rate) = *orders_per_s {
+        token["orders_per_s"] = value(i64::from(rate));
+    }
+    if let Some(most) = *connections {
+        token["connections"] = value(i64::try_from(most).unwrap_or(i64::MAX));
     }
 }

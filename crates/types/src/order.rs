@@ -53,7 +53,7 @@ pub enum Refusal {
     CutOff,
     #[error("the venue or this node is overloaded")]
     Overloaded,
-    #[error("the order would take this node over the venue's rate")]
+    #[error("the order would take this node over the venue's rate, or its token over its own")]
     OverRate,
     #[error("the node's disk is full or failing")]
     Disk,
@@ -65,7 +65,7 @@ pub enum Refusal {
     Expired,
     #[error("the order that it was to follow was refused")]
     OutOfTurn,
-    #[error("the token does not have the scope `publish`")]
+    #[error("the token does not have the scope `publish`, or may not be that writer")]
     Forbidden,
     #[error("this is an archive, which takes no orders")]
     ReadOnly,

@@ -127,6 +127,8 @@ class Closed:
         if self.diverged is not None:
             return Diverged(self.diverged)
         detail = f"the node closed the connection: {self.reason}"
+        if self.reason == "forbidden":
+            detail += " (the token lacks a scope, or the writer's name is not among its `writers`)"
         may_pass = self.reason in ("slow_reader", "shutting_down", "full")
         return (ConnectionError if may_pass else Rejected)(detail)
 

@@ -145,6 +145,12 @@ impl Connection {
         self.phase == Phase::Streaming
     }
 
+    pub fn count_in(&self, streams: &mut crate::room::Streams) {
+        if self.is_streaming() {
+            streams.add(&self.pass);
+        }
+    }
+
     pub fn socket(&self) -> RawFd {
         self.stream.as_raw_fd()
     }
@@ -284,9 +290,9 @@ impl Connection {
 
     /// A client stays only if it would be let in now, to do what it is doing. A new roster can change that too.
     fn check_rights(&mut self, context: &mut Context) {
-        let of_tape = match self.tape.as_ref().map(|it| it.firm()) {
+        let of_tape = match self.tape.as_ref().map(Reading::writer) {
             None => Reach::Nobodys,
-            Some(Some(firm)) if firm == context.firm() => Reach::OwnWriters,
+            Some(Some((firm, name))) if firm == context.firm() => Reach::OwnWriter(name),
             Some(_) => Reach::Anyones,
         };
         let of_orders = if self.is_subscribed() { Reach::Anyones } else { Reach::Nobodys };

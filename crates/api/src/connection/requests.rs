@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
 use evencast_config::Scope;
+use evencast_proto::batch::order_bytes;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
 use super::{Connection, Input, NextOrder, Phase};
@@ -16,7 +17,6 @@ use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
-use crate::room;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
 use crate::tape;
@@ -174,7 +174,7 @@ impl Connection {
                 self.respond(status, http::TEXT, &body, context);
             }
             Route::Block(number) => self.respond_with_proof(number, context),
-            Route::Upgrade(..) if !room::for_stream(context.streams, self.socket()) => {
+            Route::Upgrade(_, pass) if !context.streams.has_room(&context.gate, &pass, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(
                     http::UNAVAILABLE,
@@ -293,7 +293,7 @@ impl Connection {
             self.close(reason, context);
         } else if version != VERSION {
             self.close(CloseReason::Version, context);
-        } else if !room::for_stream(context.streams, self.socket()) {
+        } else if !context.streams.has_room(&context.gate, &self.pass, self.socket()) {
             context.tally.connections_shed.add(1);
             self.close(CloseReason::Full, context);
         } else {
@@ -302,7 +302,7 @@ impl Connection {
     }
 
     fn welcome(&mut self, context: &mut Context) {
-        context.streams += 1;
+        context.streams.add(&self.pass);
         self.enter(Phase::Streaming, context.now);
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
@@ -317,7 +317,9 @@ impl Connection {
         let next = std::mem::take(&mut self.next_order);
         let terms =
             Terms { is_retry: next.terms.is_retry && next.terms.conditions.writer.is_none(), ..next.terms };
-        let order = if !self.pass.allows(Scope::Publish) {
+        let is_allowed =
+            terms.conditions.writer.map_or(self.pass.allows(Scope::Publish), |it| self.pass.may_be(&it.name));
+        let order = if !is_allowed {
             Err(Refusal::Forbidden)
         } else if std::mem::take(&mut self.was_invalid) && terms.follows {
             Err(Refusal::OutOfTurn)
@@ -328,6 +330,11 @@ impl Connection {
             Err(Refusal::OldId)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
             Err(Refusal::Overloaded)
+        } else if let Some(token) = self.pass.sender.zip(self.pass.quota)
+            && let (bytes, rules) = (order_bytes(&order, &terms.conditions), context.roster.load().rules())
+            && !context.rates.admit(context.now, token, bytes, rules)
+        {
+            Err(Refusal::OverRate)
         } else {
             Ok(order)
         };
@@ -394,7 +401,7 @@ impl Connection {
     }
 
     pub(super) fn is_writer(&self) -> bool {
-        self.tape.as_ref().is_some_and(|it| it.firm().is_some())
+        self.tape.as_ref().is_some_and(|it| it.writer().is_some())
     }
 
     fn subscribe(&mut self, from: Option<Positions>, context: &mut Context) {
@@ -427,7 +434,7 @@ impl Connection {
 fn least_reach(request: &Request) -> Reach {
     match request {
         Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Reach::Anyones,
-        Request::Writer { .. } => Reach::OwnWriters,
+        Request::Writer { name, .. } => Reach::OwnWriter(*name),
         _ => Reach::Nobodys,
     }
 }

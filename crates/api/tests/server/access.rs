@@ -8,7 +8,7 @@ use evencast_client::{
     CloseReason, Connection, Endpoint, Error, Message, PublishError, Publisher, Refusal, Request, Start,
     Submission, Subscriber, Target, Trust, VERSION, Wanted, binary,
 };
-use evencast_config::{ApiConfig, Scope, Token, TokenHash};
+use evencast_config::{ApiConfig, Scope, Token, TokenHash, TokenLimits};
 use evencast_types::{Now, WallTime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,7 +59,7 @@ async fn end_of(mut connection: Connection) -> Error {
 #[tokio::test]
 async fn copying_the_tape_needs_the_scope_to_read() {
     let rig = Rig::tcp(Some(CREDENTIAL));
-    let token = Token { name: "desk".into(), scopes: vec![Scope::Publish], sha256: TokenHash::of("desk") };
+    let token = Token::new("desk", &[Scope::Publish], TokenHash::of("desk"), TokenLimits::default());
     rig.settings.access.admit_only(CREDENTIAL, &[token]);
     for wanted in [Wanted::Entries { from: 0 }, Wanted::Checkpoint { after: 0 }, Wanted::Rosters] {
         let (mut connection, _) =
@@ -116,7 +116,7 @@ async fn tls_loses_nothing_at_a_full_socket() {
 async fn a_connection_lasts_only_while_its_token_allows_what_it_does() {
     let rig = Rig::tcp(Some(CREDENTIAL));
     let allow = |scopes: &[Scope]| {
-        let token = Token { name: "desk".into(), scopes: scopes.into(), sha256: TokenHash::of("desk") };
+        let token = Token::new("desk", scopes, TokenHash::of("desk"), TokenLimits::default());
         assert!(rig.settings.access.admit_only(CREDENTIAL, &[token]));
     };
     allow(&[Scope::Read]);

@@ -13,4 +13,5 @@ mod publishing;
 mod rig;
 mod senders;
 mod subscribing;
+mod tokens;
 mod websocket;

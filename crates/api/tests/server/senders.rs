@@ -1,7 +1,7 @@
 //! Orders of different tokens under one id.
 
 use evencast_client::{OrderId, PublishError, Publisher, Refusal, Submission};
-use evencast_config::{Scope, Token, TokenHash};
+use evencast_config::{Scope, Token, TokenHash, TokenLimits};
 
 use crate::rig::{Chain, ME, Rig, handed_over, until};
 
@@ -12,10 +12,8 @@ const UNKNOWN: Result<u64, PublishError> =
 
 /// Each token's name and secret.
 fn admit(rig: &Rig, tokens: &[(&str, &str)]) {
-    let token = |&(name, secret): &(&str, &str)| Token {
-        name: name.into(),
-        scopes: vec![Scope::Publish],
-        sha256: TokenHash::of(secret),
+    let token = |&(name, secret): &(&str, &str)| {
+        Token::new(name, &[Scope::Publish], TokenHash::of(secret), TokenLimits::default())
     };
     rig.settings.access.admit_only("credential", &Vec::from_iter(tokens.iter().map(token)));
 }

@@ -1,0 +1,108 @@
+//! What each token may take of a node: writers' names, connections and orders.
+
+use evencast_client::{CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Terms};
+use evencast_config::{Scope, Token, TokenHash, TokenLimits};
+use evencast_types::{Act, Conditions, WriterTag};
+
+use crate::rig::Rig;
+
+/// Each token's secret is its name.
+fn rig(tokens: &[(&str, Scope, TokenLimits)]) -> Rig {
+    let rig = Rig::unix();
+    let token = |(name, scope, limits): &(&str, Scope, TokenLimits)| {
+        Token::new(name, &[*scope], TokenHash::of(name), limits.clone())
+    };
+    rig.settings.access.admit_only("credential", &Vec::from_iter(tokens.iter().map(token)));
+    rig
+}
+
+async fn connect(rig: &Rig, token: &str) -> Result<Connection, Error> {
+    Ok(Connection::open(&rig.target.clone().with_credential(token)).await?.0)
+}
+
+async fn refusal(connection: &mut Connection, id: u128) -> Option<Refusal> {
+    connection.send(&Request::Publish { id: OrderId(id), order: "sell".into() });
+    loop {
+        match connection.receive().await.unwrap() {
+            Message::Refused { reason, .. } => return Some(reason),
+            Message::Accepted { .. } => return None,
+            _ => {}
+        }
+    }
+}
+
+/// Whether the token may read the writer's blocks, open its name and take its turns. All three must agree.
+async fn may_be(rig: &Rig, token: &str, name: &str) -> bool {
+    let (mut connection, name) = (connect(rig, token).await.unwrap(), name.parse().unwrap());
+    let mut refusals = Vec::new();
+    for act in [Act::Open { since: 0, lease_ms: 500, standby: false }, Act::Write { number: 0, turn: 1 }] {
+        let conditions = Conditions { expires: None, writer: Some(WriterTag { name, act }) };
+        connection.send(&Request::Terms(Terms { conditions, ..Terms::default() }));
+        let id = rig.core().submissions as u128;
+        refusals.push(refusal(&mut connection, id).await);
+    }
+    connection.send(&Request::Writer { name, from: None });
+    let may_read = loop {
+        match connection.receive().await {
+            Ok(Message::Firm { .. }) => break true,
+            Err(Error::Closed(CloseReason::Forbidden)) => break false,
+            other => drop(other.unwrap()),
+        }
+    };
+    assert_eq!(refusals, [(!may_read).then_some(Refusal::Forbidden); 2]);
+    may_read
+}
+
+#[tokio::test]
+async fn a_token_can_be_only_its_own_writers() {
+    let none = TokenLimits::default;
+    let quotes = TokenLimits { writers: Some(vec!["quotes-*".parse().unwrap()]), ..none() };
+    let shared = rig(&[
+        ("maker", Scope::Publish, none()),
+        ("retail", Scope::Publish, none()),
+        ("desk", Scope::Publish, quotes),
+    ]);
+    for (token, name, is_allowed) in [
+        ("maker", "maker", true),
+        ("retail", "maker", false),
+        ("retail", "quotes-1", false),
+        ("desk", "quotes-1", true),
+        ("desk", "quotes", false),
+        ("desk", "desk", false),
+        ("credential", "maker", true),
+    ] {
+        assert_eq!(may_be(&shared, token, name).await, is_allowed, "{token} as {name}");
+    }
+    let alone = rig(&[("desk", Scope::Publish, none()), ("web", Scope::Read, none())]);
+    assert!(may_be(&alone, "desk", "maker").await);
+}
+
+#[tokio::test]
+async fn no_token_can_take_the_connections_that_are_kept_for_the_others() {
+    let two = TokenLimits { connections: Some(2), ..TokenLimits::default() };
+    let none = TokenLimits::default;
+    let rig =
+        rig(&[("web", Scope::Read, none()), ("maker", Scope::Publish, none()), ("bot", Scope::Read, two)]);
+    let mut open = Vec::new();
+    for (token, most) in [("web", 256 - 16 - 2 - 16), ("bot", 2), ("maker", 16), ("credential", 16)] {
+        for _ in 0..most {
+            open.push(connect(&rig, token).await.unwrap());
+        }
+        assert!(matches!(connect(&rig, token).await, Err(Error::Closed(CloseReason::Full))), "{token}");
+    }
+}
+
+#[tokio::test]
+async fn a_token_over_its_rate_is_refused_and_no_other_is() {
+    let slow = TokenLimits { orders_per_s: Some(1), ..TokenLimits::default() };
+    let rig = rig(&[("slow", Scope::Publish, slow), ("maker", Scope::Publish, TokenLimits::default())]);
+    let (mut slow, mut maker) = (connect(&rig, "slow").await.unwrap(), connect(&rig, "maker").await.unwrap());
+    assert_eq!(refusal(&mut slow, 0).await, None);
+    for id in (2..).step_by(2) {
+        let refused = refusal(&mut slow, id).await;
+        assert_eq!(refusal(&mut maker, id + 1).await, None);
+        if refused.is_some() || id > 200 {
+            return assert_eq!(refused, Some(Refusal::OverRate));
+        }
+    }
+}
