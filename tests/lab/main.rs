@@ -222,6 +222,24 @@ fn a_listed_venue_on_three_hubs_keeps_its_promises_under_every_lie() {
 }
 
 #[test]
+fn a_sample_times_some_honest_nodes_and_checks_the_last_block_of_all() {
+    let venue =
+        "--nodes 12 --rate 60 --seconds 2 --flow capped --attack slow-replies --estimator direct-ping";
+    let hubs = Hubs::new(6, &format!("{venue} --no-twin --sample 4"));
+    let report = hubs.report(Vec::from_iter((0..6).map(|place| hubs.start(place, ""))));
+    assert_all_delivered(&report);
+    let (orders, tape) = (report["orders"].as_u64().unwrap(), &report["extra"]["tape"]);
+    assert_eq!(report["extra"]["lab"]["timed_honest_nodes"], 3);
+    assert!((2 * orders..=3 * orders).contains(&report["deliveries"]["expected"].as_u64().unwrap()));
+    assert!(report["notes"].to_string().contains("3 of the 10 honest nodes"));
+    assert_eq!(
+        [&tape["nodes"], &tape["nodes_without_last_block"], &tape["versions_of_last_block"]],
+        [10, 0, 1]
+    );
+    assert!(tape["confirmed"].as_u64() > Some(0) && tape["confirmed_but_not_taped_once"] == 0, "{tape}");
+}
+
+#[test]
 fn a_run_goes_on_when_one_machine_is_lost_and_another_comes_back() {
     let hubs = Hubs::new(8, "--nodes 16 --rate 60 --seconds 10 --colluders 0 --estimator none --check 4");
     let mut running: Vec<_> = (0..8).map(|place| hubs.start(place, "")).collect();

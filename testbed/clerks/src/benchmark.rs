@@ -232,7 +232,7 @@ pub fn run(options: &Options) -> Figures {
         let pace = match options.flow {
             _ if options.scenario == Scenario::Burst && burst.contains(&elapsed) => 5.0,
             Flow::Even => 1.0,
-            Flow::Uneven => {
+            Flow::Uneven | Flow::Capped => {
                 if rng.random_bool(0.05) {
                     5.0
                 } else {

@@ -32,6 +32,7 @@ pub(crate) struct Account {
     pub clock: ClockError,
     pub traffic: Traffic,
     pub costs: Costs,
+    pub own_cpu: Duration,
     pub asked: Asked,
     pub honest_nodes: usize,
     pub probes_per_s: (u32, f64, u32),
@@ -152,6 +153,7 @@ impl Accounts<'_> {
         json!({
             "machines": self.machines.len(),
             "outages": self.seen.outages.iter().map(outage).collect::<Vec<_>>(),
+            "timed_honest_nodes": self.seen.sample.honest().0,
             "cores": self.sum(|machine| machine.cores as u64),
             "cores_kept_by_hub": self.sum(|machine| machine.cores_kept_by_hub as u64),
             "greeted_after_s": self.started.greeted.map(|after| after.as_secs_f64()),
@@ -189,7 +191,8 @@ impl Accounts<'_> {
         json!({
             "cores_used_by_nodes": cpu_s / seconds,
             "cores_used_by_busiest_node": cpu().max().map(|cpu| cpu.as_secs_f64() / seconds),
-            "orders_per_core_s": (self.sum(|machine| machine.handed) as f64 / cpu_s).round(),
+            "cores_used_by_lab": self.machines.iter().map(|it| it.own_cpu.as_secs_f64()).sum::<f64>() / seconds,
+            "orders_per_core_s": (self.seen.sample.every == 1).then(|| (self.sum(|machine| machine.handed) as f64 / cpu_s).round()),
             "resident_mib_in_all": mib(resident().sum()),
             "resident_mib_of_largest_node": resident().max().map(mib),
         })
@@ -220,6 +223,13 @@ impl Accounts<'_> {
             notes.push(format!(
                 "The nodes ran `{}`, not Evencast. Read times are when each node's subscriber had the order.",
                 peer.join(" ".as_ref()).display()
+            ));
+        }
+        if self.seen.sample.every > 1 {
+            let (timed, honest) = self.seen.sample.honest();
+            notes.push(format!(
+                "This is a sample. Reads were timed at {timed} of the {honest} honest nodes, and at every colluder. The \
+                 other nodes had no subscriber, got their datagrams in bunches, and were checked by their last block."
             ));
         }
         if self.machines.iter().any(|machine| machine.crowded) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use evencast_measure::report::ProbeRates;
 use evencast_measure::{Meter, Outcome, Plan};
@@ -62,6 +63,7 @@ pub(crate) struct Ending {
     pub start_ns: u64,
     pub actions: Vec<(u64, Action)>,
     pub costs: Costs,
+    pub own_cpu: Duration,
     pub load: Load,
     pub clock: ClockError,
     pub started: Started,
@@ -98,6 +100,7 @@ impl Ending {
         let seen = Reckoning {
             venue,
             start_ns,
+            sample: &lab.sample,
             sheets: &sheets,
             fates: &fates,
             actions: &actions,
@@ -114,8 +117,20 @@ impl Ending {
     }
 
     fn sum_up(self) -> anyhow::Result<(Lab, Part)> {
-        let Self { mut lab, book, taps, readings, start_ns, actions, costs, load, clock, finality, .. } =
-            self;
+        let Self {
+            mut lab,
+            book,
+            taps,
+            readings,
+            start_ns,
+            actions,
+            costs,
+            own_cpu,
+            load,
+            clock,
+            finality,
+            ..
+        } = self;
         let asked = if lab.peer.is_none() { nodes::ask(&lab) } else { Default::default() };
         // A node that outlived its peers would think again about their distances.
         lab.machines.agree((), |_| ())?;
@@ -124,7 +139,16 @@ impl Ending {
 
         let (venue, hosted, cores) = (lab.venue(), &lab.hosted, &lab.cores);
         let (readings, handed, losses) = (&readings, &book.handed, &record.losses);
-        let evidence = Evidence { venue, hosted, start_ns, readings, handed, losses, detours: &detours };
+        let evidence = Evidence {
+            venue,
+            hosted,
+            sample: &lab.sample,
+            start_ns,
+            readings,
+            handed,
+            losses,
+            detours: &detours,
+        };
         let honest = || hosted.nodes().filter(|node| !venue.colludes[node.index()]);
         let desk = |node: NodeId| &book.desks[node.index()];
         let sum = |count: fn(&SubscriberView) -> &AtomicU64| {
@@ -146,6 +170,7 @@ impl Ending {
                 clock,
                 traffic: record.traffic.clone(),
                 costs,
+                own_cpu,
                 asked,
                 honest_nodes: honest().count(),
                 probes_per_s: (probes.node_max, probes.node_mean, probes.router_max),

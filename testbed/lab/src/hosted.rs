@@ -16,9 +16,12 @@ pub(crate) struct Hosted {
 
 impl Hosted {
     pub fn new(venue: &Venue, place: u16) -> Self {
+        Self::of(venue, |host| venue.machines[host.index()] == place)
+    }
+
+    pub fn of(venue: &Venue, is_among: impl Fn(NodeId) -> bool) -> Self {
         let machines = &venue.machines;
-        let hosts: Arc<[_]> =
-            (0..).map(NodeId).zip(machines).filter(|it| *it.1 == place).map(|it| it.0).collect();
+        let hosts: Arc<[_]> = (0..).map(NodeId).take(machines.len()).filter(|&it| is_among(it)).collect();
         let mut ranks = vec![None; machines.len()];
         hosts.iter().zip(0..).for_each(|(node, rank)| ranks[node.index()] = Some(rank));
         Self {

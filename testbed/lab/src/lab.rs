@@ -27,6 +27,7 @@ use crate::machines::{Machines, Underway};
 use crate::member::Member;
 use crate::reckon::subject;
 use crate::run::{Patience, Progress, Recording};
+use crate::sample::Sample;
 use crate::script::{Cast, Script};
 use crate::times::Times;
 use crate::traders::Traders;
@@ -74,6 +75,8 @@ pub struct Setup {
     /// What the daemons are told of their links. The model's links stay as they are.
     pub link_mbit_s: Option<u32>,
     pub recording: Option<Recording>,
+    /// Only one honest node in so many is timed.
+    pub sample: usize,
     /// Which of its twin runs this is.
     pub run: u8,
 }
@@ -92,6 +95,7 @@ impl Setup {
             daemon_cores: None,
             link_mbit_s: None,
             recording: None,
+            sample: 1,
             run: 0,
         }
     }
@@ -105,6 +109,7 @@ pub struct Lab {
     pub(crate) files: Files,
     pub(crate) machines: Arc<Machines>,
     pub(crate) hosted: Hosted,
+    pub(crate) sample: Sample,
     pub(crate) run: u8,
     pub(crate) returned_to: Option<Underway>,
     /// It came back, and found its nodes' disks.
@@ -152,6 +157,7 @@ impl Lab {
             cast.venue.machines.fill(0);
         }
         let hosted = Hosted::new(&cast.venue, machines.place());
+        let sample = Sample::of(&cast.venue, setup.sample);
         let returned_to = machines.returned_to().filter(|underway| underway.run == setup.run);
         let (nodes, allowed) = (hosted.len(), sys::descriptor_limit()?);
         let needed = hosted.hosts().count() as u64 * DESCRIPTORS_PER_NODE + SPARE_DESCRIPTORS;
@@ -188,8 +194,10 @@ impl Lab {
             let post = venue.post_at(node);
             let colluder =
                 cast.coalition.as_ref().filter(|_| post.is_none()).and_then(|coalition| coalition.host(node));
-            let inlet = (setup.pace == Pace::Stamped).then(|| Inlet::open(&namespace)).transpose()?;
-            attachments.push(Attachment { link, inlet, colluder });
+            let is_timed = sample.is_timed(node);
+            let inlet =
+                (setup.pace == Pace::Stamped || !is_timed).then(|| Inlet::open(&namespace)).transpose()?;
+            attachments.push(Attachment { link, inlet, is_timed, colluder });
             let wall_step_ns = wall_skew_ns + venue.kept_clock_error_ns(node.into()).unwrap_or(0);
             let withholds = cast.coalition.is_some() && venue.traitors().contains(&venue.principal(node));
             let cue = Cue { attacking: None, wall_step_ns, disk_full: false, withholds };
@@ -222,6 +230,7 @@ impl Lab {
             clock,
             machines,
             hosted,
+            sample,
             run: setup.run,
             returned_to,
             kept_disks,

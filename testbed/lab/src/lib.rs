@@ -27,6 +27,7 @@ mod posts;
 mod reading;
 mod reckon;
 mod run;
+mod sample;
 mod script;
 mod sheet;
 mod spans;

@@ -7,6 +7,7 @@ use evencast_world::{Action, Order, Venue};
 use rayon::prelude::*;
 
 use crate::machines::Outage;
+use crate::sample::Sample;
 use crate::sheet::{LOSS_SHADOW_NS, Reading, Sheet};
 use crate::traders::{Slip, Step};
 
@@ -53,6 +54,7 @@ pub(crate) fn subject(action: &Action) -> Option<NodeId> {
 pub(crate) struct Reckoning<'a> {
     pub venue: &'a Venue,
     pub start_ns: u64,
+    pub sample: &'a Sample,
     /// A machine that was lost has none, so its nodes count as down for the whole run.
     pub sheets: &'a [Sheet],
     pub fates: &'a [Fate],
@@ -149,7 +151,7 @@ impl Reckoning<'_> {
     fn views(&self) -> Vec<View> {
         let nobody = vec![false; self.venue.colludes.len()];
         let mut lost = vec![true; nobody.len()];
-        self.sheets.iter().flat_map(|sheet| &sheet.nodes).for_each(|node| lost[node.index()] = false);
+        self.sheets.iter().flat_map(|sheet| &sheet.hosted).for_each(|node| lost[node.index()] = false);
         let mut troubled = lost.clone();
         for (_, action) in self.actions {
             if let Action::Network(Change::Partition { side, .. }) = action {
@@ -157,7 +159,10 @@ impl Reckoning<'_> {
             }
         }
         let view = |absent: &[bool], left_out: &[bool], is_punctual, keep_leads| {
-            let plan = Plan::of(self.venue, Instant::from_nanos(self.start_ns), keep_leads);
+            let mut plan = Plan::of(self.venue, Instant::from_nanos(self.start_ns), keep_leads);
+            for (node, peer) in self.venue.ids().zip(&mut plan.peers) {
+                peer.is_untimed = !self.sample.is_timed(node);
+            }
             let mut meter = Meter::for_venue(plan, self.venue);
             self.venue.ids().filter(|it| absent[it.index()]).for_each(|it| meter.leave(it, Instant::ZERO));
             for (at_ns, action) in self.actions {

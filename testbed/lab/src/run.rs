@@ -15,6 +15,7 @@ use evencast_world::{Action, Order};
 use crate::cores::Ticks;
 use crate::finality::Finality;
 use crate::findings::{ClientRecord, Ending, Findings};
+use crate::hosted::Hosted;
 use crate::lab::{Entered, Lab, Setup};
 use crate::machines::Underway;
 use crate::nodes::{self, Costs};
@@ -125,7 +126,14 @@ impl Run {
         let state = state.filter(|_| lab.returned_to.is_none());
         let is_warm = state.as_ref().map_or(Ok(false), |state| state.give(&lab))?;
         let (clock, orders) = (lab.clock(), Arc::<[Order]>::from(&lab.venue().orders[..]));
-        let nodes = lab.hosted.len();
+        let recorded = recording.map(|recording| recorded(&lab, recording.subscribers)).unwrap_or_default();
+        let subscribed = Vec::from_iter(
+            lab.hosted.nodes().filter(|&it| lab.sample.has_subscriber(it) || recorded.contains(&it)),
+        );
+        let is_timed =
+            |node| lab.hosted.has(node) && (lab.sample.is_timed(node) || subscribed.contains(&node));
+        let timed = Hosted::of(lab.venue(), is_timed);
+        let nodes = timed.len();
         ensure!(
             nodes * orders.len() <= MOST_COPIES,
             "{} orders to {nodes} nodes are more than the {MOST_COPIES} copies that one machine can follow",
@@ -137,7 +145,7 @@ impl Run {
         let is_tapped = lab.peer.is_none() && lab.returned_to.is_none();
         let feeds = Some(lab.take_feeds()).filter(|_| is_tapped).unwrap_or_default();
         let (cast, cores, hosted) = (lab.cast(), &lab.cores, &lab.hosted);
-        let times = || Times::new(hosted, orders.len(), start_ns.clone());
+        let times = || Times::new(&timed, orders.len(), start_ns.clone());
         let readings = Readings { read: times(), read_if_punctual: times() };
         let (taps, traders) = cores.on_nodes(|| {
             let threads = cores.nodes.len().div_ceil(CORES_PER_TRADER_THREAD);
@@ -148,12 +156,14 @@ impl Run {
 
         lab.start_founders()?;
         let publishers: BTreeSet<_> = orders.iter().map(|order| order.publisher).collect();
-        let recorded = recording.map(|recording| recorded(&lab, recording.subscribers)).unwrap_or_default();
         for node in lab.hosted.nodes() {
             let scribe = recording.filter(|_| recorded.contains(&node)).map(|recording| recording.scribe);
-            traders.attend(node, lab.target(node), publishers.contains(&node), scribe);
+            match subscribed.contains(&node) {
+                true => traders.attend(node, lab.target(node), publishers.contains(&node), scribe),
+                false => traders.watch_health(node, lab.target(node)),
+            }
         }
-        let reads_tape = recording.is_some() && lab.peer.is_none();
+        let reads_tape = (recording.is_some() || lab.sample.every > 1) && lab.peer.is_none();
         Ok(Self { lab, traders, taps, readings, start_ns, state, is_warm, reads_tape })
     }
 
@@ -187,6 +197,8 @@ impl Run {
         lab.machines.take_clock_error();
         let (costs_before, ticks_before) = (Costs::so_far(&lab), Ticks::now(&lab.cores.nodes));
 
+        let own_before = own_cpu_time();
+
         lab.machines.set_underway(Some(Underway {
             run: lab.run,
             origin_ns: lab.clock().origin_ns(),
@@ -200,14 +212,33 @@ impl Run {
         let follower = (reads_tape && lab.machines.place() == 0).then(follow).transpose()?;
         let actions = trade(&mut lab, &traders, start_ns, progress)?;
         lab.machines.set_underway(None);
+        let own_cpu = own_cpu_time().saturating_sub(own_before);
         let (load, clock) =
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
         await_deliveries(&mut lab, &traders.book, reads_tape)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
         let reading = follower.map_or_else(unread, Follower::stop);
         let finality = reads_tape.then(|| Finality::read(&lab, reading)).transpose()?;
-        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started, finality })
+        Ok(Ending {
+            lab,
+            book,
+            taps,
+            readings,
+            start_ns,
+            actions,
+            costs,
+            own_cpu,
+            load,
+            clock,
+            started,
+            finality,
+        })
     }
+}
+
+/// Of the hub, the taps and the traders. A hub that spins counts in full.
+fn own_cpu_time() -> Duration {
+    evencast_netns::cpu_time(std::process::id()).unwrap_or_default()
 }
 
 fn recorded(lab: &Lab, subscribers: usize) -> Vec<NodeId> {
@@ -218,7 +249,7 @@ fn recorded(lab: &Lab, subscribers: usize) -> Vec<NodeId> {
     if lab.returned_to.is_some() {
         return lab.hosted.nodes().filter(stays).take(1).collect();
     }
-    let mut all: Vec<_> = venue.ids().filter(stays).collect();
+    let mut all: Vec<_> = venue.ids().filter(stays).filter(|&it| lab.sample.has_subscriber(it)).collect();
     all.sort_by_key(|node| venue.machines[node.index()]);
     let count = subscribers.min(all.len());
     (0..count).map(|turn| all[turn * all.len() / count]).collect()
@@ -272,8 +303,8 @@ fn await_deliveries(lab: &mut Lab, book: &Book, reads_tape: bool) -> anyhow::Res
         std::thread::sleep(TICK);
         lab.check()?;
         let handed = |node: NodeId| book.desks[node.index()].handed.load(Ordering::Relaxed);
-        let least =
-            lab.hosted.nodes().filter(|&node| lab.is_running(node)).map(handed).min().unwrap_or(u64::MAX);
+        let is_read = |&node: &NodeId| lab.is_running(node) && lab.sample.has_subscriber(node);
+        let least = lab.hosted.nodes().filter(is_read).map(handed).min().unwrap_or(u64::MAX);
         let (open, confirmed) = (book.open.load(Ordering::Relaxed), book.confirmed.load(Ordering::Relaxed));
         let part = (open, lab.hosted.nodes().map(handed).sum::<u64>(), confirmed, least);
         let is_over = lab.machines.agree(part, |parts| {

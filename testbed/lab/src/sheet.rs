@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hosted::Hosted;
 use crate::hub::Loss;
+use crate::sample::Sample;
 use crate::spans::Spans;
 use crate::taps::{Detour, Readings};
 use crate::times::{TICK_NS, Times};
@@ -46,7 +47,9 @@ struct Row {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Sheet {
-    pub nodes: Vec<NodeId>,
+    pub hosted: Vec<NodeId>,
+    /// Those of them that are timed.
+    nodes: Vec<NodeId>,
     /// By order: the length of its row, or zero if that is the same as its publisher's last.
     pub lengths: Vec<u32>,
     rows: Vec<u8>,
@@ -81,6 +84,7 @@ impl Sheet {
     /// Fills in this machine's part of `by_node` and `handed_ns` from the row at `offset`, and returns when its last
     /// honest subscriber had the order.
     pub fn read(&self, offset: usize, by_node: &mut [Reading], handed_ns: &mut [Option<u64>]) -> Option<u64> {
+        self.nodes.first()?;
         let (row, mut ticks) =
             (postcard::from_bytes::<Row>(&self.rows[offset..]).expect("a row is whole"), 0);
         for ((node, (step, rest)), hand_over) in self.nodes.iter().zip(row.cells).zip(row.hand_overs) {
@@ -106,6 +110,7 @@ impl Sheet {
 pub(crate) struct Evidence<'a> {
     pub venue: &'a Venue,
     pub hosted: &'a Hosted,
+    pub sample: &'a Sample,
     pub start_ns: u64,
     pub readings: &'a Readings,
     pub handed: &'a Times,
@@ -116,14 +121,18 @@ pub(crate) struct Evidence<'a> {
 
 impl Evidence<'_> {
     pub fn sheet(&self) -> Sheet {
-        let mut sheet = Sheet { nodes: self.hosted.nodes().collect(), ..Sheet::default() };
-        let honest: Vec<_> = self.hosted.nodes().filter(|node| !self.venue.colludes[node.index()]).collect();
+        let mut sheet = Sheet {
+            hosted: self.hosted.nodes().collect(),
+            nodes: self.timed().collect(),
+            ..Sheet::default()
+        };
+        let honest: Vec<_> = self.timed().filter(|node| !self.venue.colludes[node.index()]).collect();
         let (mut last_rows, mut row) = (vec![(0, Vec::new()); self.venue.colludes.len()], Vec::new());
         for order in &self.venue.orders {
             let (last_ns, last_row) = &mut last_rows[order.publisher.index()];
             row.clear();
             row.extend(sheet.nodes.iter().map(|&node| self.reading(node, order)));
-            if !row.is_empty() && row == *last_row && order.at_ns < *last_ns + WIDEST_BATCH_NS {
+            if row.is_empty() || row == *last_row && order.at_ns < *last_ns + WIDEST_BATCH_NS {
                 sheet.lengths.push(0);
             } else {
                 let handed: Vec<_> = sheet.nodes.iter().map(|&node| self.handed.get(node, order)).collect();
@@ -137,6 +146,10 @@ impl Evidence<'_> {
             }
         }
         sheet
+    }
+
+    fn timed(&self) -> impl Iterator<Item = NodeId> {
+        self.hosted.nodes().filter(|&node| self.sample.is_timed(node))
     }
 
     /// A copy counts only if the host's subscriber was handed the order. Its time is the tap's, or the
@@ -175,7 +188,7 @@ impl Evidence<'_> {
     pub fn hand_overs(&self, meter: &Meter) -> (Vec<Spans>, u64) {
         let phases = &self.venue.phases;
         let (mut spans, mut untapped) = (vec![Spans::default(); phases.len().max(1)], 0);
-        for node in self.hosted.nodes() {
+        for node in self.timed() {
             for order in self.venue.orders.iter().filter(|order| order.publisher != node) {
                 let Some(handed_ns) = self.handed.get(node, order) else { continue };
                 match self.readings.read.get(node, order) {

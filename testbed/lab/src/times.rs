@@ -1,4 +1,4 @@
-//! A time for every order at every node of this machine.
+//! A time for every order at every node of this machine that is timed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};

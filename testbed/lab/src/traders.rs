@@ -1,4 +1,4 @@
-//! The lab's traders: a real subscriber on every node, and a real publisher on each that has orders.
+//! The lab's traders: a real subscriber on every node of the sample, and a real publisher on each that has orders.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -161,6 +161,20 @@ impl Traders {
                     _ => {}
                 }
                 write(Shown::Event(&event));
+            }
+        });
+    }
+
+    /// In place of [`Self::attend`], for a node whose orders nobody reads.
+    pub fn watch_health(&self, node: NodeId, target: Target) {
+        let book = self.book.clone();
+        self.runtime.spawn(async move {
+            let (desk, publisher) =
+                (&book.desks[node.index()], patiently(|| Publisher::connect(target.clone())).await);
+            let mut health = desk.publisher.get_or_init(|| publisher).health();
+            health.mark_changed();
+            while health.changed().await.is_ok() {
+                *locked(&desk.health) = *health.borrow_and_update();
             }
         });
     }

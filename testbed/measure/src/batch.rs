@@ -158,7 +158,8 @@ impl Scene {
 
     pub fn counts(&self, index: usize, submitted: Instant, read: Option<Instant>) -> bool {
         let until = read.unwrap_or(Instant::NEVER).min(submitted + TIME_TO_READ);
-        !self.plan.peers[index].colluder && !self.was_away(index, submitted, until)
+        let peer = &self.plan.peers[index];
+        !peer.colluder && !peer.is_untimed && !self.was_away(index, submitted, until)
     }
 
     /// `picture_below` is the key under which a batch would enter the picture.

@@ -12,6 +12,8 @@ pub struct Peer {
     pub city: String,
     /// Set in both twin runs, whether or not it attacks.
     pub colluder: bool,
+    /// Nobody timed its reads, so it counts only as a publisher.
+    pub is_untimed: bool,
     /// The one-way delay of its own access link.
     pub access: Duration,
     /// What makes its distance hard to prove, if anything does: "silent last hop", say.

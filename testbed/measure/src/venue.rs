@@ -74,6 +74,7 @@ impl Plan {
             outward_queue: Duration::from_nanos(outward_ns[node.index()].into()),
             upsets: upsets[node.index()].clone(),
             city: network.city_name(network.city_of(node.into())).into(),
+            is_untimed: false,
             colluder: venue.colludes[node.index()],
             access: Duration::from_nanos(network.host(node.into()).access_ns.into()),
             obstacle: obstacle(node).map(String::from),

@@ -49,8 +49,8 @@ impl Inlet {
 
     /// False if the kernel refused it.
     pub fn deliver(&self, packet: &[u8], wall_ns: u64) -> bool {
-        let frame = [&INNER_MAC[..], &GATEWAY_MAC, &IPV4, packet].concat();
+        let frame = [&INNER_MAC[..], &GATEWAY_MAC, &IPV4, packet].map(IoSlice::new);
         let (socket, stamp) = (self.socket.as_raw_fd(), [ControlMessage::TxTime(&wall_ns)]);
-        sendmsg(socket, &[IoSlice::new(&frame)], &stamp, MsgFlags::empty(), Some(&self.outer)).is_ok()
+        sendmsg(socket, &frame, &stamp, MsgFlags::empty(), Some(&self.outer)).is_ok()
     }
 }

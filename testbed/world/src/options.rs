@@ -212,6 +212,8 @@ pub enum Flow {
     /// Five nodes send 60%, one of them a quarter, with bursts of five times the rate
     #[default]
     Uneven,
+    /// The same bursts, but no node sends over 2%, or twice the mean if that is more
+    Capped,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, ValueEnum, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ use crate::timeline::{Action, Event};
 
 /// The shares of an uneven flow that its busiest nodes send. The others' fall off as one over their rank.
 const HEAD_SHARES: [f64; 5] = [0.25, 0.14, 0.09, 0.07, 0.05];
+/// One rented machine can send this much of 20,000 orders a second to 1,000 peers.
+const CAPPED_SHARE: f64 = 0.02;
 /// A burst runs at this multiple of the usual rate, for this long on average, this share of the time.
 const BURST_FACTOR: f64 = 5.0;
 const BURST_NS: f64 = 10e6;
@@ -42,9 +44,21 @@ pub fn shares(flow: Flow, ranked: &[NodeId]) -> Vec<f64> {
     for (rank, node) in ranked.iter().enumerate() {
         shares[node.index()] = match (flow, HEAD_SHARES.get(rank)) {
             (Flow::Even, _) => 1.0 / ranked.len() as f64,
-            (Flow::Uneven, Some(&share)) => share,
-            (Flow::Uneven, None) => tail_share / tail_sum / (rank + 1) as f64,
+            (_, Some(&share)) => share,
+            (_, None) => tail_share / tail_sum / (rank + 1) as f64,
         };
+    }
+    if flow == Flow::Capped {
+        // What the busiest may not send goes to the rest, in proportion.
+        let (most, mut left, mut wanted) =
+            (CAPPED_SHARE.max(2.0 / ranked.len() as f64), 1.0, shares.iter().sum::<f64>());
+        let mut ranked = ranked.to_vec();
+        ranked.sort_by(|a, b| shares[b.index()].total_cmp(&shares[a.index()]));
+        for node in ranked {
+            let share = &mut shares[node.index()];
+            let given = most.min(*share * left / wanted);
+            (left, wanted, *share) = (left - given, wanted - *share, given);
+        }
     }
     shares
 }
@@ -65,7 +79,7 @@ pub(crate) fn draw(
     for stretch in stretches.iter().filter(|stretch| stretch.orders() > 0.0) {
         let pieces = match flow {
             Flow::Even => vec![*stretch],
-            Flow::Uneven => bursts(stretch, usual_per_s * BURST_FACTOR, rng),
+            Flow::Uneven | Flow::Capped => bursts(stretch, usual_per_s * BURST_FACTOR, rng),
         };
         let piece_by_orders = WeightedIndex::new(pieces.iter().map(Stretch::orders))?;
         for _ in 0..(stretch.orders() * with_joiners).round() as usize {

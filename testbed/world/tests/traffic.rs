@@ -34,6 +34,14 @@ fn uneven_flow_has_a_few_busy_senders_and_bursts() {
 }
 
 #[test]
+fn capped_flow_gives_the_busiest_nodes_excess_to_the_rest() {
+    let shares = venue(1000, Flow::Capped).shares;
+    assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+    assert!(shares.iter().all(|&it| it <= 0.02) && shares.iter().filter(|&&it| it == 0.02).count() >= 5);
+    assert!(shares.iter().any(|&it| it < 0.0003));
+}
+
+#[test]
 fn even_flow_has_neither() {
     let venue = venue(100, Flow::Even);
     assert!(counts(venue.orders.iter().map(|order| order.publisher.index()))[0] < 2200);

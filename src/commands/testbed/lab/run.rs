@@ -1,5 +1,6 @@
 //! `evencast lab run`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_checker::campaign::lab_run;
-use evencast_lab::{Machines, Pace, Patience, Progress, Recording, Script, Setup};
+use evencast_lab::{Cast, Machines, Pace, Patience, Progress, Recording, Script, Setup};
 use evencast_measure::{Micros, Report};
 use evencast_world::RunOptions;
 use serde_json::Value;
@@ -43,12 +44,18 @@ pub struct Args {
     /// Record all that traders and this many subscribers see, and hold it against the promises
     #[arg(long, value_name = "SUBSCRIBERS", value_parser = clap::value_parser!(u16).range(1..))]
     check: Option<u16>,
+    /// Time only one honest node in this many, and every colluder. The others cost far less, and are checked by their last block
+    #[arg(long, value_name = "EVERY", default_value = "1", value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "peer")]
+    sample: u16,
     /// Span these machines. Run the same command on each. The first writes the report
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = machine, requires = "place", conflicts_with = "districts")]
     machines: Vec<SocketAddr>,
     /// This machine's place in that list, from 0
     #[arg(long, requires = "machines")]
     place: Option<u16>,
+    /// Start nothing, and print each machine's nodes, clerks, share of the flow and cities. Give --districts in place of --machines
+    #[arg(long)]
+    seats: bool,
     /// A new directory for the nodes' disks, removed at the end. A machine that lost power finds them there
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -92,8 +99,10 @@ impl Args {
             start_anyway,
             no_twin,
             check,
+            sample,
             machines,
             place,
+            seats,
             dir,
             state,
             couriers,
@@ -114,16 +123,21 @@ impl Args {
             couriers,
             daemon_cores,
             link_mbit_s,
+            sample: sample.into(),
             recording: check.map(|count| Recording { scribe: lab_run::scribe, subscribers: count.into() }),
             ..Setup::new(Script::single(options))
         };
         // Bad options and a bad place for the report are both better found before the run than after it.
         let cast = setup.script.cast()?;
+        if seats {
+            print_seats(&cast);
+            return Ok(ExitCode::SUCCESS);
+        }
         let has_twins = cast.coalition.is_some() && !no_twin;
         let plan = format!(
             "{} {:?}",
             serde_json::to_string(&setup.script.options)?,
-            (has_twins, check, cast.fingerprint())
+            (has_twins, check, sample, cast.fingerprint())
         );
         drop(cast);
         if place.is_none_or(|place| place == 0) {
@@ -173,6 +187,21 @@ impl Args {
     }
 }
 
+fn print_seats(cast: &Cast) {
+    let (venue, roster) = (&cast.venue, cast.roster(cast.venue.ids().take(cast.venue.founders)));
+    println!("place nodes honest_clerks share cities");
+    for place in BTreeSet::from_iter(&venue.machines) {
+        let nodes = Vec::from_iter(venue.ids().filter(|node| venue.machines[node.index()] == *place));
+        let clerks =
+            nodes.iter().filter(|it| roster.clerks().contains(it) && !venue.colludes[it.index()]).count();
+        let share: f64 = nodes.iter().map(|node| venue.shares[node.index()]).sum();
+        let cities = BTreeSet::from_iter(
+            nodes.iter().map(|&it| venue.network.city_name(venue.network.city_of(it.into()))),
+        );
+        println!("{place} {} {clerks} {share:.4} {}", nodes.len(), Vec::from_iter(cities).join(","));
+    }
+}
+
 fn print_lab_figures(report: &Report) {
     let (lab, cost) = (&report.extra["lab"], &report.extra["cost"]);
     let number = |value: &Value| value.as_f64().unwrap_or(0.0);
@@ -180,7 +209,8 @@ fn print_lab_figures(report: &Report) {
         format!("{} at p50 and {} at p99", Micros(of["p50"].as_f64()), Micros(of["p99"].as_f64()))
     };
     println!(
-        "the lab: {} cores, {:.0} packets/s, late by {}; ready after {:.1} s",
+        "the lab: {:.2} of {} cores, {:.0} packets/s, late by {}; ready after {:.1} s",
+        number(&cost["cores_used_by_lab"]),
         lab["cores"],
         number(&lab["packets_per_s"]),
         spread(&lab["lateness_us"]),
@@ -212,10 +242,13 @@ fn print_lab_figures(report: &Report) {
             Micros(lab["clock_error_us"].as_f64()),
         );
     }
+    let handed = cost["orders_per_core_s"]
+        .as_f64()
+        .map(|it| format!("; {it:.0} orders handed over for each second of CPU"));
     println!(
-        "the nodes: {:.2} cores and {:.0} MiB in all; {:.0} orders handed over for each second of CPU",
+        "the nodes: {:.2} cores and {:.0} MiB in all{}",
         number(&cost["cores_used_by_nodes"]),
         number(&cost["resident_mib_in_all"]),
-        number(&cost["orders_per_core_s"]),
+        handed.unwrap_or_default(),
     );
 }

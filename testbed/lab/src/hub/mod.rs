@@ -55,6 +55,7 @@ struct Shared {
     spin: bool,
     /// By a host's rank.
     inlets: Vec<Option<Inlet>>,
+    are_timed: Vec<bool>,
     stopping: AtomicBool,
     measuring_ns: [AtomicU64; 2],
 }
@@ -71,6 +72,8 @@ pub(crate) struct Attachment {
     pub link: LinkIndex,
     /// With one, the host gets its frames by this, and not by its link.
     pub inlet: Option<Inlet>,
+    /// If not, the host gets the venue's datagrams in bunches, and no tap sees them.
+    pub is_timed: bool,
     pub colluder: Option<Box<dyn Colluder>>,
 }
 
@@ -120,8 +123,16 @@ impl Hub {
     ) -> io::Result<(Self, Vec<CaptureFeed>)> {
         let (hosted, spin) = (hosted.clone(), cores.spin);
         let inlets = members.iter_mut().map(|member| member.inlet.take()).collect();
-        let shared =
-            Shared { clock, hosted, spin, inlets, stopping: false.into(), measuring_ns: Default::default() };
+        let are_timed = members.iter().map(|member| member.is_timed).collect();
+        let shared = Shared {
+            clock,
+            hosted,
+            spin,
+            inlets,
+            are_timed,
+            stopping: false.into(),
+            measuring_ns: Default::default(),
+        };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
         let mut hub =

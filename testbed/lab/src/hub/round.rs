@@ -1,7 +1,7 @@
 //! A round is a share of the hosts, and the frames that wait to be handed to them. One courier at a time
 //! works on it, so each host gets its frames in order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::Thread;
@@ -24,19 +24,33 @@ const FAR_BEHIND_NS: u64 = 50_000_000;
 /// Choosing a round costs as much as a frame, since every courier watches them all.
 const FRAMES_PER_TURN: usize = 8;
 const MOST_BACKLOG: usize = 1 << 15;
+const MOST_BUNCHED: usize = 1 << 19;
+/// Most of a frame's cost is in waking its host, so one that is not timed is woken this often at most. Its sockets see
+/// when each frame was due. A relay is sent its shards four times as long before it passes them on.
+const BUNCH_NS: u64 = 500_000;
 const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
 
 struct Parcel {
     host: NodeId,
+    due_ns: u64,
+    /// It waits for the end of its bunch.
+    is_bunched: bool,
     frame: Vec<u8>,
+}
+
+impl Parcel {
+    fn hand_over_ns(&self) -> u64 {
+        if self.is_bunched { self.due_ns.next_multiple_of(BUNCH_NS) } else { self.due_ns }
+    }
 }
 
 /// The router's end of a round. Buffers go round in a loop, so that neither thread waits on the
 /// allocator's lock.
 pub(super) struct Counter {
-    parcels: Producer<(u64, Parcel)>,
+    parcels: Producer<Parcel>,
     spare: Consumer<Vec<u8>>,
     round: Arc<Round>,
+    shared: Arc<Shared>,
     /// Its courier, if that sleeps.
     pub sleeper: Option<Thread>,
 }
@@ -52,8 +66,13 @@ impl Counter {
             frame.extend_from_slice(part);
         }
         edit(&mut frame[ETHERNET_HEADER_BYTES..]);
-        let posted = self.parcels.push((due_ns, Parcel { host, frame })).is_ok();
-        if due_ns < self.round.due_ns.fetch_min(due_ns, Ordering::AcqRel) {
+        // The host's kernel answers a probe at once, whatever its stamp says.
+        let is_bunched =
+            !self.shared.are_timed[self.shared.hosted.rank(host)] && Datagram::parse(packet).is_some();
+        let parcel = Parcel { host, due_ns, is_bunched, frame };
+        let at_ns = parcel.hand_over_ns();
+        let posted = self.parcels.push(parcel).is_ok();
+        if at_ns < self.round.due_ns.fetch_min(at_ns, Ordering::AcqRel) {
             self.sleeper.iter().for_each(Thread::unpark);
         }
         posted
@@ -104,10 +123,13 @@ struct Bag {
     shared: Arc<Shared>,
     sender: FrameSender,
     links: Arc<[LinkIndex]>,
-    parcels: Consumer<(u64, Parcel)>,
+    parcels: Consumer<Parcel>,
     spare_frames: Producer<Vec<u8>>,
     agenda: Agenda<Parcel>,
-    backlog: VecDeque<(u64, Parcel)>,
+    backlog: VecDeque<Parcel>,
+    /// By when each is handed over. Its frames go only while no others are due.
+    bunches: BTreeMap<u64, Vec<Parcel>>,
+    bunch: VecDeque<Parcel>,
     capture: Capture,
     captures: Producer<Capture>,
     spare_captures: Consumer<Capture>,
@@ -125,21 +147,28 @@ impl Round {
         let (captures, captures_out) = RingBuffer::new(QUEUE_CAPTURES);
         let (spare_captures_in, spare_captures) = RingBuffer::new(QUEUE_CAPTURES);
         let bag = Bag {
-            shared,
+            shared: shared.clone(),
             sender,
             links,
             parcels,
             spare_frames,
             agenda: Agenda::new(),
             backlog: VecDeque::new(),
+            bunches: BTreeMap::new(),
+            bunch: VecDeque::new(),
             capture: Capture::new(),
             captures,
             spare_captures,
             tally: Tally::default(),
         };
         let round = Arc::new(Self { due_ns: AtomicU64::new(0), bag: Mutex::new(Box::new(bag)) });
-        let counter =
-            Counter { parcels: parcels_in, spare: spare_frames_out, round: round.clone(), sleeper: None };
+        let counter = Counter {
+            parcels: parcels_in,
+            spare: spare_frames_out,
+            round: round.clone(),
+            shared,
+            sleeper: None,
+        };
         (round, counter, CaptureFeed { full: captures_out, spare: spare_captures_in })
     }
 
@@ -168,32 +197,53 @@ impl Round {
 impl Bag {
     /// Returns when the next is due.
     fn take_turn(&mut self, now_ns: u64) -> u64 {
-        while let Ok((due_ns, parcel)) = self.parcels.pop() {
-            self.tally.dropped += u64::from(!self.agenda.insert(due_ns, parcel));
+        while let Ok(parcel) = self.parcels.pop() {
+            match parcel.is_bunched {
+                true => self.bunches.entry(parcel.hand_over_ns()).or_default().push(parcel),
+                false => self.tally.dropped += u64::from(!self.agenda.insert(parcel.due_ns, parcel)),
+            }
         }
         if self.backlog.is_empty() && self.agenda.next_ns() < now_ns.saturating_sub(FAR_BEHIND_NS) {
             self.gather_backlog(now_ns);
         }
         for _ in 0..FRAMES_PER_TURN {
-            let next = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns));
-            let Some((due_ns, parcel)) = next else { break };
-            self.hand_over(due_ns, parcel);
+            let next = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns).map(|it| it.1));
+            let Some(parcel) = next.or_else(|| self.take_bunched(now_ns)) else { break };
+            let is_bunched = parcel.is_bunched;
+            self.hand_over(parcel);
+            if is_bunched && self.agenda.next_ns() <= self.shared.clock.now_ns() {
+                break;
+            }
         }
         if self.capture.oldest_ns().is_some_and(|oldest_ns| now_ns > oldest_ns + CAPTURE_AGE_NS) {
             self.pass_on_capture();
         }
-        let next_ns = self.backlog.front().map_or(self.agenda.next_ns(), |&(due_ns, _)| due_ns);
-        next_ns.min(now_ns + LONGEST_SLEEP_NS)
+        let next_ns = self.backlog.front().map_or(self.agenda.next_ns(), |it| it.due_ns);
+        let bunch_ns = self.bunch.front().map(|it| it.due_ns).or(self.bunches.keys().next().copied());
+        next_ns.min(bunch_ns.unwrap_or(u64::MAX)).min(now_ns + LONGEST_SLEEP_NS)
+    }
+
+    fn take_bunched(&mut self, now_ns: u64) -> Option<Parcel> {
+        if self.bunch.is_empty() {
+            while let Some(bunch) = self.bunches.first_entry().filter(|it| *it.key() <= now_ns) {
+                self.bunch.extend(bunch.remove());
+            }
+            self.tally.dropped += self.bunch.drain(self.bunch.len().min(MOST_BUNCHED)..).len() as u64;
+            self.bunch.make_contiguous().sort_by_key(|parcel| (parcel.host, parcel.due_ns));
+        }
+        self.bunch.pop_front()
     }
 
     /// Far behind, the way to catch up is to wake each host once for all its frames.
     fn gather_backlog(&mut self, now_ns: u64) {
-        self.backlog.extend(std::iter::from_fn(|| self.agenda.take_due(now_ns)).take(MOST_BACKLOG));
-        self.backlog.make_contiguous().sort_by_key(|(_, parcel)| parcel.host);
+        self.backlog
+            .extend(std::iter::from_fn(|| self.agenda.take_due(now_ns)).map(|it| it.1).take(MOST_BACKLOG));
+        self.backlog.make_contiguous().sort_by_key(|parcel| parcel.host);
     }
 
     /// One frame to a call, so that each has a time of its own. The call is a twentieth of the cost.
-    fn hand_over(&mut self, due_ns: u64, Parcel { host, frame }: Parcel) {
+    fn hand_over(&mut self, parcel: Parcel) {
+        let (at_ns, Parcel { host, due_ns, frame, .. }) = (parcel.hand_over_ns(), parcel);
         let rank = self.shared.hosted.rank(host);
         let refused = match &self.shared.inlets[rank] {
             Some(inlet) => {
@@ -202,12 +252,13 @@ impl Bag {
             }
             None => self.sender.send([(self.links[rank], &frame[..])]),
         };
-        let handed_ns = self.shared.clock.now_ns().max(due_ns);
+        let handed_ns = self.shared.clock.now_ns().max(at_ns);
         self.tally.dropped += refused as u64;
         if self.shared.is_measuring(due_ns) {
-            self.tally.lateness.add(handed_ns - due_ns);
+            self.tally.lateness.add(handed_ns - at_ns);
         }
         if refused == 0
+            && self.shared.are_timed[rank]
             && !self.captures.is_abandoned()
             && let Some(datagram) = Datagram::parse(&frame[ETHERNET_HEADER_BYTES..])
         {
