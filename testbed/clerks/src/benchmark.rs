@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_netmodel::{Map, Network};
 use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Brief, Ledger};
-use evencast_types::{NodeId, TapeRules};
+use evencast_types::{NodeId, TapeRules, WireSwitch};
 use evencast_world::{Flow, ProfileName};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -79,6 +79,9 @@ pub struct Options {
     /// What each clerk's link has left for its notes, each way [default: no limit]
     #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mbit_s: Option<u32>,
+    /// The wire that the clerks speak
+    #[arg(long, default_value_t = WireSwitch::NEWEST.wire(), value_parser = clap::value_parser!(u8).range(4..=i64::from(WireSwitch::NEWEST.wire())))]
+    pub wire: u8,
 }
 
 fn times(text: &str) -> Result<f64, &'static str> {
@@ -160,6 +163,10 @@ fn found(options: &Options, rng: &mut ChaCha8Rng) -> Venue {
 pub fn run(options: &Options) -> Figures {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let mut venue = found(options, &mut rng);
+    if venue.signers.wire.wire() != options.wire {
+        venue.signers.wire = WireSwitch::new(options.wire, 0).expect("the options allow no earlier wire");
+        venue.sign_roster_for([]);
+    }
     let (clerks, ms) = (usize::from(options.clerks), options.seconds * 1000);
     let mut members: Vec<_> = (0..options.nodes).map(NodeId).collect();
     members.shuffle(&mut rng);

@@ -69,8 +69,8 @@ pub struct Host {
     pub ledger: Ledger,
     pub(crate) roster: Arc<Roster>,
     pub(crate) clerk: Option<Clerk<Switched, SimDisk>>,
-    /// By time, and then in the order of posting.
-    pub(crate) inbox: BTreeMap<(u64, u64), Event>,
+    /// By time.
+    pub(crate) inbox: BTreeMap<u64, Vec<Event>>,
     pub(crate) due: u64,
     pub(crate) busy_until: u64,
     pub(crate) last_block: u64,

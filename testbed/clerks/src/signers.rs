@@ -4,7 +4,9 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use evencast_proto::SecretKey;
-use evencast_types::{Committee, Ending, KeyEnd, KeySpan, Member, NodeId, Roster, Rules, TapeEnd, TapeRules};
+use evencast_types::{
+    Committee, Ending, KeyEnd, KeySpan, Member, NodeId, Roster, Rules, TapeEnd, TapeRules, WireSwitch,
+};
 
 pub struct Signers {
     /// By id, how often the member's key has been replaced. None once it has left.
@@ -16,6 +18,7 @@ pub struct Signers {
     digests: Vec<[u8; 32]>,
     /// Where the next roster restarts the tape.
     pub restart: Option<TapeEnd>,
+    pub wire: WireSwitch,
 }
 
 impl Signers {
@@ -30,6 +33,7 @@ impl Signers {
             committees,
             digests,
             restart: None,
+            wire: WireSwitch::NEWEST,
         };
         (0..members as u16).for_each(|id| signers.open_span(NodeId(id)));
         signers
@@ -95,6 +99,6 @@ impl Signers {
         }
         self.digests.push(blake3::hash(&number.to_le_bytes()).into());
         let roster = roster.with_history(number, self.spans.clone()).with_committees(self.committees.clone());
-        Arc::new(roster.with_digests(self.digests.clone()).with_tape(self.terms))
+        Arc::new(roster.with_digests(self.digests.clone()).with_tape(self.terms).with_wire(self.wire))
     }
 }

@@ -47,7 +47,6 @@ pub struct Plan {
 pub struct Venue {
     plan: Plan,
     rng: ChaCha8Rng,
-    posted: u64,
     /// In ms of the run.
     pub now: u64,
     pub hosts: Vec<Host>,
@@ -87,7 +86,6 @@ impl Venue {
         let ids = || (0..plan.members as u16).map(NodeId);
         Self {
             rng: ChaCha8Rng::seed_from_u64(plan.seed),
-            posted: 0,
             now: 0,
             hosts: ids().take(plan.hosts).map(|id| Host::new(id, Conduct::Honest, roster.clone())).collect(),
             publishers: ids().map(|id| Publisher::new(id, signers.key(id))).collect(),
@@ -128,6 +126,10 @@ impl Venue {
     pub fn set_skew(&mut self, ms: u32) {
         self.publishers_skew = Duration::from_millis(ms.into());
         self.hosts.iter_mut().for_each(|it| it.skew_ms = ms.into());
+    }
+
+    pub fn set_sync_ms(&mut self, ms: u64) {
+        self.plan.sync_ms = ms;
     }
 
     pub fn roster(&self) -> &Roster {
@@ -263,9 +265,8 @@ impl Venue {
     }
 
     pub(crate) fn post(&mut self, at: usize, when: u64, event: Event) {
-        self.posted += 1;
         if self.hosts[at].is_up() {
-            self.hosts[at].inbox.insert((when, self.posted), event);
+            self.hosts[at].inbox.entry(when).or_default().push(event);
         }
     }
 
@@ -398,14 +399,16 @@ impl Venue {
 
     fn step(&mut self, at: usize) {
         let (host, now) = (&self.hosts[at], self.now);
-        let has_mail = host.inbox.first_key_value().is_some_and(|it| it.0.0 <= now);
+        let has_mail = host.inbox.first_key_value().is_some_and(|it| *it.0 <= now);
         if !host.is_up() || now < host.busy_until || !has_mail && now < host.due {
             return;
         }
         let mut inputs = Vec::new();
-        while let Some(entry) = self.hosts[at].inbox.first_entry().filter(|it| it.key().0 <= now) {
-            let ((when, _), event) = entry.remove_entry();
-            self.open(at, when, event, &mut inputs);
+        while let Some(entry) = self.hosts[at].inbox.first_entry().filter(|it| *it.key() <= now) {
+            let (when, events) = entry.remove_entry();
+            for event in events {
+                self.open(at, when, event, &mut inputs);
+            }
         }
         let host = &mut self.hosts[at];
         let (clocks, disk, began) =

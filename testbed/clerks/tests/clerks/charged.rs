@@ -17,6 +17,7 @@ fn tape(charge: f64, link_mbit_s: Option<u32>) -> Figures {
         real_signatures: charge > 0.0,
         charge,
         link_mbit_s,
+        wire: 5,
     })
 }
 
