@@ -10,6 +10,8 @@ const STALL: Duration = Duration::from_secs(4);
 const MOST_STRETCH: u32 = 16;
 /// The stretch is halved again after so long.
 const CALM: Duration = Duration::from_secs(60);
+/// It is halved sooner if, for so long, every block has become final within the timeout that would then hold.
+const BRISK: Duration = Duration::from_secs(2);
 
 pub struct Tempo {
     /// The node's clock and the engine's, when they were last read.
@@ -18,11 +20,13 @@ pub struct Tempo {
     changed: Instant,
     /// The last moment at which a stall had another explanation.
     excused: Instant,
+    /// Since when every block has become final that quickly.
+    brisk: Option<Instant>,
 }
 
 impl Tempo {
     pub fn new(now: Instant) -> Self {
-        Self { read: (now, now), stretch: 1, changed: now, excused: now }
+        Self { read: (now, now), stretch: 1, changed: now, excused: now, brisk: None }
     }
 
     pub fn stretch(&self) -> u32 {
@@ -37,12 +41,22 @@ impl Tempo {
             self.excused = now;
         } else if stalled > STALL * self.stretch {
             let is_again = self.changed > moved;
+            self.brisk = None;
             (self.stretch, self.changed) = ((self.stretch * 2).min(MOST_STRETCH), now);
             return is_again;
         } else if self.stretch > 1 && now - self.changed > CALM && now - moved < STALL {
             (self.stretch, self.changed) = (self.stretch / 2, now);
         }
         false
+    }
+
+    /// A block has become final, `age` after its end. `timeout` is the engine's, with no stretch.
+    pub fn note_final(&mut self, now: Instant, age: Duration, timeout: Duration) {
+        if age >= timeout * (self.stretch / 2) {
+            self.brisk = None;
+        } else if now - *self.brisk.get_or_insert(now) >= BRISK {
+            (self.stretch, self.changed, self.brisk) = (self.stretch / 2, now, None);
+        }
     }
 
     pub fn engine_time(&self) -> Instant {

@@ -217,6 +217,20 @@ fn the_tape_goes_on_when_a_sync_takes_longer_than_the_engines_timeouts() {
     }
 }
 
+/// 142.3.
+#[test]
+fn soon_after_slow_disks_are_mended_a_dead_leader_costs_no_more_than_before() {
+    let mut venue = running(18, 4, 4);
+    venue.set_sync_ms(6000);
+    venue.run(65_000);
+    venue.set_sync_ms(2);
+    assert_live(&mut venue, 30_000);
+    venue.run(10_000);
+    venue.kill(venue.status(0).unwrap().leader.unwrap().index());
+    venue.run(500);
+    assert_live(&mut venue, 2500);
+}
+
 /// 77.9.
 #[test]
 fn the_tape_keeps_up_though_every_sync_takes_a_second_and_a_half() {
