@@ -9,7 +9,7 @@ import time
 
 import rig
 from rig import Link, ec, kill, need, new_id, ready, say, start, status, stop, until
-from stage import enact, open_venue
+from stage import open_venue
 
 NEW, NODES = rig.BINARY, range(1, 8)
 
@@ -66,7 +66,8 @@ def case_rolling_upgrade_under_load():
     for program, n in [(NEW, 1), (NEW, 2), (old, 1), *((NEW, n) for n in (3, 4, 5, 6, 7, 1))]:
         run_as(program, n)
     switch = status(1)["tape"]["next"] + 200
-    enact("wire", 5, "--at-block", switch)
+    ec("venue", "propose", "wire", 5, "--at-block", switch)
+    ec("venue", "sign", "--key", "venue.toml.key"), ec("venue", "submit", "--config", "1.toml")
     assert until(lambda: status(1)["tape"]["next"] > switch + 200, 60), status(1)
     run_as(NEW, 2)
     times = sorted(it for trader in traders for it in list(trader.confirmed.values()))
