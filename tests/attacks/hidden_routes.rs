@@ -22,6 +22,10 @@ fn wait(simulation: &mut Simulation<StandIn>, ms: u64) {
 
 /// Each honest sender's credit that is over half a millisecond more than the route to the peer's router earns.
 fn false_credits(simulation: &Simulation<StandIn>) -> Vec<String> {
+    false_credits_of(simulation, |_| true)
+}
+
+fn false_credits_of(simulation: &Simulation<StandIn>, is_judged: impl Fn(NodeId) -> bool) -> Vec<String> {
     let excess = |(from, to): (NodeId, NodeId)| {
         let estimator = simulation.core(from)?.estimator();
         let due_ns = simulation.network().quickest_last_router_ns(from.into(), to.into());
@@ -30,7 +34,8 @@ fn false_credits(simulation: &Simulation<StandIn>) -> Vec<String> {
             .then(|| format!("{from} to {to}: {excess_us} us, {:?}", estimator.verdict(to).cause))
     };
     let senders = simulation.nodes().filter(|&it| !simulation.colludes(it));
-    senders.flat_map(|from| simulation.nodes().map(move |to| (from, to))).filter_map(excess).collect()
+    let pairs = senders.flat_map(|from| simulation.nodes().map(move |to| (from, to)));
+    pairs.filter(|it| is_judged(it.1)).filter_map(excess).collect()
 }
 
 /// On this seed the move shortens the routes of about half of the watchers, and lengthens the others'.
@@ -63,6 +68,19 @@ fn held_replies_earn_a_site_that_is_adrift_nothing() {
     simulation.warm_up_within(70..=70, |_, _| ());
     let opening = simulation.opening().unwrap();
     assert!((1..=500).contains(&opening.early_side_most_us), "{opening}");
+}
+
+/// A router in the middle of a route may answer by a longer way back than the site behind it. On the first two seeds
+/// the moved sites have anchors, and on the last they have none.
+#[test]
+fn a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing() {
+    for seed in [13202, 13205, 13210] {
+        let attack = listed("hide-shortening:form=shorter-for-a-few", seed);
+        let mut simulation = cold_start(&RunOptions { nodes: 80, profile: ProfileName::Routed, ..attack });
+        wait(&mut simulation, 45_000);
+        let credits = false_credits_of(&simulation, |peer| simulation.colludes(peer));
+        assert_eq!(credits, [""; 0], "on seed {seed}");
+    }
 }
 
 /// The last second of a minute in which some credit was false, if the sites move in the first.

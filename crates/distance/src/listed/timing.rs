@@ -410,6 +410,7 @@ impl Listed {
         let place = self.place(key);
         std::mem::take(&mut place.flows).least().into_iter().for_each(|rtt| place.gateway.sample(rtt));
         place.gateway.is_outdated = true;
+        place.finding.outdate_gateway();
         self.hasten_gateway(key, self.pace.joiner_spread());
     }
 

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::look::SLIGHT;
 use super::lot::Wardens;
-use super::own_route::{OwnRoute, Reach};
+use super::own_route::OwnRoute;
 use super::tally::Shortfall;
 use super::telling::is_close;
 use super::word::{ANY_DISTANCE, Left, Page, Parting, Shown, Word};
@@ -23,7 +23,7 @@ use crate::{Cause, Micros};
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
 /// A gateway that has missed more probes than this is silent by nature.
-pub(super) const MOST_LOST: u8 = 3;
+const MOST_LOST: u8 = 3;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 
@@ -70,7 +70,6 @@ struct Faults {
     hop: Option<Key>,
     delay: Micros,
     own_route: OwnRoute,
-    reach: Reach,
 }
 
 /// What an owner tells its post of a peer.
@@ -108,23 +107,11 @@ impl Finding {
         self.shortfall().map(|it| it.0).max(self.unseen_part.filter(|&it| it > Micros::ZERO))
     }
 
-    /// Whether its watchers cannot tell how near the place has come, so that only this node's own probes earn it anything.
-    pub(super) fn is_adrift(&self) -> bool {
-        self.nearer() >= Some(ANY_DISTANCE)
-    }
-
-    /// Whether this node's own trace may be all that shows where the place is.
-    fn may_need_a_trace(&self) -> bool {
-        self.is_adrift() || self.shortfall().is_some_and(|it| !matches!(it.1, Shown::Hop(_)))
-    }
-
-    pub(super) fn reach(&self) -> Option<&Reach> {
-        self.faults.as_ref().filter(|_| self.may_need_a_trace()).map(|it| &it.reach)
-    }
-
-    pub(super) fn reach_mut(&mut self) -> Option<&mut Reach> {
-        let is_needed = self.may_need_a_trace();
-        self.faults.as_mut().filter(|_| is_needed).map(|it| &mut it.reach)
+    /// The route may have grown, so the gateway's earlier round trips must not cap it.
+    pub fn outdate_gateway(&mut self) {
+        if let Some(route) = self.own_route_mut() {
+            route.outdate();
+        }
     }
 
     pub fn has_shortfall(&self) -> bool {
@@ -160,6 +147,25 @@ impl Finding {
     }
 }
 
+impl Place {
+    /// Whether nothing shows how near it has come. The watchers' figure is for their own routes, and holds for this
+    /// node's only while the gateway answers, and promptly.
+    fn is_adrift(&self) -> bool {
+        let ends_in_silence = self.finding.shortfall().is_some_and(|it| !matches!(it.1, Shown::Hop(_)));
+        self.finding.nearer() >= Some(ANY_DISTANCE) || (ends_in_silence && self.misses > MOST_LOST)
+    }
+
+    /// What its gateway's round trip leaves it, less the delay that its watchers find there.
+    fn cap_by_delay(&self) -> Option<Micros> {
+        let (route, last_link) = (self.finding.own_route()?, self.facts.last_link);
+        match self.anchor() {
+            None if self.way.is_some_and(|way| way.is_last) => None,
+            Some(_) if !self.finding.has_shortfall() => route.cap(last_link),
+            _ => route.by_gateway(last_link),
+        }
+    }
+}
+
 impl Listed {
     /// Whether the place is so near that its credit does not rest on the route's passing its anchor.
     pub(super) fn is_exempt(&self, place: &Place) -> bool {
@@ -169,35 +175,38 @@ impl Listed {
     /// Takes off what the watchers have not seen of the route.
     pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
         let is_clear = !place.finding.has_faults() && place.finding.nearer().is_none();
-        if is_clear || place.anchor().is_none() || self.is_exempt(place) {
+        if is_clear || self.is_exempt(place) {
             return evidence;
         }
-        // The watchers' figures are for their own routes. One lost echo to the gateway must not leave the whole credit.
         let is_hop_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
+        let cap = evidence.cap.into_iter().chain(place.cap_by_delay().filter(|_| !is_hop_timed)).min();
+        if place.anchor().is_none() {
+            return Evidence { cap, ..evidence };
+        }
+        // The watchers' figures are for their own routes. One lost echo to the gateway must not leave the whole credit.
         if place.cap().is_none() && place.misses <= MOST_LOST && !is_hop_timed && !place.finding.has_lapsed {
             return Evidence { cap: Some(Micros::ZERO), ..evidence };
         }
         let router = self.found_distance(place).map_or(evidence.router, |it| it.min(evidence.router));
-        let own = place.finding.own_route().and_then(|it| it.cap(place.facts.last_link));
-        Evidence { router, cap: evidence.cap.into_iter().chain(own).min(), ..evidence }
+        Evidence { router, cap, ..evidence }
     }
 
     /// What a shortfall leaves of the round trip to the place's anchor.
-    pub(super) fn found_distance(&self, place: &Place) -> Option<Micros> {
+    fn found_distance(&self, place: &Place) -> Option<Micros> {
         let timed = |key: Key| self.stations[&key].round_trip(&self.census);
         let by_hop =
             place.finding.hop().and_then(timed).map(|hop| hop + place.facts.last_link - place.length());
-        let reach = place.finding.reach().and_then(Reach::get).filter(|_| self.rests_on_a_trace(place));
-        let by_trace = reach.map(|hop| hop + place.facts.last_link - place.length());
-        if place.finding.is_adrift() {
-            let by_hop = by_hop.filter(|_| self.has_timed_its_hop(place));
-            return by_hop.or(by_trace).or(Some(place.facts.last_link - place.length()));
+        if place.is_adrift() {
+            // One reply may have been held.
+            let is_sure = |hop: Key| self.stations[&hop].gauge.is_some_and(|it| it.is_borne_out());
+            let by_hop = by_hop.filter(|_| place.finding.hop().is_some_and(is_sure));
+            return by_hop.or(Some(place.facts.last_link - place.length()));
         }
         let by_figure =
             || Some(timed(place.anchor()?.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        by_hop.into_iter().chain(by_figure).chain(by_trace).min()
+        by_hop.into_iter().chain(by_figure).min()
     }
 
     /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
@@ -403,9 +412,6 @@ impl Listed {
         }
         if place.finding.has_shortfall() {
             place.caps_until = 0;
-        }
-        if !place.finding.may_need_a_trace() {
-            place.finding.faults.get_or_insert_default().reach = Reach::default();
         }
         let old = std::mem::replace(&mut place.finding.faults.get_or_insert_default().hop, named);
         place.finding.faults.take_if(|it| it.told.is_none() && it.own.is_none() && it.delay == Micros::ZERO);
