@@ -28,9 +28,39 @@ Node 59 still keeps 2.3 ms on one sender, for 18 s of the 20.
 
 The harm under the second attack no longer shows. After 200 s of warm-up it was 99 and 28 us on the two seeds, over 20 s. It had been 94 and 346 us, and I did not find which change ended it.
 
-## State
-**Open, and smaller.** The fix above [was taken back](../routes-taken-back.md#taken-back-again). With [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md), a site that has left its anchor behind a late gateway earns its timed hop, or the least of several traces less the widest branch.
+## The second attempt
+The fix above [was taken back](../routes-taken-back.md#taken-back-again). With [120.1](120.1-a-site-that-moves-beside-a-few-senders-reads-early.md), a site that has left its anchor behind a late gateway earns its timed hop, or the least of several traces less the widest branch.
 `false_watchers_hide_no_shorter_route_on_a_routed_network` passed at 2fae8936, and this bug was closed too soon. Once a hop needed two replies that agree, the test showed 1.2 ms, against 4.6 ms at first. That was not traced, and the test is expected to fail again.
 
 A second reader, a model, found more on `routed`, among 80 nodes under `shorter-for-a-few`. On seed 13202, 47 pairs still had 17 ms too much credit after 240 s, where 475c4788 had 173 pairs and 63 ms. Seed 13205 had 7.6 ms, and seed 13210 had 38 ms, as before.
 In the one pair that I looked at, the credit was that of the sender's own trace. The likely cause is a router on the route that answers by a longer way back than the gateway does. Only the hop before the gateway would show that, and it is flooded.
+
+## The third attempt: a hop in the middle of a route proves nothing
+**The assumption was that a router on a route is no farther than the route's end.** That holds on the way out. But each router picks its own way back, and where providers route by policy that can be tens of milliseconds longer. It had been made in two places.
+
+| Seeds | The site | What earned the credit | Now |
+|---|---|---|---|
+| 13202, 13205 | Had left its anchor, and was adrift | The sender's own trace | It earns only its last link, until its watchers name the hop before its gateway and the sender has timed that. So does a site whose route ends in silence and whose gateway is silent too. The trace is deleted |
+| 13210 | Had no anchor, and a flood hid its last hops | The deepest hop that answered. The queue made the gateway seem to lie just past it | Watchers tell of a delay at such sites too. Unless the sender has met the hop before the gateway, the gateway less that delay is a cap |
+
+I had expected one cause, and the verdicts of seed 13210 showed the second. It needs no move at all.
+
+| Option | Outcome |
+|---|---|
+| A site with no anchor earns nothing until its last hop answers | Not built. Every honest site behind a silent hop would lose its whole distance |
+| Believe a hop whose reply passed no more routers than the probe | Not built. A longer way back can have fewer routers |
+| The gateway less the delay is a cap | **Kept.** An honest site loses at most the hidden part that its median watcher sees |
+
+These are colluders' credits that were over 500 us too high, at senders that took orders, read once a second for 70 s among 80 nodes.
+
+| Seed | Before, at 100 s | Now |
+|---|---|---|
+| 13202 | 88 pairs, 17 ms | None |
+| 13205 | 54 pairs, 6 ms | One or two pairs until 39 s. The last had 0.7 ms |
+| 13210 | 9 pairs, 38 ms | Two pairs for 2 s. The last had 2.1 ms |
+| 14501 to 14503, new | Not run | Up to three pairs, of which the last had 0.9 ms; none; one pair with 0.5 ms for 1 s |
+
+`a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing` holds it.
+
+## State
+**Open, for what the last table leaves,** and the test with false watchers is still expected to fail. A site with no anchor whose gateway is silent has no delay to tell, so it keeps a lopsided hop's credit.
