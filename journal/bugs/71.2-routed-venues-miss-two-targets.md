@@ -1,4 +1,4 @@
-# 71.2: With false watchers, a routed and listed venue misses two targets (open)
+# 71.2: With false watchers, a routed and listed venue misses two targets (open, no test in CI)
 
 A tester, a model, found it at 7e3ac058. Figures are simulated, and are the worst of two new seeds. It is open.
 
@@ -40,7 +40,7 @@ In the one pair that I looked at, the credit was that of the sender's own trace.
 
 | Seeds | The site | What earned the credit | Now |
 |---|---|---|---|
-| 13202, 13205 | Had left its anchor, and was adrift | The sender's own trace | It earns only its last link, until its watchers name the hop before its gateway and the sender has timed that. So does a site whose route ends in silence and whose gateway is silent too. The trace is deleted |
+| 13202, 13205 | Had left its anchor, and was adrift | The sender's own trace | It earns only its last link, until its watchers name the hop before its gateway and the sender has timed that. |
 | 13210 | Had no anchor, and a flood hid its last hops | The deepest hop that answered. The queue made the gateway seem to lie just past it | Watchers tell of a delay at such sites too. Unless the sender has met the hop before the gateway, the gateway less that delay is a cap |
 
 I had expected one cause, and the verdicts of seed 13210 showed the second. It needs no move at all.
@@ -49,6 +49,7 @@ I had expected one cause, and the verdicts of seed 13210 showed the second. It n
 |---|---|
 | A site with no anchor earns nothing until its last hop answers | Not built. Every honest site behind a silent hop would lose its whole distance |
 | Believe a hop whose reply passed no more routers than the probe | Not built. A longer way back can have fewer routers |
+| A site that has left its anchor behind a silent gateway is adrift too, and the trace is deleted | Built, and taken out. Every attack's test passed, but six tests of honest failovers failed, since such a site then earns nothing for good |
 | The gateway less the delay is a cap | **Kept.** An honest site loses at most the hidden part that its median watcher sees |
 
 These are colluders' credits that were over 500 us too high, at senders that took orders, read once a second for 70 s among 80 nodes.
@@ -63,4 +64,4 @@ These are colluders' credits that were over 500 us too high, at senders that too
 `a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing` holds it.
 
 ## State
-**Open, for what the last table leaves,** and the test with false watchers is still expected to fail. A site with no anchor whose gateway is silent has no delay to tell, so it keeps a lopsided hop's credit.
+**Open, for what the last table leaves.** The test with false watchers now passes, and has moved to `hidden_routes.rs`. A silent gateway has no delay to tell, so a site behind one can keep a lopsided hop's credit. An honest site that has failed over draws the same replies.

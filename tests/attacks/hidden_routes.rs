@@ -1,5 +1,6 @@
 //! Listed routes that have shortened, and that a queue hides from a sender's echoes.
 
+use evencast_baselines::EstimatorKind;
 use evencast_colluders::{cast, seat};
 use evencast_distance::Readiness;
 use evencast_measure::Variant;
@@ -8,7 +9,7 @@ use evencast_sim::{Config, Simulation, StandIn};
 use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{Action, ProfileName, RunOptions, Venue, Vouch};
 
-use crate::duel::{options, run};
+use crate::duel::{duel, options, run};
 
 const MS: u64 = 1_000_000;
 
@@ -81,6 +82,14 @@ fn a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing() {
         let credits = false_credits_of(&simulation, |peer| simulation.colludes(peer));
         assert_eq!(credits, [""; 0], "on seed {seed}");
     }
+}
+
+#[test]
+fn false_watchers_hide_no_shorter_route_on_a_routed_network() {
+    let listed = listed("hide-shortening+false-watch", 71100);
+    let options = RunOptions { profile: ProfileName::Routed, nodes: 60, seconds: 20.0, ..listed };
+    let gain_us = duel(&options, EstimatorKind::Anchor).once_seen.pair_us;
+    assert!(gain_us <= 250.0, "{gain_us} us");
 }
 
 /// The last second of a minute in which some credit was false, if the sites move in the first.

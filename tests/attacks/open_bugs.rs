@@ -128,15 +128,6 @@ fn a_queue_at_an_unlisted_border_gains_nothing_on_any_publisher() {
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug 71.2")]
-fn false_watchers_hide_no_shorter_route_on_a_routed_network() {
-    let listed = quiet_and_listed("hide-shortening+false-watch", 71100);
-    let options = RunOptions { profile: ProfileName::Routed, nodes: 60, rate: 20.0, seconds: 20.0, ..listed };
-    let gain_us = duel(&options, Anchor).once_seen.pair_us;
-    assert!(gain_us <= 250.0, "open bug 71.2: {gain_us} us");
-}
-
 fn rare_pulses() -> RunOptions {
     let scenario =
         Some(concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/rare-pulses.toml").into());

@@ -26,12 +26,12 @@ fn a_route_that_has_shortened_for_this_sender_alone_keeps_only_what_a_flood_lets
     }
 }
 
-/// Its watchers can name no hop, so it has only what this sender's trace shows.
+/// Its watchers can name no hop, and any that this sender's trace meets may answer by a longer way back.
 #[test]
-fn a_site_that_is_adrift_earns_what_the_senders_own_trace_shows() {
-    let ways: [(&[Hop], &[u8], _); 3] =
-        [(&super::TRANSIT, &[], 60), (&super::BESIDE, &[8, 22], 5), (&super::TRANSIT, &[6, 7, 8], 1)];
-    for (way, flooded, credit_ms) in ways {
+fn a_site_that_is_adrift_earns_nothing_by_the_senders_own_trace() {
+    let ways: [(&[Hop], &[u8]); 3] =
+        [(&super::TRANSIT, &[]), (&super::BESIDE, &[8, 22]), (&super::TRANSIT, &[6, 7, 8])];
+    for (way, flooded) in ways {
         let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
         bench.gateway_answers = true;
         assert_eq!(bench.run(30).pop(), Some(Some(60)));
@@ -48,6 +48,6 @@ fn a_site_that_is_adrift_earns_what_the_senders_own_trace_shows() {
             credits.extend(bench.run(1));
         }
         credits.dedup();
-        assert_eq!(credits, [Some(0), Some(credit_ms)]);
+        assert_eq!(credits, [Some(0)]);
     }
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::look::SLIGHT;
 use super::lot::Wardens;
-use super::own_route::OwnRoute;
+use super::own_route::{OwnRoute, Reach};
 use super::tally::Shortfall;
 use super::telling::is_close;
 use super::word::{ANY_DISTANCE, Left, Page, Parting, Shown, Word};
@@ -23,7 +23,7 @@ use crate::{Cause, Micros};
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
 /// A gateway that has missed more probes than this is silent by nature.
-const MOST_LOST: u8 = 3;
+pub(super) const MOST_LOST: u8 = 3;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 
@@ -70,6 +70,7 @@ struct Faults {
     hop: Option<Key>,
     delay: Micros,
     own_route: OwnRoute,
+    reach: Reach,
 }
 
 /// What an owner tells its post of a peer.
@@ -105,6 +106,25 @@ impl Finding {
 
     fn nearer(&self) -> Option<Micros> {
         self.shortfall().map(|it| it.0).max(self.unseen_part.filter(|&it| it > Micros::ZERO))
+    }
+
+    /// Whether its watchers cannot tell how near the place has come, so that only a last hop earns it anything.
+    fn is_adrift(&self) -> bool {
+        self.nearer() >= Some(ANY_DISTANCE)
+    }
+
+    /// Whether this node's own trace may be all that shows where the place is.
+    fn may_need_a_trace(&self) -> bool {
+        !self.is_adrift() && self.shortfall().is_some_and(|it| !matches!(it.1, Shown::Hop(_)))
+    }
+
+    pub(super) fn reach(&self) -> Option<&Reach> {
+        self.faults.as_ref().filter(|_| self.may_need_a_trace()).map(|it| &it.reach)
+    }
+
+    pub(super) fn reach_mut(&mut self) -> Option<&mut Reach> {
+        let is_needed = self.may_need_a_trace();
+        self.faults.as_mut().filter(|_| is_needed).map(|it| &mut it.reach)
     }
 
     /// The route may have grown, so the gateway's earlier round trips must not cap it.
@@ -148,13 +168,6 @@ impl Finding {
 }
 
 impl Place {
-    /// Whether nothing shows how near it has come. The watchers' figure is for their own routes, and holds for this
-    /// node's only while the gateway answers, and promptly.
-    fn is_adrift(&self) -> bool {
-        let ends_in_silence = self.finding.shortfall().is_some_and(|it| !matches!(it.1, Shown::Hop(_)));
-        self.finding.nearer() >= Some(ANY_DISTANCE) || (ends_in_silence && self.misses > MOST_LOST)
-    }
-
     /// What its gateway's round trip leaves it, less the delay that its watchers find there.
     fn cap_by_delay(&self) -> Option<Micros> {
         let (route, last_link) = (self.finding.own_route()?, self.facts.last_link);
@@ -196,17 +209,19 @@ impl Listed {
         let timed = |key: Key| self.stations[&key].round_trip(&self.census);
         let by_hop =
             place.finding.hop().and_then(timed).map(|hop| hop + place.facts.last_link - place.length());
-        if place.is_adrift() {
+        if place.finding.is_adrift() {
             // One reply may have been held.
             let is_sure = |hop: Key| self.stations[&hop].gauge.is_some_and(|it| it.is_borne_out());
             let by_hop = by_hop.filter(|_| place.finding.hop().is_some_and(is_sure));
             return by_hop.or(Some(place.facts.last_link - place.length()));
         }
+        let reach = place.finding.reach().and_then(Reach::get).filter(|_| self.rests_on_a_trace(place));
+        let by_trace = reach.map(|hop| hop + place.facts.last_link - place.length());
         let by_figure =
             || Some(timed(place.anchor()?.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        by_hop.into_iter().chain(by_figure).min()
+        by_hop.into_iter().chain(by_figure).chain(by_trace).min()
     }
 
     /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
@@ -412,6 +427,9 @@ impl Listed {
         }
         if place.finding.has_shortfall() {
             place.caps_until = 0;
+        }
+        if !place.finding.may_need_a_trace() {
+            place.finding.faults.get_or_insert_default().reach = Reach::default();
         }
         let old = std::mem::replace(&mut place.finding.faults.get_or_insert_default().hop, named);
         place.finding.faults.take_if(|it| it.told.is_none() && it.own.is_none() && it.delay == Micros::ZERO);
