@@ -30,6 +30,8 @@ pub enum Conduct {
     Slow(u64),
     /// Sends a mangled copy beside each note.
     Garbling,
+    /// Names batches that no honest clerk has.
+    Stuffing,
 }
 
 #[derive(Clone, Copy)]

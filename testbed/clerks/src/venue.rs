@@ -72,6 +72,10 @@ pub struct Venue {
     pub backdaters: Vec<NodeId>,
     /// Two fifths of the clerks get their batches only a second late.
     pub withholders: Vec<NodeId>,
+    /// These give their batches only to the clerks that are [`Conduct::Stuffing`].
+    pub confidants: Vec<NodeId>,
+    /// These date every other batch ten seconds back.
+    pub misdaters: Vec<NodeId>,
     pub record: Record,
     stretches: FxHashMap<(usize, Hash), Arc<Certified>>,
 }
@@ -103,6 +107,8 @@ impl Venue {
             owed: 0.0,
             backdaters: Vec::new(),
             withholders: Vec::new(),
+            confidants: Vec::new(),
+            misdaters: Vec::new(),
             record: Record::default(),
             stretches: FxHashMap::default(),
             plan,
@@ -320,12 +326,18 @@ impl Venue {
         let instant = BEGINNING
             + self.publishers_skew
             + Duration::from_micros(lands * 1000 + within_us - u64::from(early.is_some()));
+        let is_misdated = self.misdaters.contains(&id) && self.publishers[id.index()].chain.len() % 2 == 1;
+        let instant = instant - Duration::from_secs(10) * u32::from(is_misdated);
+        let (is_confided, is_withheld) = (self.confidants.contains(&id), self.withholders.contains(&id));
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         for at in 0..self.hosts.len() {
             let (to, conduct) = (self.hosts[at].id, self.hosts[at].conduct);
             if self.hosts[at].side != 0 {
                 self.hosts[at].has_missed_batches = true;
+                continue;
+            }
+            if is_confided && conduct != Conduct::Stuffing {
                 continue;
             }
             let (mut notice, mut body) = match early {
@@ -337,10 +349,11 @@ impl Venue {
             if self.rng.random_bool(self.plan.loss) {
                 body += self.rng.random_range(10..100);
             }
-            if (at + id.index()) % 5 < 2 && self.withholders.contains(&id) {
+            if (at + id.index()) % 5 < 2 && is_withheld {
                 body += 1000;
             }
-            let is_censored = early.is_none() && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
+            let is_censored =
+                early.is_none() && !is_confided && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
             if !is_censored && !self.rng.random_bool(self.plan.loss) {
                 notice = notice.max(self.now + 1);
                 let arrived = self.hosts[at].clocks(notice).wall;
