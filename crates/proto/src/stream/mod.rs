@@ -6,6 +6,7 @@ pub(crate) mod embargo;
 pub(crate) mod shelf;
 
 mod forks;
+mod invariants;
 mod place;
 mod settle;
 mod waiting;

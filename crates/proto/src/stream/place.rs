@@ -120,7 +120,23 @@ impl<L: Store> Streams<L> {
     }
 
     pub fn hand_over(&mut self, now: Now, context: &mut Context, checked: Checked) {
-        let (header, arrival) = (*checked.batch.header(), self.arrival(now, &checked));
+        let arrival = self.move_head(now, &checked);
+        self.book(now, context, checked, arrival);
+    }
+
+    fn move_head(&mut self, now: Now, checked: &Checked) -> Arrival {
+        let header = checked.batch.header();
+        let head = &mut self.streams[header.publisher.index()].head;
+        assert!(header.first >= head.end, "a sequence number is handed over once");
+        if std::mem::replace(head, checked.place()) != header.previous {
+            self.cut_tail(header.publisher, header.previous);
+        }
+        self.arrival(now, checked)
+    }
+
+    /// All that follows from a move of the head: the tail, the embargo, the counters and the log.
+    fn book(&mut self, now: Now, context: &mut Context, checked: Checked, arrival: Arrival) {
+        let header = *checked.batch.header();
         let (publisher, counters) = (header.publisher, &mut context.counters);
         *match arrival {
             Arrival::OnTime => &mut counters.orders_on_time,
@@ -128,17 +144,13 @@ impl<L: Store> Streams<L> {
             Arrival::Repaired => &mut counters.orders_repaired,
             Arrival::Replayed => &mut counters.orders_replayed,
         } += u64::from(header.count);
-        let head = &mut self.streams[publisher.index()].head;
-        assert!(header.first >= head.end, "a sequence number is handed over once");
-        if std::mem::replace(head, checked.place()) != header.previous {
-            self.cut_tail(publisher, header.previous);
-        }
         self.extend_tail(publisher, checked.place());
         self.rewound_from.remove(&publisher);
         self.embargo.add(now, &header, context.roster.rules().max_delay);
         let of_orders = (header.count > 0).then_some(arrival);
         self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival: of_orders });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
+        self.debug_check(publisher);
     }
 
     /// An old batch is replayed only if this node was away for it. Otherwise it was its publisher that was.

@@ -88,7 +88,7 @@ impl<L: Store> Streams<L> {
     pub fn settle<S: Suite>(&mut self, now: Now, context: &mut Context, link: &FinalPlace) {
         let FinalPlace { publisher, place, .. } = *link;
         if self.advance(publisher, place) {
-            return;
+            return self.debug_check(publisher);
         }
         if !context.has_chain(publisher) {
             self.unreviewed.insert(publisher);
@@ -189,6 +189,7 @@ impl<L: Store> Streams<L> {
         // No batch will follow, to show that to a subscriber who has read a tail at another node.
         let refused = Refused { after: last.end, first: last.end, end: Sequence::MAX };
         self.append(Record::Rewind { publisher, to: last, refused });
+        self.debug_check(publisher);
     }
 
     /// Holds to the tape those chains that it has closed, or that could not be compared with it at the time.
@@ -285,6 +286,7 @@ impl<L: Store> Streams<L> {
         self.cut_tail(publisher, to);
         let word = self.word(publisher);
         self.give_word(Word { whole_from: word.whole_from.min(to.end), ..word });
+        self.debug_check(publisher);
     }
 
     pub(super) fn cut_tail(&mut self, publisher: NodeId, to: Place) {

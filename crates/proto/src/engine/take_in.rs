@@ -1,0 +1,99 @@
+//! From a whole batch to its chain: whether it may come in, and whether its publisher signed it.
+
+use evencast_types::{NodeId, Now};
+
+use super::Core;
+use crate::admission::cost;
+use crate::crypto::{Hash, Suite};
+use crate::store::Store;
+use crate::stream::Checked;
+use crate::stream::ceiling::is_under_ceiling;
+use crate::wire::batch::Batch;
+
+impl<S: Suite, L: Store> Core<S, L> {
+    /// Checks a batch's signature, unless something cheaper rules it out. `from` answers for a bad one.
+    pub(super) fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
+        if let Some(batch) = batch {
+            self.take_in_proven(arrived, batch, from, timed, None);
+        }
+    }
+
+    /// `proven` is its hash, if its signature is known to hold.
+    pub(super) fn take_in_proven(
+        &mut self,
+        arrived: Now,
+        batch: Batch,
+        from: NodeId,
+        timed: bool,
+        proven: Option<Hash>,
+    ) {
+        let header = *batch.header();
+        let publisher = header.publisher;
+        if !timed && self.repair.backfill.take(arrived, &mut self.streams.store, from, &batch) {
+            return;
+        }
+        // A barred member's signature shows nothing, as if its key had ended. The tape says what stands.
+        let is_barred = self.follows(publisher) && self.streams.is_barred(publisher);
+        if !self.follows(publisher) || (is_barred && timed) {
+            return self.context.counters.dropped_unasked += 1;
+        }
+        let (batch_bytes, late_ns) = (batch.bytes().len(), arrived.wall.nanos_after(header.instant));
+        let offset_ns = late_ns.wrapping_sub(self.context.leaps.observe(arrived));
+        let fine = cost::of_bad_signature(timed, batch_bytes);
+        let may_check = self.allows(arrived.mono, from, fine.account);
+        let is_walked = !timed && self.streams.is_walked(&header);
+        let counters = &mut self.context.counters;
+        if self.streams.has(publisher, header.end()) {
+            counters.batches_repeated += 1;
+            // Its orders have been counted, or came by repair. Only its lateness is news.
+            if timed {
+                self.estimator.handle_arrival(arrived.mono, publisher, 0, offset_ns);
+                self.fairness.handle_arrival(arrived.mono, publisher, late_ns, false);
+            }
+        } else if !timed && !is_walked && self.repair.suspects(publisher, from) {
+            counters.dropped_unasked += 1;
+        } else if !(may_check || is_walked) || !self.streams.is_within_rate(arrived.mono, publisher) {
+            counters.dropped_over_rate += 1;
+        } else if !self.streams.store.has_room() {
+            counters.dropped_no_room += 1;
+        } else if is_walked {
+            self.streams.take_walked::<S>(arrived, &mut self.context, batch);
+            self.follow_changes(arrived.mono);
+        } else if is_barred {
+            self.handle_unsigned(arrived, from, &batch);
+        } else if !(timed && self.leave_unchecked(arrived, &batch)) {
+            let roster = &self.context.roster;
+            let signed = proven.or_else(|| {
+                let receipt = batch.receipt();
+                receipt.is_signed::<S>(roster).then(|| receipt.hash())
+            });
+            // Above its ceiling a key has no authority.
+            let signed = signed.filter(|_| is_under_ceiling(roster, publisher, header.end()));
+            if signed.is_none() && timed {
+                self.context.counters.dropped_bad_signature += 1;
+                self.charge(arrived.mono, from, fine);
+            } else if let Some(hash) = signed {
+                if timed {
+                    self.context.rationer.handle_batch(arrived.mono, publisher, batch_bytes);
+                    self.estimator.handle_arrival(arrived.mono, publisher, header.count, offset_ns);
+                    self.fairness.handle_arrival(arrived.mono, publisher, late_ns, true);
+                } else {
+                    self.context.rationer.handle_repaired(batch_bytes);
+                }
+                self.credit_publisher(arrived.mono, publisher, batch_bytes);
+                // Peers may have retired what precedes it, which would make a gap of what the log has signed.
+                if publisher == self.context.me && header.previous.end > self.streams.head(publisher).end {
+                    self.take_unsent_up_to(arrived, &batch);
+                }
+                self.streams.accept::<S>(
+                    arrived,
+                    &mut self.context,
+                    Checked { hash, batch, timed, is_final: false },
+                );
+                self.follow_changes(arrived.mono);
+            } else {
+                self.handle_unsigned(arrived, from, &batch);
+            }
+        }
+    }
+}
