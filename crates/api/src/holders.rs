@@ -15,9 +15,9 @@ use evencast_store::Reader;
 use evencast_types::{NodeId, Roster, Sequence};
 use rustc_hash::FxHashMap;
 
-use crate::context::Context;
 use crate::counters::Tally;
 use crate::feed::Feed;
+use crate::sources::Sources;
 
 /// More than a crash leaves signed and unsent.
 const MOST_HELD_BACK: usize = 256;
@@ -51,13 +51,13 @@ pub struct Announcement {
 
 impl Holders {
     /// A subscriber that has come as far as `cursor` was told of its holders on the way. It may read the disk.
-    pub fn at(cursor: &Positions, context: &Context) -> Self {
-        let (roster, tally) = (Arc::clone(&context.roster), Arc::clone(&context.tally));
+    pub fn at(cursor: &Positions, sources: &Sources) -> Self {
+        let (roster, tally) = (Arc::clone(&sources.roster), Arc::clone(&sources.tally));
         let unread = cursor.iter().map(|(&publisher, &next)| (publisher, Sequence(next))).collect();
         let mut holders =
             Self { roster, tally, told: FxHashMap::default(), doubts: FxHashMap::default(), unread };
         // A replay tries again before it begins. One that starts now is told of such a holder with its next batch.
-        let _ = holders.read_cursor(&context.log);
+        let _ = holders.read_cursor(&sources.log);
         holders
     }
 

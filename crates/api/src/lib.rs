@@ -32,6 +32,7 @@ mod settings;
 mod shared;
 mod silence;
 mod socket;
+mod sources;
 mod stall;
 mod steady;
 mod steps;

@@ -17,6 +17,7 @@ use crate::finality::Finality;
 use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
+use crate::sources::Sources;
 use crate::wire::Wire;
 use crate::withheld::Withheld;
 use crate::writer_facts::WriterFacts;
@@ -50,10 +51,10 @@ impl Subscription {
         from: Option<Positions>,
         history: History,
         unknown: Option<Positions>,
-        context: &Context,
+        sources: &Sources,
         wire: &mut Wire,
     ) -> Self {
-        let log = &context.log;
+        let log = &sources.log;
         let is_from_now = from.is_none();
         let (cursor, mut tail) = match from {
             Some(cursor) => {
@@ -69,7 +70,7 @@ impl Subscription {
         // A position with no last order may have been reached by a gap, and does not show what the subscriber was told.
         let holders_at = |mut positions: Positions| {
             positions.retain(|it, _| is_from_now || history.last.contains_key(it));
-            Holders::at(&positions, context)
+            Holders::at(&positions, sources)
         };
         let mut holders = holders_at(cursor.clone());
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
@@ -96,7 +97,7 @@ impl Subscription {
             tail = log.replay(|publisher| Sequence(feed.position(publisher))).asking_peers();
             holders = holders_at(feed.positions());
         }
-        let mut finality = Finality::new(Arc::clone(&context.final_ends));
+        let mut finality = Finality::new(Arc::clone(&sources.final_ends));
         if is_from_now {
             finality.news(cursor.clone().into_iter(), log).iter().for_each(|it| wire.send(it));
             holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
@@ -115,10 +116,10 @@ impl Subscription {
             read.iter_mut().for_each(|(it, end)| *end = unknown.get(it).map_or(0, |it| *it.min(end)));
         }
         let mut subscription = Self {
-            withheld: Withheld::new(context, read, unknown.is_some()),
+            withheld: Withheld::new(sources, read, unknown.is_some()),
             log: log.clone(),
-            clock: Arc::clone(&context.venue_clock),
-            writer_facts: Arc::clone(&context.writer_facts),
+            clock: Arc::clone(&sources.venue_clock),
+            writer_facts: Arc::clone(&sources.writer_facts),
             tail,
             feed,
             records: Vec::new(),
@@ -128,7 +129,7 @@ impl Subscription {
             checks: Checks::new(if is_from_now { Default::default() } else { history.last }),
             diverged: None,
             holders,
-            encoded: Arc::clone(&context.encoded),
+            encoded: Arc::clone(&sources.encoded),
             level_at,
             is_held: false,
         };

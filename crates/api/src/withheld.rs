@@ -13,8 +13,8 @@ use evencast_store::Reader;
 use evencast_types::{Act, Arrival, NodeId, Sequence, WallTime, WriterName, WriterTag};
 use rustc_hash::FxHashMap;
 
-use crate::context::Context;
 use crate::feed::Feed;
+use crate::sources::Sources;
 use crate::tape::VenueClock;
 use crate::writer_facts::{Subject, WriterFacts};
 
@@ -43,9 +43,9 @@ pub struct Withheld {
 }
 
 impl Withheld {
-    pub fn new(context: &Context, unknown: Positions, matches_copies: bool) -> Self {
+    pub fn new(sources: &Sources, unknown: Positions, matches_copies: bool) -> Self {
         let shown = (!matches_copies).then(FxHashMap::default);
-        let (facts, clock) = (Arc::clone(&context.writer_facts), Arc::clone(&context.venue_clock));
+        let (facts, clock) = (Arc::clone(&sources.writer_facts), Arc::clone(&sources.venue_clock));
         Self { facts, clock, unknown: unknown.into_iter().collect(), shown, held: FxHashMap::default() }
     }
 

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
+use crate::sources::Sources;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
 use crate::tape;
@@ -416,8 +417,13 @@ impl Connection {
         if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
             context.silences.listen(context.now, true);
             let history = std::mem::take(&mut self.history);
-            self.subscription =
-                Some(Subscription::open(from, history, self.unknown.take(), context, &mut self.wire));
+            self.subscription = Some(Subscription::open(
+                from,
+                history,
+                self.unknown.take(),
+                &Sources::of(context),
+                &mut self.wire,
+            ));
             context.subscribers_changed = true;
         }
     }
