@@ -12,6 +12,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
 use crate::endpoints::{Endpoints, Fitness, Need};
+use crate::spinning::Spinning;
 use crate::{
     CloseReason, Conditions, Endpoint, Event, Health, Message, NodeId, Refusal, Request, Target, Trust,
     VERSION, Welcome, tls,
@@ -122,8 +123,9 @@ impl Connection {
     /// Reaches the target's first endpoint, and learns its health.
     pub(crate) async fn greet(target: &Target) -> Result<(Self, Welcome), Error> {
         let limit = target.silence_limit;
-        let dialled =
-            timeout(limit, dial(&target.endpoint, &target.trust)).await.map_err(|_| Error::Silent(limit))?;
+        let dialled = timeout(limit, reach(&target.endpoint, &target.trust, target.spins))
+            .await
+            .map_err(|_| Error::Silent(limit))?;
         let (reader, writer) =
             dialled.map_err(|error| tls::fault(&error).map_or(error.into(), Error::Tls))?;
         let mut connection = Self {
@@ -234,22 +236,36 @@ type Halves = (Box<dyn AsyncRead + Send + Unpin>, Box<dyn AsyncWrite + Send + Un
 
 /// The bare bytes to and from a node, as for a WebSocket.
 pub async fn dial(endpoint: &Endpoint, trust: &Trust) -> io::Result<Halves> {
+    reach(endpoint, trust, false).await
+}
+
+async fn reach(endpoint: &Endpoint, trust: &Trust, spins: bool) -> io::Result<Halves> {
     Ok(match endpoint {
+        Endpoint::Tcp(address) if spins => halves(Spinning(connect(address).await?.into_std()?)),
         Endpoint::Tcp(address) => {
             let (reader, writer) = connect(address).await?.into_split();
             (Box::new(reader), Box::new(writer))
         }
         Endpoint::Tls { host, port } => {
             let (config, name) = trust.terms_for(host)?;
-            let stream = connect((host.as_str(), *port)).await?;
-            let (reader, writer) = tokio::io::split(TlsConnector::from(config).connect(name, stream).await?);
-            (Box::new(reader), Box::new(writer))
+            let (tls, stream) = (TlsConnector::from(config), connect((host.as_str(), *port)).await?);
+            if spins {
+                halves(tls.connect(name, Spinning(stream.into_std()?)).await?)
+            } else {
+                halves(tls.connect(name, stream).await?)
+            }
         }
+        Endpoint::Unix(path) if spins => halves(Spinning(UnixStream::connect(path).await?.into_std()?)),
         Endpoint::Unix(path) => {
             let (reader, writer) = UnixStream::connect(path).await?.into_split();
             (Box::new(reader), Box::new(writer))
         }
     })
+}
+
+fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Halves {
+    let (reader, writer) = tokio::io::split(stream);
+    (Box::new(reader), Box::new(writer))
 }
 
 async fn connect(address: impl ToSocketAddrs) -> io::Result<TcpStream> {

@@ -34,6 +34,7 @@ mod message;
 mod node_clock;
 mod publisher;
 mod spelling;
+mod spinning;
 mod subscriber;
 mod tape;
 mod target;

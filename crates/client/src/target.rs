@@ -123,6 +123,8 @@ pub struct Target {
     pub silence_limit: Duration,
     /// See [`Target::or`].
     pub others: Vec<Target>,
+    /// See [`Target::spinning`].
+    pub spins: bool,
 }
 
 impl Target {
@@ -133,6 +135,7 @@ impl Target {
             trust: Trust::default(),
             silence_limit: Duration::from_secs(3),
             others: Vec::new(),
+            spins: false,
         }
     }
 
@@ -149,11 +152,23 @@ impl Target {
 
     /// One for each endpoint.
     pub(crate) fn each(&self) -> impl Iterator<Item = Self> {
-        [self].into_iter().chain(&self.others).map(|it| Self { others: Vec::new(), ..it.clone() })
+        [self].into_iter().chain(&self.others).map(|it| Self {
+            others: Vec::new(),
+            spins: self.spins,
+            ..it.clone()
+        })
     }
 
     pub fn with_credential(self, credential: impl Into<String>) -> Self {
         Self { credential: Some(credential.into()), ..self }
+    }
+
+    /// The client never sleeps while it waits for any of its nodes, so it has each order tens of microseconds sooner.
+    /// That is off by default because it takes a whole core, and holds up the thread's other tasks for 50 us at a
+    /// time. Turn it on for a subscriber that has a core of its own on its node's host, with a Unix socket. See
+    /// `journal/spinning-subscriber.md`.
+    pub fn spinning(self) -> Self {
+        Self { spins: true, ..self }
     }
 
     pub fn with_trust(self, trust: Trust) -> Self {

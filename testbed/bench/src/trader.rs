@@ -50,14 +50,7 @@ pub fn subscribe(
         _ => received.wrong += 1,
     };
     block_on(async {
-        if spins {
-            // A runtime that always has a task to run never sleeps.
-            tokio::spawn(async {
-                loop {
-                    tokio::task::yield_now().await;
-                }
-            });
-        }
+        let target = Target { spins, ..target };
         let mut subscriber = Subscriber::connect(target, Start::Beginning).await?;
         // Heartbeats keep this loop turning.
         loop {

@@ -43,23 +43,15 @@ async fn collect(mut waiting: mpsc::UnboundedReceiver<(Instant, Pending)>) -> Ou
 }
 
 pub fn subscribe(endpoint: &str) -> Outcome<Tally> {
-    run(read(endpoint))
+    run(read(Target::new(endpoint.parse()?)))
 }
 
-/// A runtime that always has a task to run never sleeps, so no order waits for it to wake.
 pub fn subscribe_spinning(endpoint: &str) -> Outcome<Tally> {
-    run(async {
-        tokio::spawn(async {
-            loop {
-                tokio::task::yield_now().await;
-            }
-        });
-        read(endpoint).await
-    })
+    run(read(Target::new(endpoint.parse()?).spinning()))
 }
 
-async fn read(endpoint: &str) -> Outcome<Tally> {
-    let mut subscriber = Subscriber::connect(Target::new(endpoint.parse()?), Start::Now).await?;
+async fn read(target: Target) -> Outcome<Tally> {
+    let mut subscriber = Subscriber::connect(target, Start::Now).await?;
     let mut tally = Tally::default();
     println!("ready");
     loop {

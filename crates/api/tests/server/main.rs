@@ -12,6 +12,7 @@ mod old_orders;
 mod publishing;
 mod rig;
 mod senders;
+mod spinning;
 mod subscribing;
 mod tokens;
 mod websocket;

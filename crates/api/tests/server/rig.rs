@@ -86,11 +86,9 @@ impl Rig {
         };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
-            others: Vec::new(),
-            endpoint: link.endpoints()[0].clone(),
             credential: credential.map(String::from),
-            trust: Default::default(),
             silence_limit: PATIENCE,
+            ..Target::new(link.endpoints()[0].clone())
         };
         let (link, sequences) = (Some(link), HashMap::new());
         let core = Core {
