@@ -1,11 +1,13 @@
 //! The core thread's end of the server.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::JoinHandle;
 
 use evencast_client::{Endpoint, Fairness, Health, tells_its_age};
 use evencast_distance::Readiness;
+use evencast_proto::Record;
 use evencast_store::Reader;
 use evencast_sys::host::clock;
 use evencast_types::{NodeId, OrderId, Refusal, Roster};
@@ -248,6 +250,23 @@ impl Link {
             }
             news.health_changes.push_back(health);
         });
+    }
+
+    /// Writes `landed` to the subscribers that are level with the log, and only then drops it, which must append just those
+    /// records. So they wait for neither the log nor its lock. Any other subscriber reads the log.
+    pub fn hand_over(&mut self, landed: impl Deref<Target = [Record]>) {
+        let subscribers = self.shared.subscribers.load();
+        let direct = if landed.is_empty() { &[] } else { &subscribers[..] };
+        let served: [_; DIRECT_SUBSCRIBERS] = std::array::from_fn(|place| {
+            let mut connection = direct.get(place)?.try_lock().ok()?;
+            self.has_news |= connection.hand_over_ahead(&self.shared.tally, &landed);
+            Some(connection)
+        });
+        drop(landed);
+        for mut connection in served.into_iter().flatten() {
+            connection.pass_ahead();
+        }
+        self.flush();
     }
 
     /// Hands newly appended records to subscribers, and wakes the server if it has work. It never

@@ -141,6 +141,21 @@ impl Subscription {
         self.level_at.is_some() && self.has_read_all() && self.diverged.is_none()
     }
 
+    /// If it has all that the log has, its next `feed` shows these, which the log is about to get.
+    pub fn take_ahead(&mut self, records: &[Record]) -> bool {
+        let is_level = self.is_caught_up() && self.records.is_empty() && !self.checks.has_unread();
+        let takes = is_level && self.tail.take_ahead(records);
+        if takes {
+            self.records.extend_from_slice(records);
+        }
+        takes
+    }
+
+    /// The log now has what was taken ahead.
+    pub fn pass_ahead(&mut self) {
+        self.tail.pass_ahead();
+    }
+
     fn has_read_all(&self) -> bool {
         self.tail.is_caught_up() && !self.withheld.is_due()
     }

@@ -26,6 +26,10 @@ pub struct NodeConfig {
     /// The node refuses a venue file that no signer has signed.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub signed_only: bool,
+    /// The thread that reads the network never sleeps, which saves each order a wake-up. It is off because it takes a
+    /// whole core, so turn it on only where the node has one to itself. See journal/short-path.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub spin: bool,
     pub api: ApiConfig,
     pub log: LogConfig,
     pub sender: SenderConfig,
@@ -94,6 +98,7 @@ impl NodeConfig {
             posts_file: None,
             bind: None,
             signed_only: false,
+            spin: false,
             api: ApiConfig::default(),
             log: LogConfig::default(),
             sender: SenderConfig::default(),
@@ -168,6 +173,8 @@ struct Written {
     #[serde(default)]
     signed_only: bool,
     #[serde(default)]
+    spin: bool,
+    #[serde(default)]
     api: WrittenApi,
     #[serde(default)]
     log: WrittenLog,
@@ -215,6 +222,7 @@ impl Written {
             posts_file: self.posts_file.map(beside),
             bind: self.bind,
             signed_only: self.signed_only,
+            spin: self.spin,
             api: self.api.check(source, Endpoint::default())?,
             log: LogConfig { retention_mib: retention_mib.unwrap_or(default.log.retention_mib) },
             sender,

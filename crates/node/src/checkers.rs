@@ -5,13 +5,13 @@
 //! never depends on them: what none has proven by then, it checks itself.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
 use crossbeam_queue::ArrayQueue;
-use evencast_proto::{Production, Proven, Unchecked};
+use evencast_proto::{Production, Unchecked};
 use evencast_sys::host::{Partner, clock};
 use evencast_types::Instant;
 
@@ -30,33 +30,21 @@ const IDLE_BURST: Duration = Duration::from_millis(50);
 /// About two checks. A helper that takes longer has been stalled.
 const PATIENCE: Duration = Duration::from_micros(50);
 
-struct Task {
-    signature: Unchecked,
-    outcome: OnceLock<Option<Proven>>,
-}
-
-impl Task {
-    fn run(&self) {
-        _ = self.outcome.set(self.signature.check::<Production>());
-    }
-}
-
 struct Bench {
-    waiting: ArrayQueue<Arc<Task>>,
+    waiting: ArrayQueue<Arc<Unchecked>>,
     sleepers: ArrayQueue<(Thread, Partner)>,
     is_closed: AtomicBool,
 }
 
 impl Bench {
-    fn proof<'a>(&self, task: &'a Task) -> Option<&'a Proven> {
-        if task.outcome.get().is_none() {
+    fn await_check(&self, signature: &Unchecked) {
+        if signature.holds().is_none() {
             let give_up = clock::mono() + PATIENCE;
-            while task.outcome.get().is_none() && clock::mono() < give_up {
+            while signature.holds().is_none() && clock::mono() < give_up {
                 // If a helper has this one, a later one has to be checked anyway.
-                self.waiting.pop().map_or_else(std::hint::spin_loop, |next| next.run());
+                self.waiting.pop().map_or_else(std::hint::spin_loop, |next| next.check::<Production>());
             }
         }
-        task.outcome.get()?.as_ref()
     }
 }
 
@@ -65,7 +53,7 @@ pub struct Checkers {
     most: usize,
     helpers: Vec<JoinHandle<()>>,
     /// In order of arrival, each with whether it was put on the bench.
-    tasks: VecDeque<(Arc<Task>, bool)>,
+    tasks: VecDeque<(Arc<Unchecked>, bool)>,
     /// How many of those are from the group before.
     overdue: usize,
 }
@@ -84,8 +72,8 @@ impl Checkers {
     }
 
     pub fn add(&mut self, signature: Unchecked) {
-        let (task, has_help) = (Arc::new(Task { signature, outcome: OnceLock::new() }), self.awake() > 0);
-        let of_key = self.tasks.iter().filter(|(other, _)| other.signature.key == task.signature.key);
+        let (task, has_help) = (Arc::new(signature), self.awake() > 0);
+        let of_key = self.tasks.iter().filter(|(other, _)| other.key == task.key);
         // Most come alone, and are not worth a place on the bench.
         let is_shared = (has_help || (self.most > 0 && self.has_any()))
             && of_key.count() < MOST_FOR_KEY
@@ -96,13 +84,16 @@ impl Checkers {
         }
     }
 
-    /// Gives `take` the signatures in the order in which they were added. One with no proof may still hold.
-    pub fn end_group(&mut self, mut take: impl FnMut(&Unchecked, Option<&Proven>)) {
+    /// Gives `take` the signatures in the order in which they were added. Some have yet to be checked.
+    pub fn end_group(&mut self, mut take: impl FnMut(&Unchecked)) {
         while let Some((task, is_shared)) = self.tasks.front() {
-            if *is_shared && self.overdue == 0 && task.outcome.get().is_none() && self.awake() > 0 {
+            if *is_shared && self.overdue == 0 && task.holds().is_none() && self.awake() > 0 {
                 break;
             }
-            take(&task.signature, is_shared.then(|| self.bench.proof(task)).flatten());
+            if *is_shared {
+                self.bench.await_check(task);
+            }
+            take(task);
             self.tasks.pop_front();
             self.overdue = self.overdue.saturating_sub(1);
         }
@@ -143,7 +134,7 @@ fn help(bench: &Bench) {
     while !bench.is_closed.load(Ordering::Acquire) {
         loop {
             while let Some(task) = bench.waiting.pop() {
-                task.run();
+                task.check::<Production>();
             }
             let idle_from = clock::mono();
             if idle_allowance_whole_at > idle_from + IDLE_BURST * IDLE_ONE_PART_IN {
@@ -192,14 +183,14 @@ mod tests {
         let (mut checkers, mut proofs) = (Checkers::new(3), 0);
         for _ in 0..10 {
             let signatures: Vec<_> = (0..60).map(|place| signature(place, 60)).collect();
-            let truths: Vec<_> = signatures.iter().map(|it| (it.key, it.check::<Production>())).collect();
-            assert_eq!(truths.iter().filter(|(_, proven)| proven.is_none()).count(), 12);
+            let truths: Vec<_> =
+                signatures.iter().zip(0..).map(|(it, place)| (it.key, place % 5 != 0)).collect();
             signatures.into_iter().for_each(|it| checkers.add(it));
             let mut truths = truths.into_iter();
-            let mut take = |signature: &Unchecked, proven: Option<&Proven>| {
+            let mut take = |signature: &Unchecked| {
                 let (key, truth) = truths.next().unwrap();
-                assert!(signature.key == key && (proven.is_none() || proven == truth.as_ref()));
-                proofs += usize::from(proven.is_some());
+                assert!(signature.key == key && signature.holds().is_none_or(|it| it == truth));
+                proofs += usize::from(signature.holds() == Some(true));
             };
             (0..2).for_each(|_| checkers.end_group(&mut take));
             assert!(truths.len() == 0 && !checkers.has_any());
@@ -209,8 +200,9 @@ mod tests {
 
     #[test]
     fn a_stalled_helper_leaves_its_signature_to_the_core() {
-        let taken = Task { signature: signature(1, 2), outcome: OnceLock::new() };
-        assert_eq!(Checkers::new(1).bench.proof(&taken), None);
+        let taken = signature(1, 2);
+        Checkers::new(1).bench.await_check(&taken);
+        assert_eq!(taken.holds(), None);
     }
 
     #[test]

@@ -154,7 +154,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let time_source = TimeSource::new(parts.clock_error);
     let checkers = Checkers::new(tuning::checkers(&plan));
     let pieces = Pieces { me, checkers, core, clocks, link, tape, dispatch, probing, time_source, shared };
-    Ok((Driver::new(pieces), chores))
+    Ok((Driver::new(pieces, config.spin), chores))
 }
 
 /// A venue that ran before there was a tape has yet to make its first block. Opening its log hides that age.

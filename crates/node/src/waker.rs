@@ -44,18 +44,31 @@ pub struct Sleeper<'a> {
     watch: Watch<4>,
 }
 
+/// What has ended a wait, if it was not the deadline.
+#[derive(Clone, Copy, Default)]
+pub struct Ready {
+    /// Which sources need reading.
+    pub sources: [bool; 2],
+    pub is_woken: bool,
+}
+
 impl Sleeper<'_> {
-    /// Waits for a wake-up, either source or the deadline, and says which sources need reading.
-    /// With no deadline it only looks.
-    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<[bool; 2]> {
+    /// Waits for a wake-up, either source or the deadline. With no deadline it only looks.
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Ready> {
         let Waker { state, event } = self.waker;
         deadline.map_or(Ok(()), |deadline| self.alarm.set(deadline))?;
-        let may_sleep = deadline.is_some() && state.swap(ASLEEP, Ordering::AcqRel) != WOKEN;
-        let [first, second, woken, _] = self.watch.wait(may_sleep)?;
-        state.swap(AWAKE, Ordering::AcqRel);
-        if woken {
+        let was_woken = deadline.is_some() && state.swap(ASLEEP, Ordering::AcqRel) == WOKEN;
+        let [first, second, has_event, _] = self.watch.wait(deadline.is_some() && !was_woken)?;
+        let is_woken = state.swap(AWAKE, Ordering::AcqRel) == WOKEN || was_woken;
+        if has_event {
             event.clear();
         }
-        Ok([first, second])
+        Ok(Ready { sources: [first, second], is_woken })
+    }
+
+    /// For an owner that spins, and reads its sources itself. It makes no system call.
+    pub fn take_wake(&self) -> bool {
+        let state = &self.waker.state;
+        state.load(Ordering::Relaxed) == WOKEN && state.swap(AWAKE, Ordering::AcqRel) == WOKEN
     }
 }

@@ -91,7 +91,7 @@ pub enum Role {
     Ordinary,
     /// Any node of an even flow, where nearly every order has a signature of its own
     OrdinaryEven,
-    /// An ordinary node whose subscriber spins on a Unix socket. The others' sleeps on loopback TCP
+    /// An ordinary node that spins, as its subscriber does on a Unix socket. The others' sleeps on loopback TCP
     Spinning,
     /// An ordinary node that is the only clerk, whatever --clerks says
     Clerk,

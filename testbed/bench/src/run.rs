@@ -149,6 +149,8 @@ impl Stage<'_> {
     fn run(&self, command: Command) -> anyhow::Result<Figures> {
         let cast = Cast::draw(self.options, self.role, self.rate)?;
         write_files(self.dir, &cast, |config| {
+            // No release of an earlier wire has the option.
+            config.spin = self.role == Role::Spinning && self.options.wire >= 5;
             config.sender.threads = self.options.threads;
             config.sender.path = if self.options.udp { SendPath::Udp } else { SendPath::Auto };
             config.api.listen.extend(self.unix_socket());

@@ -169,6 +169,25 @@ impl Connection {
         if !subscription.is_at_hand(most_behind_bytes) {
             return true;
         }
+        self.feed_and_write(tally)
+    }
+
+    /// As [`Self::hand_over`], for records that the log has yet to get. Keep the connection locked until it has them,
+    /// and then call [`Self::pass_ahead`].
+    pub fn hand_over_ahead(&mut self, tally: &Tally, records: &[evencast_proto::Record]) -> bool {
+        !self.awaits_room
+            && self.subscription.as_mut().is_some_and(|it| it.take_ahead(records))
+            && self.feed_and_write(tally)
+    }
+
+    pub fn pass_ahead(&mut self) {
+        if let Some(subscription) = &mut self.subscription {
+            subscription.pass_ahead();
+        }
+    }
+
+    fn feed_and_write(&mut self, tally: &Tally) -> bool {
+        let Some(subscription) = &mut self.subscription else { return false };
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
         self.write(now).is_err() || !is_done || self.has_output()

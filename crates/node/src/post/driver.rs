@@ -54,7 +54,8 @@ impl Driver {
         let (mut counters, mut totals, mut next_round) =
             (SocketCounters::default(), Embargo::default(), started);
         while !shared.is_stopping.load(Ordering::Acquire) {
-            let [has_datagrams, has_icmp] = sleeper.wait(Some(self.post.poll_timeout().min(next_round)))?;
+            let [has_datagrams, has_icmp] =
+                sleeper.wait(Some(self.post.poll_timeout().min(next_round)))?.sources;
             if has_datagrams {
                 self.receive(&mut inbox, &mut counters);
             }

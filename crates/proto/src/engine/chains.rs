@@ -118,6 +118,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                     }
                 }
                 Change::Advanced { publisher, timed, arrival } => {
+                    streams.debug_check(publisher);
                     if let Some(arrival) = arrival {
                         self.fairness.misses.handle_batch(now, publisher, arrival);
                     }
@@ -137,6 +138,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 Change::Behind { publisher } => self.repair.handle_final(now, publisher),
                 Change::Forked { publisher } => {
+                    self.turns.is_stirred = true;
                     if streams.is_barred(publisher) {
                         self.wanted = streams.appended;
                     }

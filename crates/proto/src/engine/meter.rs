@@ -5,6 +5,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
+use super::turns::is_of_the_flow;
 use crate::admission::cost::{self, Cost};
 use crate::admission::{Account, Payer};
 use crate::crypto::Suite;
@@ -36,6 +37,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             if !may_send(&frame) {
                 return self.context.counters.dropped_unasked += 1;
             }
+            self.turns.is_stirred |= !is_of_the_flow(&frame);
             let Cost { account, work } = cost::of_frame(&frame);
             if work > free && !self.allows(arrived.mono, from, account) {
                 self.context.counters.dropped_over_rate += 1;

@@ -8,13 +8,14 @@ use crate::crypto::{Hash, Suite};
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Header};
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Checks a batch's signature, unless something cheaper rules it out. `from` answers for a bad one.
     pub(super) fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
         if let Some(batch) = batch {
             self.take_in_proven(arrived, batch, from, timed, None);
+            self.book_landed();
         }
     }
 
@@ -73,27 +74,41 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
             } else if let Some(hash) = signed {
-                if timed {
-                    self.context.rationer.handle_batch(arrived.mono, publisher, batch_bytes);
-                    self.estimator.handle_arrival(arrived.mono, publisher, header.count, offset_ns);
-                    self.fairness.handle_arrival(arrived.mono, publisher, late_ns, true);
-                } else {
-                    self.context.rationer.handle_repaired(batch_bytes);
-                }
-                self.credit_publisher(arrived.mono, publisher, batch_bytes);
-                // Peers may have retired what precedes it, which would make a gap of what the log has signed.
-                if publisher == self.context.me && header.previous.end > self.streams.head(publisher).end {
-                    self.take_unsent_up_to(arrived, &batch);
-                }
-                self.streams.accept::<S>(
-                    arrived,
-                    &mut self.context,
-                    Checked { hash, batch, timed, is_final: false },
-                );
-                self.follow_changes(arrived.mono);
+                self.take_signed(arrived, Checked { hash, batch, timed, is_final: false }, offset_ns);
             } else {
                 self.handle_unsigned(arrived, from, &batch);
             }
         }
+    }
+
+    fn take_signed(&mut self, arrived: Now, checked: Checked, offset_ns: i64) {
+        if checked.timed
+            && let Some(arrival) = self.streams.try_follow(arrived, &self.context, &checked)
+        {
+            return self.landed.push(arrived, checked, arrival, offset_ns);
+        }
+        self.book_landed();
+        self.note_batch(arrived, &checked, offset_ns);
+        let Header { publisher, previous, .. } = *checked.batch.header();
+        // Peers may have retired what precedes it, which would make a gap of what the log has signed.
+        if publisher == self.context.me && previous.end > self.streams.head(publisher).end {
+            self.take_unsent_up_to(arrived, &checked.batch);
+        }
+        self.streams.accept::<S>(arrived, &mut self.context, checked);
+        self.follow_changes(arrived.mono);
+    }
+
+    /// Tells the parts that watch the flow of a new batch.
+    pub(super) fn note_batch(&mut self, arrived: Now, checked: &Checked, offset_ns: i64) {
+        let Header { publisher, count, instant, .. } = *checked.batch.header();
+        let (now, batch_bytes) = (arrived.mono, checked.batch.bytes().len());
+        if checked.timed {
+            self.context.rationer.handle_batch(now, publisher, batch_bytes);
+            self.estimator.handle_arrival(now, publisher, count, offset_ns);
+            self.fairness.handle_arrival(now, publisher, arrived.wall.nanos_after(instant), true);
+        } else {
+            self.context.rationer.handle_repaired(batch_bytes);
+        }
+        self.credit_publisher(now, publisher, batch_bytes);
     }
 }

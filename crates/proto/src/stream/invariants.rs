@@ -6,7 +6,7 @@ use super::Streams;
 use crate::store::Store;
 
 impl<L: Store> Streams<L> {
-    pub(super) fn debug_check(&self, publisher: NodeId) {
+    pub fn debug_check(&self, publisher: NodeId) {
         if !cfg!(debug_assertions) {
             return;
         }

@@ -124,6 +124,21 @@ impl<L: Store> Streams<L> {
         self.book(now, context, checked, arrival);
     }
 
+    /// Moves the head to a timed batch, if the batch follows it and nothing else is afoot in its chain. Call
+    /// [`Self::book`] before any other method that changes a chain.
+    pub fn try_follow(&mut self, now: Now, context: &Context, checked: &Checked) -> Option<Arrival> {
+        let header @ Header { publisher, .. } = checked.batch.header();
+        let is_plain = self.takes_next(header, checked.hash)
+            && !(self.is_barred(*publisher)
+                || self.is_stranded(header)
+                || self.has_waiting(*publisher)
+                || self.left.contains_key(publisher));
+        is_plain.then(|| {
+            self.charge(now, context, checked);
+            self.move_head(now, checked)
+        })
+    }
+
     fn move_head(&mut self, now: Now, checked: &Checked) -> Arrival {
         let header = checked.batch.header();
         let head = &mut self.streams[header.publisher.index()].head;
@@ -135,7 +150,7 @@ impl<L: Store> Streams<L> {
     }
 
     /// All that follows from a move of the head: the tail, the embargo, the counters and the log.
-    fn book(&mut self, now: Now, context: &mut Context, checked: Checked, arrival: Arrival) {
+    pub fn book(&mut self, now: Now, context: &mut Context, checked: Checked, arrival: Arrival) {
         let header = *checked.batch.header();
         let (publisher, counters) = (header.publisher, &mut context.counters);
         *match arrival {
@@ -150,7 +165,6 @@ impl<L: Store> Streams<L> {
         let of_orders = (header.count > 0).then_some(arrival);
         self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival: of_orders });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
-        self.debug_check(publisher);
     }
 
     /// An old batch is replayed only if this node was away for it. Otherwise it was its publisher that was.

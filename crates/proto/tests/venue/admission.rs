@@ -97,11 +97,10 @@ fn a_batch_left_with_the_driver_is_taken_only_if_it_is_well_signed_and_its_sessi
     assert_eq!((unchecked.len(), take_work().signatures, arena.core.counters().orders_on_time), (4, 0, 0));
     assert!(arena.shake_hands(restarted));
 
-    let [honest, stale] = [0, 2].map(|place| unchecked[place].check::<Production>().unwrap());
-    let proofs = [Some(&honest), Some(&honest), Some(&stale), None];
-    let outcomes: Vec<_> = std::iter::zip(&unchecked, proofs)
-        .map(|(signature, proven)| {
-            arena.core.handle_checked(signature, proven);
+    unchecked[..3].iter().for_each(|it| it.check::<Production>());
+    let outcomes: Vec<_> = (unchecked.iter())
+        .map(|signature| {
+            arena.core.landing().take(signature);
             let work = take_work();
             (work.signatures, work.orders)
         })

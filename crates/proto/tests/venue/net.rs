@@ -272,10 +272,18 @@ impl Net {
     pub fn inject(&mut self, node: usize, mut datagram: Vec<u8>) {
         let now = self.clock(node);
         // As the daemon does it. The simulator and the other rigs leave the checks to the core.
+        self.drain(node);
+        self.core(node).end_whole_turn(now.mono);
         let mut unchecked = Vec::new();
         self.core(node).open_datagram(now, &mut datagram, &mut unchecked);
+        let mut landing = self.core(node).landing();
         for signature in unchecked {
-            self.core(node).handle_checked(&signature, signature.check::<Production>().as_ref());
+            signature.check::<Production>();
+            landing.take(&signature);
+        }
+        drop(landing);
+        if self.core(node).try_short_turn(now) {
+            assert!(self.core(node).short_timeout() <= self.core(node).poll_timeout());
         }
         self.drain(node);
     }

@@ -1,0 +1,184 @@
+//! The short path of a timed batch that follows its chain's head: open, check, hand over.
+//!
+//! A driver has datagrams opened, checks the signatures on any thread, and gives them to a [`Landing`]. That moves only
+//! the heads, so the driver can write to subscribers at once. The log, repair, finality and the estimator hear of the
+//! batches when the landing is dropped. It borrows the core, so none of them can meet a chain in between.
+
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+
+use evencast_types::{Arrival, Now, PublicKey, Roster};
+
+use super::Core;
+use crate::crypto::{Hash, Suite};
+use crate::store::{Record, Store};
+use crate::stream::Checked;
+use crate::wire::batch::Batch;
+
+/// A timed batch that waits for its signature to be checked.
+pub struct Unchecked {
+    /// Only the publisher's newest is tried.
+    pub key: PublicKey,
+    batch: Batch,
+    arrived: Now,
+    /// Of the session with its publisher.
+    generation: u32,
+    roster: Arc<Roster>,
+    /// The batch's hash, if the signature holds.
+    outcome: OnceLock<Option<Hash>>,
+}
+
+impl Unchecked {
+    pub fn new(arrived: Now, batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
+        let key = *roster.member(batch.header().publisher)?.keys.last()?;
+        Some(Self {
+            key,
+            batch,
+            arrived,
+            generation: 0,
+            roster: Arc::clone(roster),
+            outcome: OnceLock::new(),
+        })
+    }
+
+    pub fn check<S: Suite>(&self) {
+        let receipt = self.batch.receipt();
+        let holds = receipt.is_signed_by::<S>(self.roster.name(), [self.key].iter());
+        _ = self.outcome.set(holds.then(|| receipt.hash()));
+    }
+
+    /// None until [`Self::check`] has returned.
+    pub fn holds(&self) -> Option<bool> {
+        self.outcome.get().map(Option::is_some)
+    }
+
+    /// The batch's hash, if a key that `roster` lists is known to have signed it.
+    fn proven(&self, roster: &Roster) -> Option<Hash> {
+        let is_listed = roster.member(self.batch.header().publisher)?.keys.contains(&self.key);
+        self.outcome.get()?.filter(|_| is_listed)
+    }
+}
+
+/// The batches that have moved their chains' heads, and nothing else yet.
+#[derive(Default)]
+pub(super) struct Landed {
+    records: Vec<Record>,
+    /// For each record: when it arrived, its hash, and its offset as the estimator is to see it.
+    notes: Vec<(Now, Hash, i64)>,
+}
+
+impl Landed {
+    pub fn push(&mut self, arrived: Now, checked: Checked, arrival: Arrival, offset_ns: i64) {
+        self.notes.push((arrived, checked.hash, offset_ns));
+        self.records.push(Record::Batch { batch: checked.batch, arrived: arrived.wall, arrival });
+    }
+}
+
+/// It derefs to the records that the log will get next, when this is dropped. Subscribers may be shown them.
+pub struct Landing<'a, S: Suite, L: Store>(&'a mut Core<S, L>);
+
+impl<S: Suite, L: Store> Landing<'_, S, L> {
+    /// Unless the signature is known to hold, the core checks it, against every key of the publisher.
+    pub fn take(&mut self, signature: &Unchecked) {
+        let (core, Unchecked { batch, arrived, generation, .. }) = (&mut *self.0, signature);
+        let publisher = batch.header().publisher;
+        // Its publisher may have started again, and a stray from before must not pass for that process's copy.
+        if *generation != core.sessions.generation(publisher) {
+            return core.context.counters.dropped_no_session += 1;
+        }
+        core.take_in_proven(*arrived, batch.clone(), publisher, true, signature.proven(&core.context.roster));
+    }
+}
+
+impl<S: Suite, L: Store> Deref for Landing<'_, S, L> {
+    type Target = [Record];
+
+    fn deref(&self) -> &[Record] {
+        &self.0.landed.records
+    }
+}
+
+impl<S: Suite, L: Store> Drop for Landing<'_, S, L> {
+    fn drop(&mut self) {
+        self.0.book_landed();
+    }
+}
+
+impl<S: Suite, L: Store> Core<S, L> {
+    /// As [`Self::handle_datagram`], but the timed batches that it completes are returned and not taken in.
+    ///
+    /// Give them to a [`Landing`] in order, and soon. To the rest of the core it is then as if they had been that
+    /// much longer on their way.
+    pub fn open_datagram(&mut self, arrived: Now, datagram: &mut [u8], unchecked: &mut Vec<Unchecked>) {
+        self.unchecked = Some(std::mem::take(unchecked));
+        self.handle_datagram(arrived, datagram);
+        *unchecked = self.unchecked.take().expect("it was just put there");
+    }
+
+    pub fn landing(&mut self) -> Landing<'_, S, L> {
+        Landing(self)
+    }
+
+    /// Leaves a timed batch to the driver, if that has asked for them.
+    pub(super) fn leave_unchecked(&mut self, arrived: Now, batch: &Batch) -> bool {
+        let Some(left) = &mut self.unchecked else { return false };
+        let Some(signature) = Unchecked::new(arrived, batch.clone(), &self.context.roster) else {
+            return false;
+        };
+        left.push(Unchecked { generation: self.sessions.generation(batch.header().publisher), ..signature });
+        true
+    }
+
+    pub(super) fn book_landed(&mut self) {
+        let Some(&(last, ..)) = self.landed.notes.last() else { return };
+        let mut landed = std::mem::take(&mut self.landed);
+        for (record, (arrived, hash, offset_ns)) in landed.records.drain(..).zip(landed.notes.drain(..)) {
+            let Record::Batch { batch, arrival, .. } = record else { unreachable!("only batches land") };
+            let checked = Checked { batch, hash, timed: true, is_final: false };
+            self.note_batch(arrived, &checked, offset_ns);
+            self.streams.book(arrived, &mut self.context, checked, arrival);
+        }
+        self.landed = landed;
+        self.follow_changes(last.mono);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{Instant, Member, NodeId, Rules, Sequence, WallTime};
+
+    use super::*;
+    use crate::crypto::{Production, SecretKey};
+    use crate::wire::batch::{Draft, Header, Place};
+
+    #[test]
+    fn a_batch_is_proven_only_once_it_is_checked_and_while_its_key_is_listed() {
+        let (id, secrets) = (NodeId(1), [1, 2].map(|seed| SecretKey::from_bytes([seed; 32])));
+        let [roster, revoked] = secrets.each_ref().map(|secret| {
+            let address = "192.0.2.1:7400".parse().unwrap();
+            let member =
+                Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
+            Arc::new(
+                Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap(),
+            )
+        });
+        let header = Header {
+            publisher: id,
+            previous: Place::default(),
+            first: Sequence(1),
+            count: 0,
+            instant: WallTime::ZERO,
+        };
+        let now = Now { mono: Instant::ZERO, wall: WallTime::ZERO };
+        let [true_one, forged] = secrets.map(|secret| {
+            Unchecked::new(now, Draft::default().sign::<Production>(header, &secret, "venue"), &roster)
+                .unwrap()
+        });
+
+        assert_eq!(true_one.proven(&roster), None);
+        true_one.check::<Production>();
+        forged.check::<Production>();
+        assert_eq!(true_one.proven(&roster), Some(true_one.batch.receipt().hash()));
+        assert_eq!([forged.proven(&roster), true_one.proven(&revoked)], [None, None]);
+    }
+}
