@@ -1,6 +1,7 @@
 //! The server and the client library together, over real sockets and a real log. The test plays the core.
 
 mod access;
+mod ahead;
 mod clock;
 mod copies;
 mod crowd;

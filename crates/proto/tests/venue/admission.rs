@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::wire::{Datagram, Fetch, Frame, Lane, MAX_FRAMES_BYTES, Piece, Shard, Share};
-use evencast_proto::{Production, Ration};
-use evencast_types::{OrderId, Rules, Sequence};
+use evencast_proto::{Production, Ration, Record};
+use evencast_types::{Now, OrderId, Rules, Sequence};
 
 use crate::arena::{Arena, take_work};
 use crate::net::{id, key, member, ms, roster};
@@ -449,4 +449,44 @@ fn junk_from_thirty_false_lenders_or_relays_puts_no_node_behind() {
     ] {
         assert!(waits_beside_carried_junk(lane, &part.to_bytes()).iter().all(|&it| it < ms(5)), "{lane:?}");
     }
+}
+
+#[test]
+fn a_landing_shows_only_well_signed_batches_that_follow_their_heads_and_then_the_log_has_them() {
+    let (mut arena, mut unchecked) = (arena(), Vec::new());
+    let [plain, holed, forger] = [0, 1, 2];
+    let chain = |publisher| {
+        let first = batch(&arena, publisher, publisher, Place::default(), 10);
+        [batch(&arena, publisher, publisher, first.receipt().place(), 10), first]
+    };
+    let ([second, first], [past_hole, _]) = (chain(plain), chain(holed));
+    for batch in [&past_hole, &first, &batch(&arena, forger, plain, Place::default(), 10), &second] {
+        let frame = Frame::Copy { piece: Piece::cut(batch).next().unwrap() };
+        let mut datagram = arena.sealed(batch.header().publisher.index(), &frame.to_bytes());
+        arena.core.open_datagram(arena.now, &mut datagram, &mut unchecked);
+    }
+    take_work();
+
+    let mut landing = arena.core.landing();
+    unchecked.iter().for_each(|it| landing.take(it));
+    let shown = |it: &Record| if let Record::Batch { batch, .. } = it { batch.clone() } else { panic!() };
+    assert_eq!(Vec::from_iter(landing.iter().map(shown)), [first, second]);
+    assert_eq!(take_work().orders, 1, "the estimator has heard only of the batch behind the hole");
+    drop(landing);
+    assert_eq!([take_work().orders, arena.core.counters().orders_on_time], [2, 2]);
+}
+
+#[test]
+fn a_turn_is_short_only_while_nothing_but_the_flow_has_come() {
+    let mut arena = arena();
+    arena.run(ms(1));
+    arena.core.end_whole_turn(arena.now.mono);
+    let batch = batch(&arena, HONEST, HONEST, Place::default(), 10);
+    send_copy(&mut arena, &batch);
+    assert!(arena.core.try_short_turn(arena.now));
+    assert!(arena.core.short_timeout() <= arena.core.poll_timeout());
+    assert!(!arena.core.try_short_turn(Now { mono: arena.now.mono + ms(25), ..arena.now }));
+
+    arena.send(HONEST, &Frame::AskAged {}.to_bytes());
+    assert!(!arena.core.try_short_turn(arena.now));
 }
