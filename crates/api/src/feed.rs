@@ -152,9 +152,8 @@ impl Feed {
             if let Record::Batch { batch, .. } = record
                 && let header = batch.header()
                 && (astray.remove(&header.publisher) || header.is_opening())
-                && batch_after(header.publisher, header.end() - 1)?.is_none_or(|it| {
-                    it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
-                })
+                && batch_after(header.publisher, header.end() - 1)?
+                    .is_none_or(|it| it.header().previous.end < header.end() && it.hash() != batch.hash())
             {
                 astray.insert(header.publisher);
                 *is_shown = false;
@@ -263,7 +262,7 @@ impl Feed {
 
 pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl Iterator<Item = Order> {
     let Header { publisher, instant, .. } = *batch.header();
-    let hash = batch.receipt().hash().into();
+    let hash = batch.hash().into();
     // When a node that was away got an order says nothing of that order.
     let judged_at = if arrival == Arrival::Replayed { instant } else { instant.max(arrived) };
     batch.orders().map(move |order| Order {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use evencast_types::{Arrival, Now, PublicKey, Roster};
 
 use super::Core;
-use crate::crypto::{Hash, Suite};
+use crate::crypto::Suite;
 use crate::store::{Record, Store};
 use crate::stream::Checked;
 use crate::wire::batch::Batch;
@@ -24,38 +24,28 @@ pub struct Unchecked {
     /// Of the session with its publisher.
     generation: u32,
     roster: Arc<Roster>,
-    /// The batch's hash, if the signature holds.
-    outcome: OnceLock<Option<Hash>>,
+    holds: OnceLock<bool>,
 }
 
 impl Unchecked {
     pub fn new(arrived: Now, batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
         let key = *roster.member(batch.header().publisher)?.keys.last()?;
-        Some(Self {
-            key,
-            batch,
-            arrived,
-            generation: 0,
-            roster: Arc::clone(roster),
-            outcome: OnceLock::new(),
-        })
+        Some(Self { key, batch, arrived, generation: 0, roster: Arc::clone(roster), holds: OnceLock::new() })
     }
 
     pub fn check<S: Suite>(&self) {
-        let receipt = self.batch.receipt();
-        let holds = receipt.is_signed_by::<S>(self.roster.name(), [self.key].iter());
-        _ = self.outcome.set(holds.then(|| receipt.hash()));
+        _ = self.holds.set(self.batch.is_signed_by::<S>(self.roster.name(), &[self.key]));
     }
 
     /// None until [`Self::check`] has returned.
     pub fn holds(&self) -> Option<bool> {
-        self.outcome.get().map(Option::is_some)
+        self.holds.get().copied()
     }
 
-    /// The batch's hash, if a key that `roster` lists is known to have signed it.
-    fn proven(&self, roster: &Roster) -> Option<Hash> {
-        let is_listed = roster.member(self.batch.header().publisher)?.keys.contains(&self.key);
-        self.outcome.get()?.filter(|_| is_listed)
+    /// Whether a key that `roster` lists is known to have signed it.
+    fn is_proven(&self, roster: &Roster) -> bool {
+        let publisher = roster.member(self.batch.header().publisher);
+        self.holds() == Some(true) && publisher.is_some_and(|it| it.keys.contains(&self.key))
     }
 }
 
@@ -63,13 +53,13 @@ impl Unchecked {
 #[derive(Default)]
 pub(super) struct Landed {
     records: Vec<Record>,
-    /// For each record: when it arrived, its hash, and its offset as the estimator is to see it.
-    notes: Vec<(Now, Hash, i64)>,
+    /// For each record: when it arrived, and its offset as the estimator is to see it.
+    notes: Vec<(Now, i64)>,
 }
 
 impl Landed {
     pub fn push(&mut self, arrived: Now, checked: Checked, arrival: Arrival, offset_ns: i64) {
-        self.notes.push((arrived, checked.hash, offset_ns));
+        self.notes.push((arrived, offset_ns));
         self.records.push(Record::Batch { batch: checked.batch, arrived: arrived.wall, arrival });
     }
 }
@@ -86,7 +76,13 @@ impl<S: Suite, L: Store> Landing<'_, S, L> {
         if *generation != core.sessions.generation(publisher) {
             return core.context.counters.dropped_no_session += 1;
         }
-        core.take_in_proven(*arrived, batch.clone(), publisher, true, signature.proven(&core.context.roster));
+        core.take_in_proven(
+            *arrived,
+            batch.clone(),
+            publisher,
+            true,
+            signature.is_proven(&core.context.roster),
+        );
     }
 }
 
@@ -130,11 +126,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn book_landed(&mut self) {
-        let Some(&(last, ..)) = self.landed.notes.last() else { return };
+        let Some(&(last, _)) = self.landed.notes.last() else { return };
         let mut landed = std::mem::take(&mut self.landed);
-        for (record, (arrived, hash, offset_ns)) in landed.records.drain(..).zip(landed.notes.drain(..)) {
+        for (record, (arrived, offset_ns)) in landed.records.drain(..).zip(landed.notes.drain(..)) {
             let Record::Batch { batch, arrival, .. } = record else { unreachable!("only batches land") };
-            let checked = Checked { batch, hash, timed: true, is_final: false };
+            let checked = Checked { hash: batch.hash(), batch, timed: true, is_final: false };
             self.note_batch(arrived, &checked, offset_ns);
             self.streams.book(arrived, &mut self.context, checked, arrival);
         }
@@ -175,10 +171,10 @@ mod tests {
                 .unwrap()
         });
 
-        assert_eq!(true_one.proven(&roster), None);
+        assert!(!true_one.is_proven(&roster));
         true_one.check::<Production>();
         forged.check::<Production>();
-        assert_eq!(true_one.proven(&roster), Some(true_one.batch.receipt().hash()));
-        assert_eq!([forged.proven(&roster), true_one.proven(&revoked)], [None, None]);
+        assert!(true_one.is_proven(&roster));
+        assert!(!forged.is_proven(&roster) && !true_one.is_proven(&revoked));
     }
 }

@@ -4,7 +4,7 @@ use evencast_types::{NodeId, Now};
 
 use super::Core;
 use crate::admission::cost;
-use crate::crypto::{Hash, Suite};
+use crate::crypto::Suite;
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
@@ -14,19 +14,19 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Checks a batch's signature, unless something cheaper rules it out. `from` answers for a bad one.
     pub(super) fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
         if let Some(batch) = batch {
-            self.take_in_proven(arrived, batch, from, timed, None);
+            self.take_in_proven(arrived, batch, from, timed, false);
             self.book_landed();
         }
     }
 
-    /// `proven` is its hash, if its signature is known to hold.
+    /// The signature of one that `is_proven` is known to hold. Call [`Self::book_landed`] afterwards.
     pub(super) fn take_in_proven(
         &mut self,
         arrived: Now,
         batch: Batch,
         from: NodeId,
         timed: bool,
-        proven: Option<Hash>,
+        is_proven: bool,
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
@@ -64,17 +64,21 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.handle_unsigned(arrived, from, &batch);
         } else if !(timed && self.leave_unchecked(arrived, &batch)) {
             let roster = &self.context.roster;
-            let signed = proven.or_else(|| {
-                let receipt = batch.receipt();
-                receipt.is_signed::<S>(roster).then(|| receipt.hash())
-            });
+            let is_signed = is_proven
+                || roster
+                    .member(publisher)
+                    .is_some_and(|it| batch.is_signed_by::<S>(roster.name(), &it.keys));
             // Above its ceiling a key has no authority.
-            let signed = signed.filter(|_| is_under_ceiling(roster, publisher, header.end()));
-            if signed.is_none() && timed {
+            let is_signed = is_signed && is_under_ceiling(roster, publisher, header.end());
+            if !is_signed && timed {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
-            } else if let Some(hash) = signed {
-                self.take_signed(arrived, Checked { hash, batch, timed, is_final: false }, offset_ns);
+            } else if is_signed {
+                self.take_signed(
+                    arrived,
+                    Checked { hash: batch.hash(), batch, timed, is_final: false },
+                    offset_ns,
+                );
             } else {
                 self.handle_unsigned(arrived, from, &batch);
             }
