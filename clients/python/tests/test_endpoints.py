@@ -23,7 +23,7 @@ FORBIDDEN = frame(0x14, b"\6")
 @pytest.fixture(scope="module")
 def node():
     venue = Secure()
-    venue.run("token add desk --scope read,publish --config 0.toml")
+    venue.run("token add desk --scope read,publish --writers maker --config 0.toml")
     with venue:
         venue.archive = f"tls:{venue.start_archive()}"
         venue.first = json.loads(venue.command("publish first --json", "publish")[1].splitlines()[0])[

@@ -177,7 +177,8 @@ def _founding_digest(venue: Table, name: str, is_signed_founding: bool) -> bytes
         facts.append({"do": "set_tape", **tape})
     if lenders := [seat[0] for seat in seats if seat[0] in venue.get("lenders", [])]:
         facts.append({"do": "set_lenders", "ids": lenders})
-    wire = venue.get("tape", {}).get("wire", _FIRST_WIRE), venue.get("tape", {}).get("wire_from_block", 0)
+    switch = {"wire": venue.get("wire", _FIRST_WIRE), "wire_from_block": 0} | venue.get("tape", {})
+    wire = switch["wire"], switch["wire_from_block"]
     if wire != (_FIRST_WIRE, 0):
         facts.append({"do": "set_wire", **dict(zip(_FIELDS["set_wire"], wire, strict=True))})
     value = [name, _signers(venue["signers"]), seats, facts, sorted(set(venue.get("retired_ids", [])))]
