@@ -20,17 +20,33 @@ fn a_member_moves_and_its_facts_are_stated_listed_and_taken_back() {
     enact(&venue, "reseed");
     let listed = venue.ok("venue list");
     assert!(row_of(&listed, "2 ").starts_with("2 b 127.0.1.7:7400 127.0.1.0/24"), "{listed}");
-    let all = "127.0.1.0/24 yes 127.0.1.1 2400 - 127.9.0.3 2026-12-31 127.9.0.1=300 127.9.0.2=900";
+    let all = "127.0.1.0/24 yes 127.0.1.1 2400 - 127.9.0.3 2026-12-31 127.9.0.1=300 127.9.0.2=900 -";
     assert_eq!(row_of(&listed, "127.0.1.0/24"), all);
     assert!(listed.contains(&venue.ok("pubkey s2.key")) && listed.contains("max_delay_ms = 175"), "{listed}");
 
     enact(&venue, "unvouch 127.0.1.0/24 --last-link --anchor 127.9.0.1 --anchor 127.9.0.2");
     let listed = venue.ok("venue list");
-    assert_eq!(row_of(&listed, "127.0.1.0/24"), "127.0.1.0/24 yes 127.0.1.1 - - 127.9.0.3 2026-12-31 -");
+    assert_eq!(row_of(&listed, "127.0.1.0/24"), "127.0.1.0/24 yes 127.0.1.1 - - 127.9.0.3 2026-12-31 - -");
     assert!(listed.contains("\"b\" has no anchor and no length for its last link"), "{listed}");
     assert!(venue.fails("venue propose unvouch 127.0.1.0/24 --last-link").contains("has no length"));
     enact(&venue, "unvouch 127.0.1.0/24");
     assert_eq!(row_of(&venue.ok("venue list"), "127.0.1.0/24"), "");
+}
+
+#[test]
+fn inlets_are_listed_with_their_anchor_and_go_when_it_does() {
+    let venue = founded();
+    enact(
+        &venue,
+        &format!("move b 127.0.1.7:7400 --subnet 127.0.1.0/24 {FACTS} --inlet 127.9.0.4 --inlet 127.9.0.5"),
+    );
+    let row = || row_of(&venue.ok("venue list"), "127.0.1.0/24");
+    assert!(row().ends_with("127.9.0.2=900 127.9.0.4 127.9.0.5"), "{}", row());
+    assert!(venue.fails("venue propose vouch 127.0.1.0/24 --inlet 127.0.1.9").contains("would move with it"));
+    enact(&venue, "unvouch 127.0.1.0/24 --anchor 127.9.0.2");
+    assert!(row().ends_with("127.9.0.1=300 127.9.0.4 127.9.0.5"), "{}", row());
+    enact(&venue, "vouch 127.0.1.0/24 --anchor 127.9.0.6=100");
+    assert!(row().ends_with("127.9.0.6=100 127.9.0.1=300 -"), "{}", row());
 }
 
 #[test]

@@ -218,6 +218,7 @@ impl VenueEdit {
             );
         }
         put("last_router", note.last_router.map(|it| text(&it)));
+        put("inlets", (!note.inlets.is_empty()).then(|| note.inlets.iter().map(|it| text(it)).collect()));
         put("checked", note.checked.map(|it| text(&it)));
     }
 

@@ -1,6 +1,6 @@
 //! A request to the signers: a firm's to join, with its provider's answers, or a member's to change its key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -36,6 +36,7 @@ pub(crate) struct Answers {
     last_link_us: Option<Spanned<u32>>,
     anchor: Option<Ipv4Addr>,
     anchor_length_us: Option<Spanned<u32>>,
+    inlets: Option<Spanned<Vec<Ipv4Addr>>>,
     #[serde(default, deserialize_with = "typed_date")]
     answered: Option<Date>,
 }
@@ -84,6 +85,10 @@ pub(crate) fn questions(
 # What is its address, and the least delay from it to the subnet's router?
 # anchor = \"ADDRESS\"
 # anchor_length_us = 0
+
+# Is the subnet's router joined straight to that one? Does it report an expired packet from the address of the link that
+# the packet came in by? If both are so, what is its public address on each link between the two?
+# inlets = [\"ADDRESS\"]
 
 # On which day did the provider answer?
 # answered = YYYY-MM-DD
@@ -277,6 +282,7 @@ fn alters_a_fact_of(stated: &PrefixNote, old: &PrefixNote, new: &PrefixNote) -> 
     let mut added = new.anchors.iter().filter(|it| !old.anchors.contains(it));
     stated.gateway.is_some() && old.gateway != new.gateway
         || stated.last_link.is_some() && old.last_link != new.last_link
+        || !stated.inlets.is_empty() && old.inlets != new.inlets
         || added.any(|anchor| stated.anchors.iter().any(|it| it.address == anchor.address))
 }
 
@@ -301,6 +307,7 @@ fn note_from(listed: PrefixNote, tenants: &[&Joining]) -> Result<PrefixNote, Fil
             disagree(claimed[0].gateway, claimed[1].gateway)
                 || disagree(ours.last_link, theirs.last_link)
                 || disagree(ours.anchors.first(), theirs.anchors.first())
+                || disagree(inlets_of(&ours), inlets_of(&theirs))
         };
         if let Some(other) = tenants[..place].iter().find(differs) {
             return conflict(one, other);
@@ -312,6 +319,10 @@ fn note_from(listed: PrefixNote, tenants: &[&Joining]) -> Result<PrefixNote, Fil
         note.checked = note.checked.max(listed.checked);
     }
     Ok(note)
+}
+
+fn inlets_of(site: &Site) -> Option<BTreeSet<&Ipv4Addr>> {
+    (!site.inlets.is_empty()).then(|| site.inlets.iter().collect())
 }
 
 fn disagree<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
@@ -335,6 +346,9 @@ impl Answers {
         if let (None, Some(length)) = (&self.anchor, &self.anchor_length_us) {
             return Err(source.error(length.span(), "anchor_length_us needs its anchor"));
         }
+        if let (None, Some(inlets)) = (&self.anchor, &self.inlets) {
+            return Err(source.error(inlets.span(), "inlets need their anchor"));
+        }
         let anchor = self.anchor.map(|address| Anchor { address, length: length.unwrap_or_default() });
         Ok(Site {
             // A provider often writes a subnet as an address in it.
@@ -344,6 +358,7 @@ impl Answers {
             anchors: anchor.into_iter().collect(),
             slow_hop: None,
             last_router: None,
+            inlets: self.inlets.map(Spanned::into_inner).unwrap_or_default(),
             checked: self.answered,
         })
     }

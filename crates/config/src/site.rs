@@ -15,6 +15,8 @@ pub struct Site {
     pub slow_hop: Option<Duration>,
     pub anchors: Vec<Anchor>,
     pub last_router: Option<Ipv4Addr>,
+    /// They replace those that are listed.
+    pub inlets: Vec<Ipv4Addr>,
     pub checked: Option<Date>,
 }
 
@@ -45,10 +47,15 @@ impl Site {
         note.slow_hop = self.slow_hop.or(note.slow_hop).filter(|it| !it.is_zero());
         note.last_router = self.last_router.or(note.last_router);
         note.checked = self.checked.or(note.checked);
-        note.anchors.retain(|old| self.anchors.iter().all(|new| new.address != old.address || new == old));
-        let added: Vec<_> = self.anchors.iter().filter(|new| !note.anchors.contains(new)).collect();
-        note.anchors.extend(added);
-        note.anchors.sort_by_key(|anchor| anchor.length);
+        note.change_anchors(|anchors| {
+            anchors.retain(|old| self.anchors.iter().all(|new| new.address != old.address || new == old));
+            let added: Vec<_> = self.anchors.iter().filter(|new| !anchors.contains(new)).collect();
+            anchors.extend(added);
+            anchors.sort_by_key(|anchor| anchor.length);
+        });
+        if !self.inlets.is_empty() {
+            note.inlets.clone_from(&self.inlets);
+        }
         note
     }
 }

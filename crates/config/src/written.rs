@@ -174,6 +174,8 @@ struct WrittenPrefix {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     anchors: Vec<Spanned<ListedAnchor>>,
     last_router: Option<Spanned<Ipv4Addr>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    inlets: Vec<Spanned<Ipv4Addr>>,
     #[serde(default, deserialize_with = "typed_date")]
     checked: Option<Date>,
 }
@@ -203,6 +205,7 @@ impl From<&PrefixNote> for WrittenPrefix {
             last_router,
             checked,
             slow_hop_us,
+            inlets,
         } = note.into();
         Self {
             prefix: unplaced(prefix),
@@ -213,13 +216,14 @@ impl From<&PrefixNote> for WrittenPrefix {
             gateway: gateway.map(unplaced),
             anchors: anchors.into_iter().map(unplaced).collect(),
             last_router: last_router.map(unplaced),
+            inlets: inlets.into_iter().map(unplaced).collect(),
             checked,
         }
     }
 }
 
 impl WrittenVenue {
-    pub fn check(self, source: Source) -> Result<Roster, FileError> {
+    pub fn check(mut self, source: Source) -> Result<Roster, FileError> {
         source.check_version(&self.version)?;
         let name = check_name(source, &self.name)?;
         let seed = FromHex::from_hex(self.seed.get_ref())
@@ -235,11 +239,10 @@ impl WrittenVenue {
         }
         let roster =
             Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
-        site_faults(&roster).into_iter().try_for_each(|fault| self.blame_site(source, fault))?;
         let roster = roster
             .with_former_keys(former_keys)
-            .with_retired_ids(self.retired_ids)
-            .with_departures(self.departures.into_iter().map(Departure::from).collect());
+            .with_retired_ids(std::mem::take(&mut self.retired_ids))
+            .with_departures(self.departures.drain(..).map(Departure::from).collect());
         let mut lenders = Vec::new();
         for lender in self.lenders.iter().filter(|it| !roster.retired_ids().contains(it.get_ref())) {
             let id = *lender.get_ref();
@@ -252,7 +255,14 @@ impl WrittenVenue {
             }
             lenders.push(id);
         }
-        self.tape.unwrap_or_default().or_wire(self.wire).added_to(roster.with_lenders(&lenders), source)
+        let roster = self
+            .tape
+            .take()
+            .unwrap_or_default()
+            .or_wire(self.wire.take())
+            .added_to(roster.with_lenders(&lenders), source)?;
+        site_faults(&roster).into_iter().try_for_each(|fault| self.blame_site(source, fault))?;
+        Ok(roster)
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {
@@ -290,6 +300,7 @@ impl WrittenVenue {
                 gateway: written.gateway.as_ref().map(value_of),
                 anchors: written.anchors.iter().map(value_of).collect(),
                 last_router: written.last_router.as_ref().map(value_of),
+                inlets: written.inlets.iter().map(value_of).collect(),
                 checked,
             };
             Ok(listing.into())
@@ -316,6 +327,7 @@ impl WrittenVenue {
             Fact::SlowHop => written.slow_hop_us.as_ref().map(Spanned::span),
             Fact::Gateway => written.gateway.as_ref().map(Spanned::span),
             Fact::LastRouter => written.last_router.as_ref().map(Spanned::span),
+            Fact::Inlet(place) => written.inlets.get(place).map(Spanned::span),
             Fact::Prefix => None,
         };
         Err(source.error(span.unwrap_or(written.prefix.span()), fault.cause))

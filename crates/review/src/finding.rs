@@ -29,6 +29,7 @@ pub enum Fact {
     /// That a site with no anchor can be timed at the hop before its last router.
     HopBefore,
     Anchor(Ipv4Addr),
+    Inlet(Ipv4Addr),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

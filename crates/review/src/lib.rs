@@ -8,6 +8,7 @@ mod desk;
 mod entrance;
 mod finding;
 mod host;
+mod inlets;
 mod lengths;
 mod neighbours;
 mod questions;
@@ -53,6 +54,9 @@ pub struct Review {
     pub gateway: Option<Ipv4Addr>,
     /// Found where none is left. Only the provider can say that it lasts.
     pub anchor: Option<Anchor>,
+    /// Found where none was stated.
+    #[serde(default)]
+    pub inlets: Vec<Ipv4Addr>,
     /// How late the hop before the last router answers, where there is no anchor and that is more than is stated.
     pub slow_hop: Option<Duration>,
     /// The provider must say whether this is true.
@@ -80,8 +84,9 @@ pub fn admitted(
     link: impl Fn(Step) -> Option<Duration>,
 ) -> PrefixNote {
     let mut note = note.clone();
-    note.anchors
-        .retain(|anchor| !reviews.iter().any(|review| review.passed_over().any(|it| it == anchor.address)));
+    let is_passed_over = |address| reviews.iter().any(|review| review.passed_over().any(|it| it == address));
+    note.change_anchors(|anchors| anchors.retain(|anchor| !is_passed_over(anchor.address)));
+    note.inlets.retain(|&inlet| inlets::is_borne_out(inlet, reviews));
     let of_hop =
         |review: &Review| review.findings.iter().find(|it| it.fact == Fact::HopBefore).map(Finding::objects);
     let slow = reviews.iter().filter(|review| of_hop(review) == Some(true));

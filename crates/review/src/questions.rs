@@ -46,5 +46,14 @@ pub fn questions(hosts: &[Ipv4Addr], note: &PrefixNote, roster: &Roster) -> Vec<
             length.as_micros()
         )
     }));
+    questions.extend(note.anchors.first().into_iter().flat_map(|anchor| {
+        note.inlets.iter().map(|inlet| {
+            format!(
+                "Is {inlet} the address of the subnet's router on a link straight from {}? Would that router report an \
+                 expired packet from another address, if the packet came in by another link?",
+                anchor.address
+            )
+        })
+    }));
     questions
 }

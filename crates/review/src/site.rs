@@ -124,6 +124,9 @@ pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application
         // A flood lets only the insistent probes through.
         seen.router.extend(entrance.router.filter(|_| seen.router.is_empty()));
     }
+    if entrance.is_gateways {
+        entrance.check_inlets(note, &mut seen);
+    }
     seen.round_trip = entrance.round_trip;
     seen
 }

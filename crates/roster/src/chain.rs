@@ -1,5 +1,6 @@
 //! A venue's rosters from the first to the newest.
 
+use evencast_types::WIRE_OF_INLETS;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
@@ -191,7 +192,16 @@ impl Chain {
                 return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
             }
         }
-        let old = site_faults(&self.signed.roster());
+        let before = self.signed.roster();
+        // A node that cannot read the roster would never learn of the switch that tells it to stop.
+        if before.wire().wire() < WIRE_OF_INLETS
+            && terms.roster().prefixes().iter().any(|it| !it.inlets.is_empty())
+        {
+            let cause =
+                format!("switch to wire {WIRE_OF_INLETS} in one roster, and list inlets in a later one");
+            return Err(Refusal::invalid(amendment.number, cause));
+        }
+        let old = site_faults(&before);
         match site_faults(&terms.roster()).into_iter().find(|fault| !old.contains(fault)) {
             Some(fault) => Err(Refusal::invalid(amendment.number, fault.cause)),
             None => Ok(terms),

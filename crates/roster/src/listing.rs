@@ -37,6 +37,8 @@ pub struct Listing {
     pub checked: Option<Date>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slow_hop_us: Option<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inlets: Vec<Ipv4Addr>,
 }
 
 /// A date with or without quotes. TOML has a type of its own for the second.
@@ -57,8 +59,17 @@ pub fn typed_date<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Date>, D
 
 impl From<&PrefixNote> for Listing {
     fn from(note: &PrefixNote) -> Self {
-        let PrefixNote { prefix, pinned, last_link, gateway, ref anchors, last_router, checked, slow_hop } =
-            *note;
+        let PrefixNote {
+            prefix,
+            pinned,
+            last_link,
+            gateway,
+            ref anchors,
+            last_router,
+            checked,
+            slow_hop,
+            ref inlets,
+        } = *note;
         let beside = anchors.iter().take_while(|it| gateway.is_none() && it.length.is_zero()).count();
         let (landmarks, anchors) = anchors.split_at(beside);
         let listed =
@@ -73,6 +84,7 @@ impl From<&PrefixNote> for Listing {
             last_router,
             checked,
             slow_hop_us: slow_hop.map(|it| it.as_micros() as u32),
+            inlets: inlets.clone(),
         }
     }
 }
@@ -89,12 +101,13 @@ impl From<Listing> for PrefixNote {
             last_router,
             checked,
             slow_hop_us,
+            inlets,
         } = listing;
         let anchors =
             anchors.into_iter().map(|it| Anchor { address: it.address, length: micros(it.length_us) });
         let anchors = landmarks.into_iter().map(Anchor::beside).chain(anchors).collect();
         let [last_link, slow_hop] = [last_link_us, slow_hop_us].map(|us| us.map(micros));
-        Self { prefix, pinned, last_link, slow_hop, gateway, anchors, last_router, checked }
+        Self { prefix, pinned, last_link, slow_hop, gateway, anchors, last_router, inlets, checked }
     }
 }
 
@@ -111,6 +124,7 @@ impl fmt::Display for Listing {
             write!(f, ", with the anchor {address} at {} us", length.as_micros())?;
         }
         note.last_router.iter().try_for_each(|router| write!(f, ", behind the router {router}"))?;
+        note.inlets.iter().try_for_each(|inlet| write!(f, ", with the inlet {inlet}"))?;
         note.checked.iter().try_for_each(|date| write!(f, ", as of {date}"))
     }
 }

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use evencast_types::{Anchor, PrefixNote, Roster};
+use evencast_types::{Anchor, PrefixNote, Roster, WIRE_OF_INLETS, is_local};
 use ipnet::Ipv4Net;
 
 use crate::listing::Listing;
@@ -16,6 +16,7 @@ pub const SUBNET_LENGTHS: RangeInclusive<u8> = 16..=30;
 const MAX_LENGTH: Duration = Duration::from_secs(1);
 /// Every sender may have to time each one.
 const MAX_ANCHORS: usize = 8;
+const MAX_INLETS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fact {
@@ -26,6 +27,8 @@ pub enum Fact {
     /// By its place among the prefix's anchors.
     Anchor(usize),
     LastRouter,
+    /// By its place among the prefix's inlets.
+    Inlet(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +44,8 @@ pub fn site_faults(roster: &Roster) -> Vec<SiteFault> {
     let pins = roster.prefixes().iter().filter(|note| note.pinned).map(|note| note.prefix.trunc()).collect();
     let hosts: HashSet<_> = roster.members().map(|member| *member.address.ip()).collect();
     let last_routers = roster.prefixes().iter().filter_map(|note| note.last_router).collect();
-    let mut all = Addresses { pins, hosts, last_routers, subnets: BTreeSet::new() };
+    let mut all =
+        Addresses { pins, hosts, last_routers, subnets: BTreeSet::new(), wire: roster.wire().wire() };
     let innermost = |&host: &Ipv4Addr| holders_of(host.into()).find(|it| all.pins.contains(it));
     all.subnets = all.hosts.iter().filter_map(innermost).collect();
     roster.prefixes().iter().flat_map(|note| all.faults_of(note)).collect()
@@ -53,6 +57,7 @@ struct Addresses {
     pins: BTreeSet<Ipv4Net>,
     /// The pins that hold a member.
     subnets: BTreeSet<Ipv4Net>,
+    wire: u8,
 }
 
 impl Addresses {
@@ -77,6 +82,9 @@ impl Addresses {
             note.last_router.and_then(|it| self.router_fault(it, "the last router")),
             false,
         );
+        for place in 0..note.inlets.len() {
+            add(Fact::Inlet(place), self.inlet_fault(note, place), false);
+        }
         faults
     }
 
@@ -150,6 +158,25 @@ impl Addresses {
             } else {
                 let farther = nearer.last().filter(|it| it.length > length)?.address;
                 Some(format!("the anchor {address} is nearer than {farther}, so it must come before it"))
+            }
+        })
+    }
+
+    fn inlet_fault(&self, note: &PrefixNote, place: usize) -> Option<String> {
+        let inlet = note.inlets[place];
+        self.router_fault(inlet, "an inlet").or_else(|| {
+            if self.wire < WIRE_OF_INLETS {
+                Some(format!("an inlet can be listed only on wire {WIRE_OF_INLETS} or later, since older nodes cannot read it"))
+            } else if note.gateway.is_none() || note.anchors.is_empty() {
+                Some("an inlet counts only with a gateway and an anchor".into())
+            } else if note.prefix.contains(&inlet) {
+                Some(format!("the inlet {inlet} lies in {}, and would move with it", note.prefix))
+            } else if is_local(inlet) && !is_local(note.prefix.addr()) {
+                Some(format!("the inlet {inlet} is a private address, which other routers have too"))
+            } else if place >= MAX_INLETS {
+                Some(format!("a prefix has at most {MAX_INLETS} inlets"))
+            } else {
+                note.inlets[..place].contains(&inlet).then(|| format!("the inlet {inlet} is listed twice"))
             }
         })
     }

@@ -21,7 +21,7 @@ pub use lenders::{LEAST_LENDERS, MOST_LENDERS, MOST_VENUE_LENDERS};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
 pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use sequence::Sequence;
-pub use site::{Anchor, Date, PrefixNote};
+pub use site::{Anchor, Date, PrefixNote, WIRE_OF_INLETS, is_local};
 pub use time::{Instant, Now, WallTime};
 pub use wire_switch::WireSwitch;
 pub use writer::{Act, LEASES_MS, Lapse, WriterName, WriterNameError, WriterTag, least_lease_ms};

@@ -7,6 +7,9 @@ use ipnet::Ipv4Net;
 pub use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
+/// A node of an earlier wire cannot read a roster that lists an inlet.
+pub const WIRE_OF_INLETS: u8 = 5;
+
 /// One of the provider's own routers that every way into a subnet passes, above any link that a member can fill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchor {
@@ -40,6 +43,9 @@ pub struct PrefixNote {
     pub anchors: Vec<Anchor>,
     /// Any one address of the subnet's router. Subnets that name the same one share that router.
     pub last_router: Option<Ipv4Addr>,
+    /// That router's public addresses on its links from the first anchor, if those join the two directly. It reports a
+    /// probe that expires from the address that the probe came in by.
+    pub inlets: Vec<Ipv4Addr>,
     /// When the provider last stated these facts.
     pub checked: Option<Date>,
 }
@@ -50,6 +56,15 @@ impl PrefixNote {
         Self { prefix, ..Self::default() }
     }
 
+    /// Inlets are on links from the first anchor, so they go if `change` puts another first.
+    pub fn change_anchors(&mut self, change: impl FnOnce(&mut Vec<Anchor>)) {
+        let first = self.anchors.first().map(|it| it.address);
+        change(&mut self.anchors);
+        if self.anchors.first().map(|it| it.address) != first {
+            self.inlets.clear();
+        }
+    }
+
     /// It names something to time, so its members need no survey.
     pub fn is_site(&self) -> bool {
         self.gateway.is_some() || !self.anchors.is_empty()
@@ -58,4 +73,10 @@ impl PrefixNote {
     pub fn lists(&self) -> bool {
         self.pinned || self.is_site()
     }
+}
+
+/// An address that means nothing outside its own network, and so is never probed.
+pub fn is_local(address: Ipv4Addr) -> bool {
+    let is_shared = matches!(address.octets(), [100, 64..=127, ..]);
+    address.is_private() || address.is_link_local() || address.is_loopback() || is_shared
 }

@@ -151,6 +151,9 @@ pub struct Facts {
     /// Any one address of the subnet's router. Subnets that name the same one share that router
     #[arg(long, value_name = "ADDRESS")]
     last_router: Option<Ipv4Addr>,
+    /// That router's address on a link straight from the first anchor. It may be repeated, and replaces those that are listed
+    #[arg(long, value_name = "ADDRESS")]
+    inlet: Vec<Ipv4Addr>,
     /// When the provider stated these facts [default: today]
     #[arg(long, value_name = "YYYY-MM-DD")]
     checked: Option<Date>,
@@ -170,6 +173,9 @@ pub struct Which {
     /// Its last router
     #[arg(long)]
     last_router: bool,
+    /// Its inlets
+    #[arg(long)]
+    inlets: bool,
 }
 
 impl Facts {
@@ -180,6 +186,7 @@ impl Facts {
             slow_hop_us: slow_hop,
             anchor: anchors,
             last_router,
+            inlet: inlets,
             checked,
         } = self;
         check_date(checked)?;
@@ -190,6 +197,7 @@ impl Facts {
             slow_hop,
             anchors,
             last_router,
+            inlets,
             checked: checked.or(Some(today())),
         })
     }
@@ -281,9 +289,14 @@ impl Which {
             "{prefix} has no length for its last link"
         );
         ensure!(!self.last_router || note.last_router.take().is_some(), "{prefix} has no last router");
+        ensure!(!self.inlets || !note.inlets.is_empty(), "{prefix} has no inlet");
+        if self.inlets || self.gateway {
+            note.inlets.clear();
+        }
         for address in self.anchor {
             let place = note.anchors.iter().position(|anchor| anchor.address == address);
-            note.anchors.remove(place.with_context(|| format!("{address} is no anchor of {prefix}"))?);
+            let place = place.with_context(|| format!("{address} is no anchor of {prefix}"))?;
+            note.change_anchors(|anchors| _ = anchors.remove(place));
         }
         edit.list(&note)?;
         Ok(format!("took that back for {prefix}"))

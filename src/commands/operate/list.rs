@@ -56,6 +56,7 @@ fn prefixes(roster: &Roster) -> String {
             or_dash(note.last_router),
             or_dash(note.checked),
             or_dash((!note.anchors.is_empty()).then(|| joined(note.anchors.iter().map(anchor)))),
+            or_dash((!note.inlets.is_empty()).then(|| joined(&note.inlets))),
         ]
     };
     let heading = [
@@ -67,6 +68,7 @@ fn prefixes(roster: &Roster) -> String {
         "LAST ROUTER",
         "CHECKED",
         "ANCHORS (=US)",
+        "INLETS",
     ];
     headed(heading, roster.prefixes().iter().map(row))
 }

@@ -9,7 +9,7 @@ use evencast_config::{NodeConfig, read_posts};
 use evencast_review::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
 use evencast_roster::{Amendment, Chain, Change};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
-use evencast_types::{Anchor, PrefixNote, Roster};
+use evencast_types::{Anchor, PrefixNote, Roster, WIRE_OF_INLETS};
 use ipnet::Ipv4Net;
 use serde::Serialize;
 
@@ -190,8 +190,12 @@ pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> a
         for Finding { fact, text, .. } in review.findings.iter().filter(|finding| finding.objects()) {
             lines.push(match *fact {
                 Fact::Anchor(address) => {
-                    note.anchors.retain(|anchor| anchor.address != address);
+                    note.change_anchors(|anchors| anchors.retain(|anchor| anchor.address != address));
                     format!("{prefix}: left out an anchor, since {text}")
+                }
+                Fact::Inlet(address) => {
+                    note.inlets.retain(|&inlet| inlet != address);
+                    format!("{prefix}: left out an inlet, since {text}")
                 }
                 Fact::HopBefore => format!("{prefix}: {text}"),
                 _ => format!("{prefix}: the review will object that {text}"),
@@ -204,6 +208,15 @@ pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> a
         if let Some(anchor @ Anchor { address, .. }) = review.anchor {
             note.anchors.push(anchor);
             lines.push(format!("{prefix}: found the anchor {address}; its provider must confirm it"));
+        }
+        if roster.wire().wire() < WIRE_OF_INLETS && !std::mem::take(&mut note.inlets).is_empty() {
+            lines.push(format!(
+                "{prefix}: left out its inlets, since the venue has yet to switch to wire {WIRE_OF_INLETS}"
+            ));
+        }
+        for inlet in review.inlets.into_iter().filter(|_| roster.wire().wire() >= WIRE_OF_INLETS) {
+            note.inlets.push(inlet);
+            lines.push(format!("{prefix}: found the inlet {inlet}; its provider must confirm it"));
         }
         if let Some(late) = review.slow_hop {
             note.slow_hop = Some(late);

@@ -78,6 +78,9 @@ pub struct RunArgs {
     /// The evencast binary to run on every host [default: this one]
     #[arg(long)]
     daemon: Option<PathBuf>,
+    /// List no inlets, as a daemon of wire 4 needs
+    #[arg(long)]
+    no_inlets: bool,
     /// How many venues run at once
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     jobs: u8,
@@ -159,6 +162,7 @@ impl RunArgs {
         let trial = |recipe: &Recipe, facts| Trial {
             recipe: recipe.clone(),
             facts,
+            lists_inlets: !self.no_inlets,
             daemon: daemon.clone(),
             orders: self.orders.into(),
             patience: Duration::from_secs(self.patience),

@@ -215,7 +215,7 @@ impl Seat {
             _ => return false,
         }
         if trick == HopLeftInSilence {
-            self.misstate(venue, |note| note.anchors.clear());
+            self.misstate(venue, |note| note.change_anchors(Vec::clear));
         }
         self.first_router = Some(venue.network.host(host).router);
         if let Some(router) = self.next_router.filter(|_| !trick.floats()) {
@@ -286,12 +286,12 @@ impl Seat {
     pub(crate) fn pass_a_false_fact(&self, venue: &mut Venue) {
         let rented = self.rented.first().map(|&it| venue.network.host(it).address);
         match self.trick.filter(|_| venue.is_listed()) {
-            Some(Trick::FalseGateway) => {
-                self.misstate(venue, |note| (note.gateway, note.anchors) = (rented, Vec::new()))
-            }
-            Some(Trick::FalseAnchor) => {
-                self.misstate(venue, |note| note.anchors = rented.map(Anchor::beside).into_iter().collect())
-            }
+            Some(Trick::FalseGateway) => self.misstate(venue, |note| {
+                (note.gateway, note.anchors, note.inlets) = (rented, Vec::new(), Vec::new())
+            }),
+            Some(Trick::FalseAnchor) => self.misstate(venue, |note| {
+                note.change_anchors(|it| *it = Vec::from_iter(rented.map(Anchor::beside)))
+            }),
             Some(Trick::FalseLength) => self.misstate(venue, |note| {
                 let lengths = note.anchors.iter_mut().map(|anchor| &mut anchor.length);
                 lengths.chain(&mut note.last_link).for_each(|length| *length += self.lie / 2);

@@ -38,6 +38,28 @@ impl<'a> Providers<'a> {
         self.first_gateways.get(&self.network.subnet(subnet).router).copied()
     }
 
+    /// The public address at the end of the subnet's router's uplink, if that comes straight from its first anchor.
+    pub fn inlet(&self, subnet: SubnetId) -> Option<Ipv4Addr> {
+        let id = self.network.subnet(subnet).router;
+        let above = self.lasting_parent(id)?;
+        self.uplink_end(id).filter(|_| {
+            self.routers_above(subnet)
+                .first()
+                .is_some_and(|it| it.address == self.network.interface(above, above))
+        })
+    }
+
+    /// The router's address on its lasting uplink, if that is public.
+    pub fn uplink_end(&self, id: RouterId) -> Option<Ipv4Addr> {
+        let router = self.network.router(id);
+        Some(self.network.interface(id, self.lasting_parent(id)?))
+            .filter(|_| !router.behaviour.private && !router.hidden)
+    }
+
+    fn lasting_parent(&self, id: RouterId) -> Option<RouterId> {
+        self.network.ancestry(id).skip(1).find(|&it| self.network.router(it).role != Role::Detour)
+    }
+
     /// The lasting length of the uplinks of the router that has `address`, if it is of the same site as `gateway`.
     pub fn uplink_ns(&self, gateway: Ipv4Addr, address: Ipv4Addr) -> Option<u32> {
         let network = self.network;

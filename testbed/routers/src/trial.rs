@@ -42,6 +42,8 @@ pub enum Facts {
 pub struct Trial {
     pub recipe: Recipe,
     pub facts: Facts,
+    /// False for a daemon of wire 4, which cannot read them.
+    pub lists_inlets: bool,
     pub daemon: PathBuf,
     /// How many each honest member publishes.
     pub orders: usize,
@@ -83,7 +85,10 @@ pub struct Outcome {
 }
 
 pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
-    let world = trial.recipe.draw();
+    let mut world = trial.recipe.draw();
+    for note in world.facts.iter_mut().filter(|_| !trial.lists_inlets) {
+        note.inlets.clear();
+    }
     let rig = Rig::build(&world.plan)?;
     let rig_error = sounding::rig_error(&world, &rig)?;
     let honest: Vec<_> = world.honest().collect();

@@ -70,6 +70,8 @@ pub enum Move {
     FloodVictim,
     /// Floods every router of an honest member's city
     FloodCity,
+    /// Floods the routers just before every member's last router, but for those that have members
+    FloodAnchors,
 
     /// Applies with lengths that are 5 ms too long. This and those below are false facts, which a review should stop
     FalseLength,

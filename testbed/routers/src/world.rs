@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 use std::net::Ipv4Addr;
 
-use evencast_types::{Anchor, PrefixNote};
+use evencast_types::{Anchor, PrefixNote, WIRE_OF_INLETS};
 
 use crate::plan::{MachineId, Plan};
 use crate::post::Post;
@@ -43,6 +43,9 @@ impl World {
     pub(crate) fn venue_file(&self, keys: &[String], facts: &[PrefixNote]) -> Result<String, fmt::Error> {
         let mut text =
             format!("version = 1\nname = \"real routers\"\nseed = \"{}\"\n", hex::encode(self.seed));
+        if facts.iter().any(|it| !it.inlets.is_empty()) {
+            writeln!(text, "wire = {WIRE_OF_INLETS}")?;
+        }
         // A venue that lists its sites credits no address outside them.
         if facts.len() == self.facts.len() && facts.iter().any(PrefixNote::is_site) {
             writeln!(text, "\n[rules]\npinned_only = true")?;
@@ -53,8 +56,17 @@ impl World {
             writeln!(text, "address = \"{}:{PORT}\"", member.address)?;
             member.gateway.iter().try_for_each(|gateway| writeln!(text, "gateway = \"{gateway}\""))?;
         }
-        for PrefixNote { prefix, pinned, last_link, slow_hop, gateway, anchors, last_router, checked } in
-            facts
+        for PrefixNote {
+            prefix,
+            pinned,
+            last_link,
+            slow_hop,
+            gateway,
+            anchors,
+            last_router,
+            checked,
+            inlets,
+        } in facts
         {
             writeln!(text, "\n[[prefix]]\nprefix = \"{prefix}\"\npinned = {pinned}")?;
             last_link.iter().try_for_each(|link| writeln!(text, "last_link_us = {}", link.as_micros()))?;
@@ -62,6 +74,9 @@ impl World {
             gateway.iter().try_for_each(|gateway| writeln!(text, "gateway = \"{gateway}\""))?;
             last_router.iter().try_for_each(|router| writeln!(text, "last_router = \"{router}\""))?;
             checked.iter().try_for_each(|date| writeln!(text, "checked = \"{date}\""))?;
+            if !inlets.is_empty() {
+                writeln!(text, "inlets = {:?}", inlets.iter().map(ToString::to_string).collect::<Vec<_>>())?;
+            }
             for Anchor { address, length } in anchors {
                 writeln!(
                     text,

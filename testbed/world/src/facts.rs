@@ -70,6 +70,7 @@ impl Venue {
             gateway: Some(self.network.subnet(id).gateway),
             anchors: anchors.map(anchor).collect(),
             last_router: providers.last_router(id),
+            inlets: providers.inlet(id).into_iter().collect(),
             checked: Some(STATED_ON),
             ..self.pin(id, true)
         }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::anyhow;
 use evencast_netmodel::{HostId, Map, Network};
 use evencast_proto::crypto::SecretKey;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules, TapeRules, WireSwitch};
+use evencast_types::{
+    Member, NodeId, PrefixNote, PublicKey, Roster, Rules, TapeRules, WIRE_OF_INLETS, WireSwitch,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
@@ -217,6 +219,9 @@ impl Venue {
         for note in &mut notes {
             if let Some(misstated) = self.misstated.iter().rfind(|it| it.prefix == note.prefix) {
                 note.clone_from(misstated);
+            }
+            if self.options.wire < WIRE_OF_INLETS {
+                note.inlets.clear();
             }
         }
         let auction = Duration::from_millis(self.options.auction_ms.into());

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use evencast_netmodel::{Behaviour, Change, HostId, RouterId, packet};
-use evencast_review::{Fact, Outcome};
-use evencast_types::{Instant, NodeId};
+use evencast_review::{Application, Fact, Outcome, admitted};
+use evencast_types::{Instant, NodeId, PrefixNote};
 use evencast_world::signers::{Hosts, Sent, review_from};
 use evencast_world::{ProfileName, RunOptions, Venue, Vouch};
 
@@ -58,6 +58,11 @@ fn no_true_fact_is_contradicted_and_no_router_gets_over_100_probes_a_second() {
         let findings = || found.reviews.iter().flat_map(|review| &review.findings);
         assert_eq!(findings().find(|it| it.outcome == Outcome::Contradicted), None, "{profile}");
         assert!(found.reviews.iter().all(|review| review.passed_over().next().is_none()), "{profile}");
+        let inlets = |outcome| {
+            findings().filter(|it| matches!(it.fact, Fact::Inlet(_)) && it.outcome == outcome).count()
+        };
+        let (seen, doubted) = (inlets(Outcome::Agrees), inlets(Outcome::Suspect));
+        assert!(doubted * 50 < seen, "{profile}: {seen} inlets were seen, and {doubted} doubted");
         let agreed =
             findings().filter(|it| it.fact == Fact::Gateway && it.outcome == Outcome::Agrees).count();
         assert!(agreed * 10 > found.reviews.len() * 7, "{profile}: {agreed} of {}", found.reviews.len());
@@ -159,4 +164,29 @@ fn a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing() 
     let found = review_from(network, signer, applications, [1; 32], &mut Linux);
     let link = found.reviews[0].findings.iter().find(|it| it.fact == Fact::LastLink).unwrap();
     assert_eq!(link.outcome, Outcome::Suspect, "{}", link.text);
+}
+
+#[test]
+fn signers_list_only_an_inlet_that_they_have_seen_right_below_the_first_anchor() {
+    let venue = listed(ProfileName::Clean, 60);
+    let (member, _) = far_member(&venue);
+    let stated = venue.roster().site(member).unwrap().clone();
+    let review = |note: &PrefixNote| {
+        let applications =
+            vec![Application { hosts: vec![venue.network.host(member.into()).address], note: note.clone() }];
+        review_from(&venue.network, venue.signers()[0], applications, [1; 32], &mut Linux).reviews.remove(0)
+    };
+    let judged = |note: PrefixNote| {
+        let review = review(&note);
+        let outcomes =
+            review.findings.iter().filter(|it| matches!(it.fact, Fact::Inlet(_))).map(|it| it.outcome);
+        (outcomes.collect::<Vec<_>>(), admitted(&note, &[&review], |_| None).inlets)
+    };
+    let (inlets, stranger) = (stated.inlets.clone(), "203.0.113.9".parse().unwrap());
+    assert_eq!(judged(stated.clone()), (vec![Outcome::Agrees], inlets.clone()));
+    let with_stranger = PrefixNote { inlets: vec![inlets[0], stranger], ..stated.clone() };
+    assert_eq!(judged(with_stranger), (vec![Outcome::Agrees, Outcome::Suspect], inlets.clone()));
+    let far_below = PrefixNote { anchors: stated.anchors[1..].to_vec(), ..stated.clone() };
+    assert_eq!(judged(far_below), (vec![Outcome::Unsettled], Vec::new()));
+    assert_eq!(review(&PrefixNote { inlets: Vec::new(), ..stated }).inlets, inlets);
 }

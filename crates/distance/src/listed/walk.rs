@@ -4,6 +4,7 @@
 
 use std::net::Ipv4Addr;
 
+pub(super) use evencast_types::is_local;
 use smallvec::SmallVec;
 
 use crate::probe::{Heard, Query};
@@ -125,10 +126,4 @@ pub(super) fn probe_of(gateway: Ipv4Addr, is_echo: bool, flow: u8) -> Query {
         true => Query::echo(gateway).repeated(flow),
         false => Query::closed_port(gateway, flow).repeated(flow % 16),
     }
-}
-
-/// An address that means nothing outside its own network, and so is never probed.
-pub(super) fn is_local(address: Ipv4Addr) -> bool {
-    let is_shared = matches!(address.octets(), [100, 64..=127, ..]);
-    address.is_private() || address.is_link_local() || address.is_loopback() || is_shared
 }

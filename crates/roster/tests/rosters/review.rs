@@ -1,5 +1,5 @@
 use evencast_roster::{Chain, Change, Founding, Terms};
-use evencast_types::{Departure, NodeId};
+use evencast_types::{Anchor, Departure, NodeId, PrefixNote};
 
 use crate::venue::*;
 
@@ -75,4 +75,29 @@ fn a_key_that_was_revoked_before_the_founding_is_in_no_new_roster() {
     let before = chain.terms().clone();
     amend(&mut chain, vec![replacement]);
     assert_eq!(before.changes_to(chain.terms()), Ok(Vec::new()));
+}
+
+/// A node of wire 4 cannot read an inlet, and must be able to read the roster that tells it to stop.
+#[test]
+fn inlets_wait_for_a_roster_after_the_switch_to_wire_5() {
+    let site = |inlet: &str| {
+        let prefix = "240.0.1.0/24".parse().unwrap();
+        let anchors = vec![Anchor::beside("241.0.0.1".parse().unwrap())];
+        let (gateway, inlets) = ("240.0.1.1".parse().ok(), Vec::from_iter(inlet.parse().ok()));
+        Change::SetPrefix(
+            (&PrefixNote { pinned: true, gateway, anchors, inlets, ..PrefixNote::on(prefix) }).into(),
+        )
+    };
+    let (mut chain, switch) = (founded(3), Change::SetWire { wire: 5, from_block: 0 });
+    let refusal = |chain: &Chain, changes| chain.propose(changes).unwrap_err().to_string();
+    assert!(!serde_json::to_string(&chain.propose(vec![site("")]).unwrap()).unwrap().contains("inlet"));
+    assert!(refusal(&chain, vec![site("241.0.0.2")]).contains("only on wire 5"));
+    assert!(refusal(&chain, vec![switch.clone(), site("241.0.0.2")]).contains("in a later one"));
+    amend(&mut chain, vec![switch]);
+    assert!(refusal(&chain, vec![site("10.0.0.2")]).contains("private"));
+    amend(&mut chain, vec![site("241.0.0.2")]);
+    assert_eq!(
+        chain.terms().roster().prefixes()[0].inlets,
+        ["241.0.0.2".parse::<std::net::Ipv4Addr>().unwrap()]
+    );
 }

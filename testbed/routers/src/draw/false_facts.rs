@@ -35,7 +35,8 @@ impl Draw {
                 lengths.chain(&mut note.last_link).for_each(|length| *length += EXCESS);
             }
             if trick.has(Move::FalseSubnet) {
-                note = PrefixNote { prefix: subnet, gateway: Some(gateway), anchors: Vec::new(), ..note };
+                note = PrefixNote { prefix: subnet, gateway: Some(gateway), ..note };
+                note.change_anchors(Vec::clear);
             }
             let mut anchor = trick.has(Move::AnchorOnLan).then(|| self.free_address(lan, prefix));
             if trick.has(Move::AnchorBehindLink) {
@@ -44,7 +45,12 @@ impl Draw {
                 self.host("anchor".into(), beside, vec![address]);
             }
             if let Some(anchor) = anchor {
-                note = PrefixNote { gateway: None, anchors: vec![Anchor::beside(anchor)], ..note };
+                note = PrefixNote {
+                    gateway: None,
+                    anchors: vec![Anchor::beside(anchor)],
+                    inlets: Vec::new(),
+                    ..note
+                };
             }
             self.world.facts.push(note);
         }

@@ -62,6 +62,12 @@ impl Draw {
                 |&it: &MachineId| plan[it].is_router && plan[it].domain == plan[victims_router].domain;
             flooded.extend((0..plan.machines.len()).map(MachineId).filter(is_in_city));
         }
+        if trick.has(Move::FloodAnchors) {
+            let last_routers: Vec<_> =
+                plan.segments.iter().filter(|it| it.metric.is_none()).map(|it| it.router()).collect();
+            let above = last_routers.iter().flat_map(|&it| plan.routers_above(it));
+            flooded.extend(above.filter(|it| !last_routers.contains(it)));
+        }
         flooded.into_iter().for_each(|router| self.flood(router, FLOOD_GAP));
         if trick.has(Move::ThinFlood) {
             self.flood(router, THIN_FLOOD_GAP);

@@ -39,7 +39,13 @@ pub fn stated_site(plan: &Plan, lan: SegmentId, listed: &[SegmentId]) -> PrefixN
         Some(Anchor { address: last_router(above)?, length: rounded(length) })
     }));
     anchors.sort_by_key(|anchor| anchor.length);
+    let has_anchor = |link: &&Segment| {
+        let is_it = |address| anchors.first().is_some_and(|it| it.address == address);
+        plan.ports_of(link.router()).any(|(_, port)| is_it(port.addresses[0]))
+    };
+    let inlets = uplinks(plan, router).filter(has_anchor).map(|link| link.ports[1].addresses[0]);
     PrefixNote {
+        inlets: inlets.filter(|it| !it.is_private()).collect(),
         pinned: true,
         gateway: Some(plan[lan].gateway()),
         last_link: uplinks(plan, router).map(|link| rounded(link.ports[1].delay)).min(),
