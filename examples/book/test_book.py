@@ -61,6 +61,15 @@ def test_void_orders_do_not_trade_and_a_lapse_cancels_only_that_writers_quotes()
     assert book.apply(taking) == [Trade(1, "0:3", "0:5", 100, 1)]
 
 
+def test_a_firm_cancels_through_any_of_its_nodes_and_a_removed_member_leaves_no_orders():
+    book, orders = Book(), block(0, ["sell 1 at 97", "sell 1 at 98", "sell 1 at 99", "cancel all"])
+    for order, seat in zip(orders.orders, [(1, 1), (3, 3), (4, 4), (2, 1)], strict=True):
+        order.publisher, order.firm = seat
+    orders.changes.append(evencast.MemberChange(3, evencast.ChangeKind.REMOVED, 3))
+    book.apply(orders)
+    assert book.apply(block(1, ["buy 9 at 100"], first=5)) == [Trade(1, "4:2", "0:5", 99, 1)]
+
+
 def test_four_replicas_converge_under_faults():
     script = Path(__file__).with_name("converge.py")
     subprocess.run(

@@ -125,6 +125,7 @@ impl Peer {
             | Request::Writer { .. }
             | Request::AskTime { .. }
             | Request::Copy(_)
+            | Request::Select(_)
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());

@@ -185,7 +185,7 @@ def test_columns_say_all_that_a_blocks_orders_do(venue):
         columns.send(json.dumps({"type": "columns"}))
         for socket in rows, columns:
             socket.send(json.dumps({"type": "tape", "from": 0}))
-        orders, names = [], ["publisher", "sequence", "id", "instant_ns", "time_ns", "late", "text"]
+        orders, names = [], ["publisher", "sequence", "id", "instant_ns", "time_ns", "late", "text", "firm"]
         while not any(it.get("text") == "last" for it in orders):
             orders, told = hear(rows, "block")["orders"], hear(columns, "columns")
             plain = [{name: told[name][at] for name in names} for at in range(len(told["text"]))]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use evencast_client::CloseReason;
+use evencast_client::{Attestation, CloseReason};
 use evencast_config::{MAX_STREAMS, Scope, Token, TokenHash, TokenLimits, WriterPattern};
 use evencast_types::WriterName;
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -12,7 +12,7 @@ use rustls::sign::CertifiedKey;
 
 use crate::rates::Quota;
 
-const EVERY_SCOPE: &[Scope] = &[Scope::Metrics, Scope::Read, Scope::Publish];
+const EVERY_SCOPE: &[Scope] = &[Scope::Metrics, Scope::Read, Scope::Publish, Scope::Attest];
 
 /// The daemon's credential, tokens and certificate. Its clones share them, so they can be replaced while a server runs.
 /// By default everyone may do everything.
@@ -168,11 +168,17 @@ impl Pass {
             && self.writers.as_ref().is_none_or(|it| it.iter().any(|it| it.matches(name)))
     }
 
+    pub fn may_publish(&self, order: &[u8], writer: Option<&WriterName>) -> bool {
+        let scope =
+            if order.starts_with(Attestation::PREFIX.as_bytes()) { Scope::Attest } else { Scope::Publish };
+        self.allows(scope) && writer.is_none_or(|it| self.may_be(it))
+    }
+
     /// The one check of a stream's rights. It runs at each request, and again before anything more is sent.
     pub fn denial(&self, reach: Reach) -> Option<CloseReason> {
         let is_allowed = match reach {
             // A token for metrics alone must not take the room of traders.
-            Reach::Nobodys => self.allows(Scope::Read) || self.allows(Scope::Publish),
+            Reach::Nobodys => self.scopes.iter().any(|&it| it != Scope::Metrics),
             Reach::OwnWriter(name) => self.may_be(&name),
             Reach::Anyones => self.allows(Scope::Read),
         };

@@ -22,6 +22,7 @@ pub const NOT_FOUND: &str = "404 Not Found";
 const FORBIDDEN: &str = "403 Forbidden";
 const BATCH_PATH: &str = "/v1/batch/";
 const BLOCK_PATH: &str = "/v1/block/";
+const ROSTER_PATH: &str = "/v1/roster/";
 const STREAM_PATH: &str = "/v1/stream";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub enum Route {
     },
     /// The proof of this block.
     Block(u64),
+    /// The members in this roster, or else in the newest.
+    Roster(Option<u32>),
     /// With the value of `Sec-WebSocket-Accept`.
     Upgrade(String, Pass),
     /// Each has a status line and an explanation.
@@ -128,16 +131,21 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some(path) if path.starts_with(BLOCK_PATH) => path[BLOCK_PATH.len()..]
             .parse()
             .map_or(Route::Mistaken("400 Bad Request", "The path is /v1/block/NUMBER."), Route::Block),
+        Some("/v1/roster") => Route::Roster(None),
+        Some(path) if path.starts_with(ROSTER_PATH) => match path[ROSTER_PATH.len()..].parse() {
+            Ok(number) => Route::Roster(Some(number)),
+            Err(_) => Route::Mistaken("400 Bad Request", "The path is /v1/roster, or /v1/roster/NUMBER."),
+        },
         _ => Route::Mistaken(
             NOT_FOUND,
-            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, and /v1/stream for a WebSocket.",
+            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, /v1/roster/NUMBER, and /v1/stream for a WebSocket.",
         ),
     };
     match route {
         Route::Ask(Question::Node(_)) if !pass.allows(Scope::Metrics) => {
             Route::Denied(FORBIDDEN, "This page needs a token with the scope `metrics`.")
         }
-        Route::Batch { .. } | Route::Block(_) if !pass.allows(Scope::Read) => {
+        Route::Batch { .. } | Route::Block(_) | Route::Roster(_) if !pass.allows(Scope::Read) => {
             Route::Denied(FORBIDDEN, "This page needs a token with the scope `read`.")
         }
         route => route,

@@ -103,6 +103,15 @@ impl Link {
         self.shared.roster.store(Arc::clone(roster));
     }
 
+    /// For a thread that takes up rosters by itself, as an archive's does.
+    pub fn roster_bell(&self) -> impl Fn(Arc<Roster>) + Send + 'static {
+        let shared = Arc::clone(&self.shared);
+        move |roster| {
+            shared.roster.store(roster);
+            shared.wake_server();
+        }
+    }
+
     /// While the roster lists this node at another address than it runs at, `/health` fails.
     pub fn set_moved(&mut self, is_moved: bool) {
         self.is_moved = is_moved;

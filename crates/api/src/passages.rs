@@ -189,6 +189,7 @@ pub fn pieces(mut whole: Bytes) -> impl Iterator<Item = TapeMessage> {
 
 fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
     let (lapsed, orders) = (std::mem::take(&mut whole.lapsed), std::mem::take(&mut whole.orders));
+    let (first, changes) = (parts.len(), whole.changes.replace(Vec::new()));
     let with_lapses = |lapsed: &[Lapse]| Block { more: true, lapsed: lapsed.to_vec(), ..whole.clone() };
     let mut lapses = lapsed.chunks(PART_LAPSES);
     let (mut part, mut bytes) =
@@ -205,6 +206,9 @@ fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
         part.orders.push(order);
     }
     parts.push(TapeMessage::Block(part));
+    if let TapeMessage::Block(first) = &mut parts[first] {
+        first.changes = changes;
+    }
 }
 
 #[cfg(test)]

@@ -4,18 +4,24 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
-use evencast_client::{Block, BlockHash, Message, TapeMessage, TapeOrder, Wanted};
+use evencast_client::{
+    Block, BlockHash, ChangeKind, MemberChange, Message, Prefixes, Selection, TapeMessage, TapeOrder, Wanted,
+};
 use evencast_replica::{ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
-use evencast_tape::{Judge, Placed};
-use evencast_types::{Instant, NodeId, Now, WriterName};
+use evencast_tape::{Judge, Ledger, Placed};
+use evencast_types::{Instant, NodeId, Now, Roster, WriterName};
 
 use crate::context::Context;
-use crate::http;
 use crate::passages::{Form, Passage, Passages, pieces};
+use crate::seek::Seek;
+use crate::snapshots::SnapshotFile;
 use crate::stall::Stall;
 use crate::wire::Wire;
+use crate::{http, members};
+use evencast_proto::Closure;
 
 /// The node's tape, and the venue's time. That dates the orders, so it is the only time that clients are told.
 #[derive(Clone)]
@@ -55,6 +61,15 @@ pub struct Reading {
     from: Option<u64>,
     /// The firm and the name of the only writer that is shown.
     writer: Option<(NodeId, WriterName)>,
+    /// For a reader of orders, which is told of the members.
+    roster: Option<Arc<ArcSwap<Roster>>>,
+    prefixes: Prefixes,
+    seek: Option<Seek>,
+    /// A part of a block whose roster the node has yet to get.
+    early: Option<Block>,
+    /// That of the last part which has been sent.
+    last_roster: Option<u32>,
+    snapshot: Option<SnapshotFile>,
     parts: VecDeque<TapeMessage>,
     passages: Arc<Passages>,
     /// The entry that is being sent, and the block that it has come to.
@@ -78,6 +93,12 @@ impl Reading {
             next: None,
             from,
             writer: None,
+            roster: None,
+            prefixes: Prefixes::default(),
+            seek: None,
+            early: None,
+            last_roster: None,
+            snapshot: None,
             parts: VecDeque::new(),
             is_copying: false,
             has_ended: false,
@@ -94,6 +115,12 @@ impl Reading {
             Wanted::Checkpoint { after } => {
                 (after, context.tape.base_after(after).and_then(|it| it.read().ok()))
             }
+            Wanted::Snapshot(name) => {
+                match context.rosters_file.parent().map(|it| SnapshotFile::open(it, name)) {
+                    Some(Ok(file)) => return Self { snapshot: Some(file), has_ended: true, ..reading },
+                    _ => (0, None),
+                }
+            }
             Wanted::Rosters => (0, std::fs::read(&context.rosters_file).ok().map(Bytes::from)),
         };
         match bytes {
@@ -101,6 +128,11 @@ impl Reading {
             None => reading.parts.push_back(TapeMessage::Unreadable { number }),
         }
         Self { has_ended: true, ..reading }
+    }
+
+    pub fn of_orders(self, Selection { since, prefixes }: Selection, roster: &Arc<ArcSwap<Roster>>) -> Self {
+        let seek = since.filter(|_| self.from.is_none()).map(Seek::new);
+        Self { roster: Some(Arc::clone(roster)), prefixes, seek, ..self }
     }
 
     pub fn of_writer(self, firm: NodeId, name: WriterName) -> Self {
@@ -118,7 +150,11 @@ impl Reading {
     }
 
     pub fn can_be_fed(&self) -> bool {
+        if let Some((block, roster)) = self.early.as_ref().zip(self.roster.as_ref()) {
+            return block.roster <= roster.load().number();
+        }
         !self.parts.is_empty()
+            || self.snapshot.is_some()
             || self.passage.is_some()
             || !self.has_ended
                 && !self.is_held
@@ -128,11 +164,55 @@ impl Reading {
 
     /// Reads one entry at most, and sends one part's worth of it.
     pub fn feed(&mut self, wire: &mut Wire) {
-        if self.parts.is_empty() && self.passage.is_none() {
+        if let Some(mut file) = self.snapshot.take() {
+            let piece = file.next_piece();
+            self.snapshot = matches!(piece, TapeMessage::Piece { more: true, .. }).then_some(file);
+            return wire.send(&Message::Tape(piece));
+        }
+        if self.parts.is_empty() && self.passage.is_none() && self.early.is_none() {
             self.read();
         }
-        let part = self.parts.pop_front().or_else(|| self.take_part());
-        part.into_iter().for_each(|part| wire.send(&Message::Tape(part)));
+        let early = self.early.take().map(TapeMessage::Block);
+        let part = match early.or_else(|| self.parts.pop_front()).or_else(|| self.take_part()) {
+            Some(TapeMessage::Block(block)) => self.with_members(block).map(TapeMessage::Block),
+            other => other,
+        };
+        if let Some(part) = part {
+            wire.send(&Message::Tape(part));
+        }
+    }
+
+    /// None if the part must wait for its roster.
+    fn with_members(&mut self, mut part: Block) -> Option<Block> {
+        let Some(roster) = self.roster.as_ref().map(|it| it.load()) else {
+            return Some(Block { changes: None, ..part });
+        };
+        if part.roster > roster.number() {
+            self.early = Some(part);
+            return None;
+        }
+        members::name_firms(&mut part, &roster);
+        let before = match (self.last_roster.replace(part.roster), part.number.checked_sub(1)) {
+            (None, Some(number)) => self.roster_of(number).map(Some),
+            (last, _) => Some(last),
+        };
+        part.changes = part.changes.zip(before).map(|(mut changes, before)| {
+            if before != Some(part.roster) {
+                changes.extend(members::changes(&roster, before, part.roster));
+                changes.sort_unstable();
+            }
+            changes
+        });
+        Some(part)
+    }
+
+    /// If that block is gone, the checkpoint that follows it has its roster.
+    fn roster_of(&self, number: u64) -> Option<u32> {
+        if let Ok(entry) = self.tape.entry(number) {
+            return entry.certified.blocks.iter().find(|it| it.number == number).map(|it| it.roster.number);
+        }
+        let ledger = Ledger::decode(&self.tape.base(number + 1).ok()?.read().ok()?)?;
+        (ledger.blocks() == number + 1).then_some(ledger.tip().roster.number)
     }
 
     /// None if the passage's next part has nothing for this reader.
@@ -150,7 +230,9 @@ impl Reading {
                     it.firm == Some(firm) && it.conditions.writer.is_some_and(|it| it.name == name)
                 });
             }
-            is_empty = block.more && block.lapsed.is_empty() && block.orders.is_empty();
+            block.orders.retain(|it| self.prefixes.select(&it.bytes));
+            is_empty =
+                self.writer.is_some() && block.more && block.lapsed.is_empty() && block.orders.is_empty();
             number += u64::from(!block.more);
         }
         self.passage = (!passage.is_over()).then_some((passage, number));
@@ -158,6 +240,11 @@ impl Reading {
     }
 
     fn read(&mut self) {
+        if let Some(mut seek) = self.seek.take() {
+            self.from = seek.step(&self.tape);
+            self.seek = self.from.is_none().then_some(seek);
+            return;
+        }
         let Some(next) = self.next else {
             // A lone clerk that has just started shows nothing yet.
             let present = Some(self.tape.shown_end()).filter(|&it| it > 0).unwrap_or(self.tape.numbers().end);
@@ -212,7 +299,7 @@ impl Reading {
     }
 }
 
-/// A block as a client is shown it.
+/// A block as a client is shown it, but for what only the rosters say of its members.
 pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
     let (mut judge, mut orders) = (Judge::of(block), Vec::new());
     for Placed { batch, time, late } in batches {
@@ -230,7 +317,10 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
             bytes: batch.bytes().slice_ref(order.bytes),
         }));
     }
+    let barred = block.closed.iter().filter(|it| it.1 == Closure::Barred);
+    let barred = barred.map(|&(member, _)| MemberChange { member, kind: ChangeKind::Barred, firm: member });
     Block {
+        changes: Some(barred.collect()),
         number: block.number,
         end: block.end,
         hash: BlockHash(block.hash()),

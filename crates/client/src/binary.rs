@@ -24,6 +24,7 @@ mod kind {
     pub const WRITER: u8 = 0x09;
     pub const COPIES: u8 = 0x0a;
     pub const RETRY: u8 = 0x0b;
+    pub const SELECT: u8 = 0x0e;
     pub const TAPE: u8 = 0x0f;
 
     pub const WELCOME: u8 = 0x10;
@@ -170,6 +171,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         Request::Steady => frame(out, kind::STEADY, |_| {}),
         Request::Copies { unknown } => frame(out, kind::COPIES, |out| put_positions(out, unknown)),
         Request::Columns => {}
+        Request::Select(selection) => frame(out, kind::SELECT, |out| selection.encode(out)),
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
         }
@@ -215,6 +217,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         }
         kind::STEADY => Request::Steady,
         kind::COPIES => Request::Copies { unknown: get_positions(body)? },
+        kind::SELECT => Request::Select(crate::Selection::decode(body)?),
         kind::TAPE if body.is_empty() => Request::Tape { from: None },
         kind::TAPE => Request::Tape { from: Some(body.try_get_u64_le()?) },
         kind::WRITER => Request::Writer {

@@ -50,7 +50,7 @@ pub enum Error {
     UnreadableBlock { number: u64 },
     #[error("the node's block {number} does not follow the one before it, so it has another tape")]
     OtherTape { number: u64 },
-    #[error("the node is of a release that has no tape")]
+    #[error("the node is of a release that has no tape, or that cannot select from it")]
     NoTape,
     #[error("the node is cut off, behind or of no use to this client")]
     Unfit,

@@ -41,6 +41,12 @@ pub enum DecodeError {
     Tag,
     #[error("a message of the type `writer` takes a `name`, and `firm` and `from` together or not at all")]
     Writer,
+    #[error(
+        "`since_ns` and `prefixes` go in a message of the type `select`, which takes nothing else and comes before `tape`"
+    )]
+    Select,
+    #[error(transparent)]
+    Prefixes(#[from] crate::PrefixesError),
 }
 
 /// One flat struct, because a tagged enum would first copy whatever the client sent into a tree.
@@ -56,6 +62,8 @@ struct Fields {
     deadline_ns: Option<WallTime>,
     expires_ns: Option<WallTime>,
     first_sent_ns: Option<WallTime>,
+    since_ns: Option<WallTime>,
+    prefixes: Option<Vec<String>>,
     writer: Option<Tag>,
     name: Option<WriterName>,
     firm: Option<NodeId>,
@@ -101,6 +109,7 @@ enum Type {
     Steady,
     Copies,
     Columns,
+    Select,
     Tape,
 }
 
@@ -173,6 +182,21 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         Fields { first_sent_ns: Some(_), .. } if !matches!(fields.r#type, Type::Retry) => {
             Err(DecodeError::Retry)
         }
+        Fields {
+            r#type: Type::Select,
+            since_ns: since,
+            prefixes,
+            from: None,
+            cursor: None,
+            name: None,
+            ..
+        } => {
+            let prefixes = crate::Prefixes::new(prefixes.unwrap_or_default())?;
+            Ok(Request::Select(crate::Selection { since, prefixes }))
+        }
+        Fields { r#type: Type::Select, .. }
+        | Fields { since_ns: Some(_), .. }
+        | Fields { prefixes: Some(_), .. } => Err(DecodeError::Select),
         Fields { r#type: Type::History, venue: Some(venue), last, from: None, cursor: None, .. } => {
             Ok(Request::History(History { venue, last: last.unwrap_or_default() }))
         }

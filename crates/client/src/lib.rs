@@ -33,6 +33,7 @@ pub mod json;
 mod message;
 mod node_clock;
 mod publisher;
+mod snapshot;
 mod spelling;
 mod spinning;
 mod subscriber;
@@ -58,7 +59,11 @@ pub use publisher::{
     Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, is_a_writers,
     made_at, tells_its_age, writers_mark,
 };
+pub use snapshot::{Attestation, Attestations, EngineName, RestoreError, Snapshot, SnapshotName};
 pub use subscriber::{Start, Subscriber};
-pub use tape::{Block, BlockHash, BlockProof, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted};
+pub use tape::{
+    Block, BlockHash, BlockProof, ChangeKind, MemberChange, Members, Membership, Prefixes, PrefixesError,
+    Seat, Selection, Tape, TapeEvent, TapeMessage, TapeOrder, Wanted,
+};
 pub use target::{Endpoint, EndpointError, Target};
 pub use tls::Trust;

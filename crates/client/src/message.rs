@@ -52,6 +52,8 @@ pub enum Request {
     Steady,
     /// Blocks are to come by columns, as they always do on the binary stream.
     Columns,
+    /// The next `Tape` reads only this.
+    Select(crate::Selection),
     /// Reads the tape from this block, or else from the next.
     Tape {
         from: Option<u64>,

@@ -30,6 +30,8 @@ pub enum Scope {
     /// Orders, blocks and their proofs.
     Read,
     Publish,
+    /// Publishing only the hashes of an engine's snapshots. Other firms' engines may start from a clerk's.
+    Attest,
 }
 
 impl FromStr for Scope {
@@ -168,7 +170,7 @@ pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), Fil
                 "a token's name is 1 to {MAX_NAME_BYTES} ASCII letters, digits, dots, dashes and underscores"
             )
         } else if token.scopes.is_empty() {
-            "a token needs a scope: metrics, read or publish".into()
+            "a token needs a scope: metrics, read, publish or attest".into()
         } else if !token.may_publish() && (token.writers.is_some() || token.orders_per_s.is_some()) {
             "only a token with the scope publish can have writers or a rate of orders".into()
         } else if token.orders_per_s == Some(0) {

@@ -30,7 +30,7 @@ enum Action {
     /// Write a new token to a file, and its hash to the config
     Add {
         name: String,
-        /// What it allows: metrics, read or publish. It may be repeated
+        /// What it allows: metrics, read, publish or attest. It may be repeated
         #[arg(long, required = true, value_delimiter = ',')]
         scope: Vec<Scope>,
         /// An existing file is never overwritten [default: NAME.token]

@@ -2,6 +2,7 @@
 
 mod evidence;
 mod publish;
+mod snapshot;
 mod subscribe;
 mod tape;
 
@@ -25,6 +26,9 @@ pub enum Command {
     Subscribe(subscribe::Args),
     /// Print every order in its final sequence, which is the same at every node
     Tape(tape::Args),
+    /// Attest, compare and restore the snapshots of an engine that reads the tape
+    #[command(subcommand)]
+    Snapshot(snapshot::Args),
     /// Print the signed batch behind an order, as evidence
     Batch(evidence::BatchArgs),
     /// Check a signed batch or the proof of a block against the venue file, and print its orders
@@ -37,6 +41,7 @@ impl Command {
             Self::Publish(args) => runtime()?.block_on(args.run()),
             Self::Subscribe(args) => args.run(),
             Self::Tape(args) => args.run(),
+            Self::Snapshot(args) => runtime()?.block_on(args.run()),
             Self::Batch(args) => args.run(),
             Self::Verify(args) => args.run(),
         }

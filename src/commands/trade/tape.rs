@@ -6,10 +6,12 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use evencast_client::{Block, BlockProof, Error, Tape, TapeEvent, TapeMessage, TapeOrder};
+use evencast_client::{
+    Block, BlockProof, Error, Membership, Prefixes, Selection, Tape, TapeEvent, TapeMessage, TapeOrder,
+};
 use evencast_proto::Production;
 use evencast_replica::Proof;
-use evencast_types::Roster;
+use evencast_types::{Roster, WallTime};
 
 use super::{NodeArgs, runtime, unless_closed};
 
@@ -19,13 +21,14 @@ const HELP: &str = "\
 Each line is one order: its block, its publisher's id, its sequence number, `late` or `on_time`, and its bytes.
 An order that is void has the cause, such as `expired`, in place of its timing. A writer's lapse has a line
 too: its block, its firm, its number, `lapsed`, and its name.
-Blocks with no orders, and writers' empty orders, show only with --json, where each line is one block.
+Blocks with no orders, writers' empty orders, and changes among the members show only with --json, where each line is one block.
 
 To resume, give --from the number after the last block that you have whole. It means the same on every node.
 It exits with 3 if that block is past the node's retention.
 
 Examples:
   evencast tape --from 0
+  evencast tape --since 2027-01-31T09:00Z --prefix 'BTC '
   evencast tape --proof 1234 > block.proof && evencast verify block.proof";
 
 #[derive(clap::Args)]
@@ -34,6 +37,12 @@ pub struct Args {
     /// Start with this block [default: the next one]
     #[arg(long, value_name = "BLOCK")]
     from: Option<u64>,
+    /// Start with the block that covers this time, such as 2027-01-31T09:00Z
+    #[arg(long, value_name = "TIME", conflicts_with = "from")]
+    since: Option<jiff::Timestamp>,
+    /// Show only the orders that begin with this. It may be repeated
+    #[arg(long, value_name = "TEXT")]
+    prefix: Vec<String>,
     /// Stop after the block that brings the number of orders to this
     #[arg(long, value_name = "ORDERS", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -44,23 +53,35 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Print the proof that this block is final, for `evencast verify`
-    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["from", "count", "to", "json"])]
+    #[arg(long, value_name = "BLOCK", conflicts_with_all = ["from", "since", "prefix", "count", "to", "json"])]
     proof: Option<u64>,
+    /// Print the members, firms, keys and clerks of the roster with this number, as JSON
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["from", "since", "prefix", "count", "to", "proof"])]
+    roster: Option<u32>,
     #[command(flatten)]
     node: NodeArgs,
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Some(number) = self.proof else { return runtime()?.block_on(self.follow()) };
-        let proof = BlockProof::fetch(&self.node.target()?, number)
-            .with_context(|| format!("asking the node at {} (--api names another)", self.node.api))?;
-        unless_closed(writeln!(io::stdout(), "{proof}"))?;
+        let page = match (self.proof, self.roster) {
+            (Some(block), _) => BlockProof::fetch(&self.node.target()?, block).map(|it| it.to_string()),
+            (_, None) => return runtime()?.block_on(self.follow()),
+            (_, roster) => {
+                Membership::fetch(&self.node.target()?, roster).map(|it| serde_json::json!(it).to_string())
+            }
+        };
+        let page =
+            page.with_context(|| format!("asking the node at {} (--api names another)", self.node.api))?;
+        unless_closed(writeln!(io::stdout(), "{page}"))?;
         Ok(ExitCode::SUCCESS)
     }
 
     async fn follow(self) -> anyhow::Result<ExitCode> {
-        let mut tape = self.node.explain(Tape::connect(self.node.target()?, self.from).await)?;
+        let since =
+            self.since.map(|it| WallTime::from_nanos(it.as_nanosecond().clamp(0, i64::MAX.into()) as u64));
+        let selection = Selection { since, prefixes: Prefixes::new(self.prefix.clone())? };
+        let mut tape = self.node.explain(Tape::select(self.node.target()?, self.from, selection).await)?;
         let (mut orders, mut is_stopped) = (0, false);
         while self.count.is_none_or(|count| orders < count) && self.to.is_none_or(|to| tape.cursor() <= to) {
             match tape.next_event().await {
@@ -138,7 +159,11 @@ pub fn verify(text: &str, roster: &Roster, as_of: u32, is_json: bool) -> anyhow:
     let proof = BlockProof::parse(text).ok_or(evencast_replica::ProofError::Malformed)?;
     let proven = Proof::check::<Production>(&proof.0, roster)?;
     anyhow::ensure!(proven.committee <= as_of, "its clerks came only with roster {}", proven.committee);
-    let block = evencast_api::client_block(&proven.block, &proven.batches);
+    // A proof does not show which roster the block before had.
+    let mut block = Block { changes: None, ..evencast_api::client_block(&proven.block, &proven.batches) };
+    if block.roster <= roster.number() {
+        evencast_api::name_firms(&mut block, roster);
+    }
     let successor = roster.committees().iter().map(|it| it.from).find(|&from| from > proven.committee);
     let holds = proven.is_conclusive && successor.is_none_or(|from| from > as_of);
     if is_json {

@@ -34,10 +34,12 @@ from ._events import (
     Silent,
     Superseded,
 )
-from ._evidence import KeyEnded, SignedOrder, Verified, fetch_batch, verify_batch
+from ._evidence import KeyEnded, SignedOrder, Verified, fetch_batch, fetch_roster, verify_batch
+from ._members import ChangeKind, MemberChange, Membership, Seat
 from ._pending import Pending
 from ._publisher import Publisher
 from ._roster import KeyEnd
+from ._snapshot import Snapshot
 from ._subscriber import Subscriber
 from ._tape import Tape
 from ._wire import MAX_ORDER_BYTES
@@ -49,7 +51,13 @@ __all__ = [
     "Ahead",
     "Arrival",
     "Block",
+    "ChangeKind",
     "Columns",
+    "MemberChange",
+    "Membership",
+    "Seat",
+    "Snapshot",
+    "fetch_roster",
     "Disconnected",
     "Diverged",
     "EvencastError",

@@ -9,8 +9,9 @@ from typing import Any, TypeAlias
 
 from . import _conditions
 from ._conditions import Opening, Turn, Void
+from ._members import MemberChange, Members
 
-KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE = range(0x40, 0x45)
+KINDS = _TAPING, _BLOCK, _TOO_OLD, _STOPPED, _UNREADABLE, _MEMBERS, _PIECE = (*range(0x40, 0x46), 0x53)
 
 _BLOCK_HEAD = struct.Struct("<QQ32s32sI?I")
 _MARK = struct.Struct("<IBH")
@@ -33,7 +34,7 @@ class TapeOrder:
     expires_ns: int | None = None
     writer: Turn | Opening | None = None
     firm: int | None = None
-    """For a writer's order, the firm whose writer that is."""
+    """Its publisher's firm. A writer's order has the former one for 3 s after a change."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,8 @@ class Block:
     orders: list[TapeOrder]
     lapsed: list[Lapse] = field(default_factory=list)
     """These came before the first of its orders."""
+    changes: list[MemberChange] | None = field(default_factory=list)
+    """`None` if the node cannot tell, as an earlier release cannot. Only writers' orders then have firms."""
 
 
 @dataclass(slots=True)
@@ -82,6 +85,13 @@ class Columns:
     expires_ns: list[int | None]
     writer: list[Turn | Opening | None]
     firm: list[int | None]
+    changes: list[MemberChange] | None = None
+
+    def completed(self, members: Members) -> "Columns":
+        firm: list[int | None] = list(map(members.firms.get, self.publisher, self.publisher))
+        if any(self.writer):
+            firm = [plain if own is None else own for own, plain in zip(self.firm, firm, strict=True)]
+        return replace(self, firm=firm, changes=members.changes)
 
     def block(self) -> Block:
         """A reader spends most of its time here, so it saves the calls of `__init__`."""
@@ -103,16 +113,19 @@ class Columns:
                 it.writer,
                 it.firm,
             ) = row
-        return Block(self.number, self.end_ns, self.hash, self.parent, self.roster, orders, self.lapsed)
+        return Block(
+            self.number, self.end_ns, self.hash, self.parent, self.roster, orders, self.lapsed, self.changes
+        )
 
 
-_LISTS = Columns.__slots__[Columns.__slots__.index("lapsed") :]
+_LISTS = Columns.__slots__[Columns.__slots__.index("lapsed") : -1]
 
 
 def joined(parts: list[Columns]) -> Columns:
     if len(parts) == 1:
         return parts[0]
     lists: dict[str, Any] = {name: list(chain(*(getattr(it, name) for it in parts))) for name in _LISTS}
+    # Only the first part has the changes.
     return replace(parts[0], **lists)
 
 
@@ -141,10 +154,20 @@ class Lacking:
     first: int | None
 
 
-TapeMessage: TypeAlias = Taping | Part | Lacking | TapeStopped
+@dataclass(frozen=True)
+class Piece:
+    """Part of a snapshot."""
+
+    has_more: bool
+    data: bytes
+
+
+TapeMessage: TypeAlias = Taping | Part | Members | Piece | Lacking | TapeStopped
 
 
 def decode(kind: int, body: bytes) -> TapeMessage:
+    if kind in (_MEMBERS, _PIECE):
+        return Members.decode(body) if kind == _MEMBERS else Piece(bool(body[0]), body[1:])
     if kind != _BLOCK:
         (number,) = struct.unpack_from("<Q", body)
         if kind in (_TAPING, _STOPPED):

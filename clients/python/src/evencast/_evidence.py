@@ -12,6 +12,7 @@ from ._connection import Endpoints, Target, get_page
 from ._endpoints import most_telling
 from ._errors import NoEvidence, Rejected
 from ._in_force import read_keys
+from ._members import Membership
 from ._roster import KeyEnd
 from ._signature import is_signed
 from ._tls import CaFile
@@ -63,14 +64,29 @@ def fetch_batch(
     ca_file: CaFile = None,
 ) -> bytes:
     """Asks each node in turn for the batch that holds an order, exactly as its publisher signed it."""
+    page = _fetch(f"/v1/batch/{publisher:d}/{sequence:d}", Target(endpoint, credential, 0, ca_file))
+    return base64.b64decode(page, validate=True)
+
+
+def fetch_roster(
+    number: int | None = None,
+    endpoint: Endpoints = None,
+    *,
+    credential: str | None = None,
+    ca_file: CaFile = None,
+) -> Membership:
+    """Asks each node in turn for the members of the roster with that number, or else of its newest."""
+    path = "/v1/roster" if number is None else f"/v1/roster/{number:d}"
+    return Membership.parse(_fetch(path, Target(endpoint, credential, 0, ca_file)))
+
+
+def _fetch(path: str, target: Target) -> str:
     errors: list[Exception] = []
-    for node in Target(endpoint, credential, 0).each():
+    for node in target.each():
         try:
-            status, body = get_page(
-                f"/v1/batch/{publisher:d}/{sequence:d}", node.endpoint, credential, ca_file
-            )
+            status, body = get_page(path, node.endpoint, target.credential, target.ca_file)
             if status == http.client.OK:
-                return base64.b64decode(body, validate=True)
+                return body
             errors.append(NoEvidence(body))
         except (OSError, Rejected, http.client.HTTPException) as error:
             errors.append(error)

@@ -2,7 +2,7 @@
 
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Self, TypeVar
 
 from . import _wire
@@ -11,17 +11,22 @@ from ._connection import Connection, Endpoints, Target, is_the_nodes
 from ._endpoints import Nodes, Useless
 from ._errors import Rejected, TooOld
 from ._events import Disconnected, Heartbeat
+from ._members import Members
 from ._tls import CaFile
 
 _LONGEST_WAIT_S = 0.5
 # Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
 _MOST_IDLE_BEATS = 3
 
+_CANNOT_SELECT = "the node is of a release that cannot select from its tape"
+
 _Form = TypeVar("_Form")
 
 
 class Tape:
-    """Iterate over it for the blocks, from number `start` or else from the next that the node gets.
+    """Iterate over it for the blocks, from number `start`, from the time `since_ns`, or else from the next.
+
+    With `prefixes`, the node sends only the orders that begin with one of them.
 
     Give the hash of the block before `start` as `parent`, and a node that has another tape is rejected. Only
     the first connection is not retried. An exception from a signal's handler loses no block.
@@ -33,21 +38,32 @@ class Tape:
         *,
         start: int | None = None,
         parent: str | None = None,
+        since_ns: int | None = None,
+        prefixes: Iterable[bytes] = (),
         credential: str | None = None,
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
+        if since_ns is not None and (start is not None or not 0 <= since_ns < 2**63):
+            raise ValueError("since_ns is nanoseconds since 1970, and takes the place of start")
+        self._prefixes = list(prefixes)
+        if len(self._prefixes) > 1024 or not all(
+            type(it) is bytes and 0 < len(it) < 256 for it in self._prefixes
+        ):
+            raise ValueError("prefixes is a list of up to 1024 `bytes`, each 1 to 255 long")
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file), takes_archives=True)
         self._idle_beats = 0
         self._parent, self._is_closed = parent, False
         self._link: Connection | None
-        self._link, self._next = self._nodes.connect(lambda it: self._begin(it, start))
+        self._link, self._next = self._nodes.connect(lambda it: self._begin(it, start, since_ns))
 
-    def _begin(self, connection: Connection, start: int | None) -> int:
-        connection.send(_wire.tape(start))
+    def _begin(self, connection: Connection, start: int | None, since_ns: int | None) -> int:
+        connection.send(_wire.select(since_ns, self._prefixes) + _wire.tape(start))
         while not isinstance(message := connection.receive(), Taping):
+            if isinstance(message, _wire.Invalid):
+                raise Rejected(_CANNOT_SELECT)
             self._idle_beats += isinstance(message, Heartbeat)
             self._check_beats()
         self._idle_beats = 0
@@ -120,6 +136,7 @@ class Tape:
         """The first event that has come whole, and the messages that are then left."""
         left = link.messages.copy()
         parts: list[Part] = []
+        members: list[Members] = []
         while left:
             match left.popleft():
                 case Lacking(first):
@@ -128,17 +145,21 @@ class Tape:
                     ), left
                 case Heartbeat():
                     self._idle_beats += 1
-                case TapeStopped() as stopped if not parts:
+                case _wire.Invalid():
+                    return Rejected(_CANNOT_SELECT), left
+                case Members() as told:
+                    members = [told]
+                case TapeStopped() as stopped if not parts and not members:
                     return stopped, left
                 case Part(block, has_more) as part:
                     if block.number != self._next or self._parent not in (None, block.parent):
                         fault = f"the node's block {self._next} does not follow the one before it"
                         return Rejected(fault), left
-                    parts.append(part)
+                    parts.append(Part(block.completed(members.pop()), has_more) if members else part)
                     self._idle_beats = 0
                     if not has_more:
                         return joined([it.columns for it in parts]), left
-        left.extend(parts)
+        left.extend([*parts, *members])
         return None, left
 
     def _check_beats(self) -> None:
@@ -163,6 +184,6 @@ class Tape:
                     raise
                 return None if self._is_closed else self._leave(link, error)
         elif connection := self._nodes.find(timeout_s):
-            connection.output += _wire.tape(self._next)
+            connection.output += _wire.select(None, self._prefixes) + _wire.tape(self._next)
             self._link = connection
         return None

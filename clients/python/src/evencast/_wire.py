@@ -36,7 +36,7 @@ _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW
 _ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN, _RETRY_REFUSED = range(0x20, 0x27)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD, _CONDITIONS, _FINAL = range(0x39, 0x3D)
-_WRITER, _TAPE = 0x09, 0x0F
+_WRITER, _SELECT, _TAPE, _SNAPSHOT = 0x09, 0x0E, 0x0F, 0x54
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
@@ -119,6 +119,11 @@ class Skew:
 
 
 @dataclass(frozen=True)
+class Invalid:
+    """The node does not know a request."""
+
+
+@dataclass(frozen=True)
 class Closed:
     reason: str
     diverged: int | None = None
@@ -144,6 +149,7 @@ Message: TypeAlias = (
     | Firm
     | Time
     | Skew
+    | Invalid
     | Closed
     | _blocks.TapeMessage
 )
@@ -195,6 +201,17 @@ def _pack_positions(cursor: Mapping[int, int]) -> bytes:
 
 def tape(start: int | None) -> bytes:
     return _frame(_TAPE, b"" if start is None else start.to_bytes(8, "little"))
+
+
+def select(since_ns: int | None, prefixes: list[bytes]) -> bytes:
+    if since_ns is None and not prefixes:
+        return b""
+    since = 2**64 - 1 if since_ns is None else since_ns
+    return _frame(_SELECT, since.to_bytes(8, "little") + b"".join(bytes([len(it)]) + it for it in prefixes))
+
+
+def snapshot(engine: str, sha256: bytes) -> bytes:
+    return _frame(_SNAPSHOT, sha256 + _conditions.encode_name(engine))
 
 
 def writer(name: str, firm: int = 0, start: int | None = None) -> bytes:
@@ -299,6 +316,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Skew(*struct.unpack_from("<q", body))
     if kind == _CLOSED:
         return Closed(_CLOSE_REASONS[body[0]])
+    if kind == _INVALID:
+        return Invalid()
     if kind == _FULL:
         return Closed("full")
     if kind == _DIVERGED:

@@ -95,6 +95,8 @@ pub struct Connection {
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
     tape: Option<Reading>,
+    /// What the reading of the tape is to have, until it begins.
+    selection: evencast_client::Selection,
     /// What is left of the answer's body.
     proof: Option<Passage>,
     /// What a writer was last told of the node's firm.
@@ -128,6 +130,7 @@ impl Connection {
             wanted_start: None,
             subscription: None,
             tape: None,
+            selection: evencast_client::Selection::default(),
             proof: None,
             firm: None,
         })

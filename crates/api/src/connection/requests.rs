@@ -7,7 +7,6 @@ use std::time::Instant;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
-use evencast_config::Scope;
 use evencast_proto::batch::order_bytes;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
@@ -174,6 +173,18 @@ impl Connection {
                 };
                 self.respond(status, http::TEXT, &body, context);
             }
+            Route::Roster(number) => {
+                let roster = context.roster.load();
+                match crate::members::membership(&roster, number.unwrap_or(roster.number())) {
+                    Some(it) => {
+                        self.respond(http::OK, http::JSON, &format!("{}\n", serde_json::json!(it)), context)
+                    }
+                    None => {
+                        let body = format!("This node's newest roster is number {}.\n", roster.number());
+                        self.respond(http::NOT_FOUND, http::TEXT, &body, context)
+                    }
+                }
+            }
             Route::Block(number) => self.respond_with_proof(number, context),
             Route::Upgrade(_, pass) if !context.streams.has_room(&context.gate, &pass, self.socket()) => {
                 tally.connections_shed.add(1);
@@ -243,6 +254,10 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Copies { unknown }), _) => self.unknown = Some(unknown),
+            (Incoming::Request(Request::Select(_)), _) if self.tape.is_some() => {
+                self.reject("`select` comes before `tape`", context)
+            }
+            (Incoming::Request(Request::Select(selection)), _) => self.selection = selection,
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Tape { .. } | Request::Writer { .. } | Request::Copy(_)), _)
                 if self.tape.is_some() =>
@@ -250,7 +265,8 @@ impl Connection {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
-                self.tape = Some(tape::Reading::new(&context.passages, from))
+                let reading = tape::Reading::new(&context.passages, from);
+                self.tape = Some(reading.of_orders(std::mem::take(&mut self.selection), &context.roster))
             }
             (Incoming::Request(Request::Copy(wanted)), _) => {
                 self.tape = Some(tape::Reading::copying(wanted, context))
@@ -318,9 +334,7 @@ impl Connection {
         let next = std::mem::take(&mut self.next_order);
         let terms =
             Terms { is_retry: next.terms.is_retry && next.terms.conditions.writer.is_none(), ..next.terms };
-        let is_allowed =
-            terms.conditions.writer.map_or(self.pass.allows(Scope::Publish), |it| self.pass.may_be(&it.name));
-        let order = if !is_allowed {
+        let order = if !self.pass.may_publish(&order, terms.conditions.writer.as_ref().map(|it| &it.name)) {
             Err(Refusal::Forbidden)
         } else if std::mem::take(&mut self.was_invalid) && terms.follows {
             Err(Refusal::OutOfTurn)

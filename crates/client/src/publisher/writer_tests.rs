@@ -59,6 +59,7 @@ impl TurnsRig {
             roster: 0,
             more: false,
             lapsed: Vec::new(),
+            changes: None,
             orders,
         };
         self.hear(Message::Tape(TapeMessage::Block(block)));

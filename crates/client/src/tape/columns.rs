@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use evencast_types::Lapse;
+use evencast_types::{Lapse, NodeId};
 use serde::{Serialize, Serializer};
 
+use super::members::MemberChange;
 use super::message::{Block, BlockHash, TapeOrder};
 use crate::spelling::hex_id;
 
@@ -18,7 +19,9 @@ pub struct Columns<'a> {
     roster: u32,
     more: bool,
     lapsed: &'a [Lapse],
+    changes: Option<&'a [MemberChange]>,
     publisher: Vec<u16>,
+    firm: Vec<Option<NodeId>>,
     sequence: Vec<u64>,
     id: Vec<Id<'a>>,
     instant_ns: Vec<u64>,
@@ -51,6 +54,8 @@ impl<'a> From<&'a Block> for Columns<'a> {
             more,
             lapsed: &block.lapsed,
             publisher: orders().map(|it| it.publisher.0).collect(),
+            changes: block.changes.as_deref(),
+            firm: orders().map(|it| it.firm).collect(),
             sequence: orders().map(|it| it.sequence).collect(),
             id: orders().map(Id).collect(),
             instant_ns: orders().map(|it| it.instant.as_nanos()).collect(),

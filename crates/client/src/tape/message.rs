@@ -6,6 +6,8 @@ use bytes::{Buf, BufMut, Bytes};
 use evencast_types::{Conditions, Lapse, NodeId, OrderId, Void, WallTime};
 use serde::Serialize;
 
+use super::members::{MemberChange, Members};
+use crate::SnapshotName;
 use crate::binary::{DecodeError, frame, get_code, get_conditions, get_name, get_node, put_code};
 use crate::spelling::{hex_id, order_body};
 
@@ -14,11 +16,13 @@ const BLOCK: u8 = 0x41;
 const TOO_OLD: u8 = 0x42;
 const STOPPED: u8 = 0x43;
 const UNREADABLE: u8 = 0x44;
+const MEMBERS: u8 = 0x45;
 const WANT_ENTRIES: u8 = 0x50;
 const WANT_CHECKPOINT: u8 = 0x51;
 const WANT_ROSTERS: u8 = 0x52;
 const PIECE: u8 = 0x53;
-pub(crate) const KINDS: &[u8] = &[TAPING, BLOCK, TOO_OLD, STOPPED, UNREADABLE, PIECE];
+const WANT_SNAPSHOT: u8 = 0x54;
+pub(crate) const KINDS: &[u8] = &[TAPING, BLOCK, TOO_OLD, STOPPED, UNREADABLE, MEMBERS, PIECE];
 const VOIDS: [Option<Void>; 6] = [
     None,
     Some(Void::Expired),
@@ -37,6 +41,8 @@ pub enum Wanted {
     Checkpoint { after: u64 },
     /// The newest venue file.
     Rosters,
+    /// An engine's state, which any reader may want.
+    Snapshot(SnapshotName),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -59,6 +65,9 @@ pub enum TapeMessage {
     Unreadable {
         number: u64,
     },
+    /// Only the binary stream has it. It [completes](Members::complete) the next part of a block.
+    #[serde(skip)]
+    Members(Members),
     /// Part of something that is [`Wanted`]. All but its last part have `more`.
     #[serde(skip)]
     Piece {
@@ -68,7 +77,7 @@ pub enum TapeMessage {
 }
 
 /// As text it is 64 hex digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BlockHash(pub [u8; 32]);
 
 impl fmt::Display for BlockHash {
@@ -100,6 +109,9 @@ pub struct Block {
     /// The writers whose leases ran out before the first of its orders.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lapsed: Vec<Lapse>,
+    /// In order of member. None if the node cannot tell, as one of an earlier release cannot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<MemberChange>>,
     pub orders: Vec<TapeOrder>,
 }
 
@@ -119,7 +131,8 @@ pub struct TapeOrder {
     /// An engine must pass over an order that has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub void: Option<Void>,
-    /// For a writer's order, the firm whose writer that is.
+    /// Its publisher's firm. A writer's order has the former one for 3 s after a change. Where the block has no
+    /// `changes`, only a writer's order may have this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub firm: Option<NodeId>,
     #[serde(flatten)]
@@ -138,7 +151,13 @@ impl TapeOrder {
 pub(crate) fn encode(message: &TapeMessage, out: &mut Vec<u8>) {
     let (kind, number) = match message {
         TapeMessage::Taping { next } => (TAPING, next),
-        TapeMessage::Block(block) => return frame(out, BLOCK, |out| put_block(out, block)),
+        TapeMessage::Block(block) => {
+            if let Some(members) = Members::of(block) {
+                frame(out, MEMBERS, |out| members.encode(out));
+            }
+            return frame(out, BLOCK, |out| put_block(out, block));
+        }
+        TapeMessage::Members(members) => return frame(out, MEMBERS, |out| members.encode(out)),
         TapeMessage::Piece { more, bytes } => {
             return frame(out, PIECE, |out| out.put([u8::from(*more)].chain(&bytes[..])));
         }
@@ -154,6 +173,10 @@ pub(crate) fn encode_wanted(wanted: Wanted, out: &mut Vec<u8>) {
         Wanted::Entries { from } => frame(out, WANT_ENTRIES, |out| out.put_u64_le(from)),
         Wanted::Checkpoint { after } => frame(out, WANT_CHECKPOINT, |out| out.put_u64_le(after)),
         Wanted::Rosters => frame(out, WANT_ROSTERS, |_| ()),
+        Wanted::Snapshot(SnapshotName { engine, sha256 }) => frame(out, WANT_SNAPSHOT, |out| {
+            out.put_slice(&sha256);
+            engine.encode(out);
+        }),
     }
 }
 
@@ -162,6 +185,11 @@ pub(crate) fn decode_wanted(kind: u8, body: &mut Bytes) -> Result<Wanted, Decode
         WANT_ENTRIES => Ok(Wanted::Entries { from: body.try_get_u64_le()? }),
         WANT_CHECKPOINT => Ok(Wanted::Checkpoint { after: body.try_get_u64_le()? }),
         WANT_ROSTERS => Ok(Wanted::Rosters),
+        WANT_SNAPSHOT => {
+            let mut sha256 = [0; 32];
+            body.try_copy_to_slice(&mut sha256)?;
+            Ok(Wanted::Snapshot(SnapshotName { sha256, engine: get_name(body)? }))
+        }
         other => Err(DecodeError::UnknownType(other)),
     }
 }
@@ -201,6 +229,9 @@ pub(crate) fn decode(kind: u8, body: &mut Bytes) -> Result<TapeMessage, DecodeEr
     if kind == PIECE {
         return Ok(TapeMessage::Piece { more: body.try_get_u8()? != 0, bytes: std::mem::take(body) });
     }
+    if kind == MEMBERS {
+        return Members::decode(body).map(TapeMessage::Members);
+    }
     let number = body.try_get_u64_le()?;
     Ok(match kind {
         TAPING => TapeMessage::Taping { next: number },
@@ -224,6 +255,7 @@ fn get_block(number: u64, body: &mut Bytes) -> Result<Block, DecodeError> {
         parent: hash(body)?,
         roster: body.try_get_u32_le()?,
         more: body.try_get_u8()? != 0,
+        changes: None,
         orders: get_orders(body)?,
         lapsed: (0..body.try_get_u32_le()?).map(|_| get_lapse(body)).collect::<Result<_, _>>()?,
     };

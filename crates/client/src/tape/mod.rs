@@ -1,14 +1,18 @@
 //! Reads the tape: the same numbered blocks at every node, each once, across lost connections.
 
 pub(crate) mod columns;
+mod members;
 pub(crate) mod message;
 mod proof;
+mod selection;
 
 use crate::endpoints::{Endpoints, Fitness, Need};
 use crate::{Connection, Error, Event, Message, Request, Target};
 
+pub use members::{ChangeKind, MemberChange, Members, Membership, Seat};
 pub use message::{Block, BlockHash, TapeMessage, TapeOrder, Wanted};
 pub use proof::BlockProof;
+pub use selection::{Prefixes, PrefixesError, Selection};
 
 /// Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
 const MOST_IDLE_BEATS: u32 = 3;
@@ -31,6 +35,9 @@ pub struct Tape {
     endpoints: Endpoints,
     next: u64,
     last_hash: Option<BlockHash>,
+    selection: Selection,
+    /// What the node has said of the next part of a block.
+    members: Option<Members>,
     /// The first parts of the next block.
     begun: Option<Block>,
     /// Heartbeats since this connection's last block.
@@ -42,10 +49,16 @@ impl Tape {
     /// Starts with the block numbered `from`, or else with the next that the node gets. Only this first connection
     /// is not retried.
     pub async fn connect(target: Target, from: Option<u64>) -> Result<Self, Error> {
+        Self::select(target, from, Selection::default()).await
+    }
+
+    /// The same, but it may start at a time, and its blocks have only the selected orders.
+    pub async fn select(target: Target, from: Option<u64>, selection: Selection) -> Result<Self, Error> {
         let mut endpoints = Endpoints::new(&target, Need::NodeOrArchive);
         loop {
             let (mut connection, welcome) = endpoints.find(Fitness::Unfit).await?;
-            match begin(&mut connection, from, endpoints.has_others()).await {
+            ask(&mut connection, from, &selection);
+            match begin(&mut connection, endpoints.has_others()).await {
                 Ok(next) => {
                     endpoints.settle(&welcome.venue);
                     let connection = Some(connection);
@@ -53,6 +66,8 @@ impl Tape {
                         endpoints,
                         next,
                         last_hash: None,
+                        selection: Selection { since: None, ..selection },
+                        members: None,
                         begun: None,
                         idle_beats: 0,
                         connection,
@@ -87,7 +102,7 @@ impl Tape {
                 Some(connection) => connection.receive().await.and_then(|it| self.take(it)),
                 None => {
                     let (connection, _) = self.endpoints.find(Fitness::Unfit).await?;
-                    self.connection.insert(connection).send(&Request::Tape { from: Some(self.next) });
+                    ask(self.connection.insert(connection), Some(self.next), &self.selection);
                     continue;
                 }
             };
@@ -97,7 +112,7 @@ impl Tape {
                 Err(error) => break error,
             }
         };
-        (self.connection, self.begun, self.idle_beats) = (None, None, 0);
+        (self.connection, self.members, self.begun, self.idle_beats) = (None, None, None, 0);
         let detail = error.to_string();
         self.endpoints.leave(error).map(|()| TapeEvent::Disconnected { detail })
     }
@@ -105,6 +120,10 @@ impl Tape {
     fn take(&mut self, message: Message) -> Result<Option<TapeEvent>, Error> {
         let mut block = match message {
             Message::Tape(TapeMessage::Block(part)) => part,
+            Message::Tape(TapeMessage::Members(members)) => {
+                self.members = Some(members);
+                return Ok(None);
+            }
             Message::Tape(TapeMessage::TooOld { first }) => return Err(Error::TooOld { first }),
             Message::Tape(TapeMessage::Unreadable { number }) => {
                 return Err(Error::UnreadableBlock { number });
@@ -123,7 +142,11 @@ impl Tape {
         if block.number != self.next || self.last_hash.is_some_and(|hash| hash != block.parent) {
             return Err(Error::OtherTape { number: self.next });
         }
+        if let Some(members) = self.members.take() {
+            members.complete(&mut block);
+        }
         if let Some(mut begun) = self.begun.take() {
+            block.changes = begun.changes.zip(block.changes).map(|(first, later)| [first, later].concat());
             begun.orders.append(&mut block.orders);
             begun.lapsed.append(&mut block.lapsed);
             (block.orders, block.lapsed) = (begun.orders, begun.lapsed);
@@ -138,9 +161,15 @@ impl Tape {
     }
 }
 
-/// The number of the first block. A node that is catching up cannot yet tell which is the next.
-async fn begin(connection: &mut Connection, from: Option<u64>, has_others: bool) -> Result<u64, Error> {
+fn ask(connection: &mut Connection, from: Option<u64>, selection: &Selection) {
+    if *selection != Selection::default() {
+        connection.send(&Request::Select(selection.clone()));
+    }
     connection.send(&Request::Tape { from });
+}
+
+/// The number of the first block. A node that is catching up cannot yet tell which is the next.
+async fn begin(connection: &mut Connection, has_others: bool) -> Result<u64, Error> {
     let mut idle_beats = 0;
     while idle_beats <= MOST_IDLE_BEATS || !has_others {
         match connection.receive().await? {

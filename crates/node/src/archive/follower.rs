@@ -64,6 +64,7 @@ pub struct Follower {
     pace: RefCell<Pace>,
     progress: Arc<ArcSwap<Progress>>,
     wake_readers: Box<dyn Fn() + Send>,
+    show_roster: Box<dyn Fn(Arc<evencast_types::Roster>) + Send>,
 }
 
 impl Follower {
@@ -73,7 +74,7 @@ impl Follower {
         vault: Vault,
         clock: Arc<VenueClock>,
         progress: Arc<ArcSwap<Progress>>,
-        wake_readers: Box<dyn Fn() + Send>,
+        link: &evencast_api::Link,
     ) -> Self {
         let follower = Self {
             config,
@@ -83,7 +84,8 @@ impl Follower {
             clock,
             pace: RefCell::default(),
             progress,
-            wake_readers,
+            wake_readers: Box::new(link.tape_bell()),
+            show_roster: Box::new(link.roster_bell()),
         };
         follower.announce_growth(None);
         follower
@@ -235,6 +237,7 @@ impl Follower {
                 self.vault.borrow_mut().heed(Arc::new(venue.roster.clone()));
             })?;
             tracing::info!("took up roster {}", chain.number());
+            (self.show_roster)(Arc::new(venue.roster.clone()));
             self.venue.replace(venue);
         }
         Ok(())

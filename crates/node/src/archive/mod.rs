@@ -122,14 +122,7 @@ impl Archive {
         let (name, progress) = (venue.roster.name().to_owned(), Arc::default());
         let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
         tracing::info!("archive of venue {name:?}; clients connect to {}", endpoints.join(" or "));
-        let follower = Follower::new(
-            files,
-            venue,
-            vault,
-            venue_clock,
-            Arc::clone(&progress),
-            Box::new(link.tape_bell()),
-        );
+        let follower = Follower::new(files, venue, vault, venue_clock, Arc::clone(&progress), &link);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new()
             .name("follower".into())

@@ -1,0 +1,173 @@
+"""What an engine is told of its members, and how it starts late."""
+
+import json
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from secure import Secure, wait_until
+from venue import Venue
+
+import evencast
+from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape
+
+BOOK = Path(__file__).parents[3] / "examples/book/book.py"
+
+
+def start_archive(venue: Venue) -> str:
+    (venue.directory / "archive.toml").write_text(
+        'version = 1\nvenue_file = "first.toml"\ndata_dir = "archive"\n'
+        '[[source]]\napi = "unix:0.sock"\n[api]\nlisten = ["unix:archive.sock"]\n'
+    )
+    venue.run("venue export first.toml")
+    venue.launch(len(venue.ids), "archive", "archive")
+    (venue.directory / "archive/snapshots").mkdir()
+    return f"unix:{venue.directory}/archive.sock"
+
+
+def read_until(tape: Tape, is_last: Callable[[Block], object]) -> Iterator[Block]:
+    for block in tape:
+        yield block
+        if is_last(block):
+            return
+
+
+def test_every_reader_is_told_the_same_of_the_members_wherever_it_starts() -> None:
+    venue = Venue(3)
+    venue.run("venue found")
+    with venue, Tape(venue.unix(0), start=0) as tape, Publisher(venue.unix(1)) as publisher:
+        archive, (a, b, c), blocks = start_archive(venue), venue.ids, [next(iter(tape))]
+        assert blocks[0].changes == [MemberChange(id, ChangeKind.ADMITTED, id) for id in venue.ids]
+        venue.run("venue clerks node-0 node-1 node-2")
+        first, second = venue.run("keygen first.key"), venue.run("keygen second.key")
+        for change, expected in [
+            (f"add new 127.0.0.1:9 {first}", MemberChange(c + 1, ChangeKind.ADMITTED, c + 1)),
+            (f"revoke new {second}", MemberChange(c + 1, ChangeKind.REVOKED, c + 1)),
+            ("firm node-0 node-1", MemberChange(b, ChangeKind.REGROUPED, a)),
+            ("remove new", MemberChange(c + 1, ChangeKind.REMOVED, c + 1)),
+        ]:
+            venue.run(f"venue {change}")
+            blocks += read_until(tape, lambda it: it.changes)
+            assert blocks[-1].changes == [expected]
+            with Tape(venue.unix(2), start=blocks[-1].number) as other:
+                assert next(iter(other)) == blocks[-1]
+        publisher.publish(b"cancel all")
+        blocks += read_until(tape, lambda it: it.orders)
+        assert [(it.publisher, it.firm) for it in blocks[-1].orders] == [(b, a)]
+        with Tape(archive, start=0) as copy:
+            assert list(read_until(copy, lambda it: it.orders)) == blocks
+        last = blocks[-1].number
+        printed = venue.run(f"tape --from 0 --to {last} --json --api {venue.unix(0)}").splitlines()
+        told = [[MemberChange(**it) for it in json.loads(line)["changes"]] for line in printed]
+        assert told == [it.changes for it in blocks] and json.loads(printed[-1])["orders"][0]["firm"] == a
+
+        rosters = [evencast.fetch_roster(number, archive) for number in range(3, 7)]
+        assert [it.members[3].keys for it in rosters[:2]] == [[first], [second]]
+        assert [[seat.firm for seat in it.members] for it in rosters[2:]] == [[a, a, c, c + 1], [a, a, c]]
+        assert (
+            json.loads(venue.run(f"tape --roster 6 --api {archive}"))["clerks"]
+            == rosters[3].clerks
+            == [a, b, c]
+        )
+        with pytest.raises(evencast.NoEvidence, match="newest roster is number 6"):
+            evencast.fetch_roster(7, archive)
+
+
+def test_a_reader_starts_at_a_time_and_gets_only_its_markets() -> None:
+    with Venue(1) as venue, Tape(venue.unix(0), start=0) as tape, Publisher(venue.unix(0)) as publisher:
+        for order in b"BTC 1", b"ETH 2", b"BTC 3", b"SOL 4", b"B":
+            publisher.publish(order)
+        blocks = list(read_until(tape, lambda it: b"B" in [order.data for order in it.orders]))
+        for block in blocks:
+            for since_ns, first in (block.end_ns - 1, block.number), (block.end_ns, block.number + 1):
+                with Tape(venue.unix(0), since_ns=since_ns) as later:
+                    assert later.cursor == first
+        since_ns = [it.time_ns for block in blocks for it in block.orders][1]
+        with Tape(venue.unix(0), since_ns=since_ns, prefixes=[b"BTC ", b"SOL"]) as some:
+            chosen = read_until(some, lambda it: it.number == blocks[-1].number)
+            assert [it.data for block in chosen for it in block.orders] == [b"BTC 3", b"SOL 4"]
+        printed = venue.run(f"tape --since 2020-01-01T00:00Z --prefix ETH --count 1 --api {venue.unix(0)}")
+        assert printed.endswith("ETH 2") and "\n" not in printed
+        with pytest.raises(ValueError, match="a list of"):
+            Tape(venue.unix(0), prefixes=b"BTC")  # type: ignore[arg-type]
+
+
+def test_a_snapshot_is_restored_only_if_over_a_third_of_the_clerks_attest_it() -> None:
+    with Venue(4) as venue, Tape(venue.unix(0), start=0) as tape:
+        archive, folder = start_archive(venue), venue.directory / "archive/snapshots"
+        blocks, restore = iter(tape), f"snapshot restore book state --api {archive}"
+
+        def attest(block: Block, data: bytes, *nodes: int) -> Snapshot:
+            snapshot = Snapshot("book", block.number, block.hash, data)
+            snapshot.keep(folder)
+            for node in nodes:
+                with Publisher(venue.unix(node)) as publisher, Tape(archive) as copy:
+                    sequence = publisher.publish(snapshot.attestation)
+                    list(read_until(copy, lambda it: sequence in [order.sequence for order in it.orders]))  # noqa: B023
+            return snapshot
+
+        def restored() -> Snapshot | None:
+            (file := venue.directory / "state").unlink(missing_ok=True)
+            it, printed = Snapshot.restore("book", archive), venue.run(restore)
+            assert it and (printed, file.read_bytes()) == (f"{it.block} {it.hash}", it.data)
+            return it
+
+        first, second, third, fourth = (next(blocks) for _ in range(4))
+        sound = attest(first, bytes(range(256)) * 3000, 0, 0)
+        assert Snapshot.restore("book", archive) is None
+        (venue.directory / "own").write_bytes(sound.data)
+        venue.run(f"snapshot attest book own --block {first.number} --api {venue.unix(1)}")
+        lone = attest(second, b"one clerk's word", 3)
+        assert restored() == sound
+        attest(second, b"another book", 2)
+        assert next(filter(None, map(lone.disputed_in, blocks))) == {venue.ids[2]}
+        with pytest.raises(subprocess.CalledProcessError) as differing:
+            venue.run(f"snapshot list book --api {archive}")
+        assert f"{sound.sha256} 2/4" in differing.value.output
+
+        # Honest engines differ, and then the archive's copy is damaged.
+        attest(third, b"left", 0, 1), attest(third, b"right", 2, 3)
+        (folder / f"{attest(fourth, b'newest', 0, 1, 2).sha256}.book").write_bytes(b"damaged")
+        assert restored() == sound
+        (kept := folder / f"{sound.sha256}.book").unlink()
+        kept.symlink_to(venue.directory / "own")
+        with pytest.raises(Rejected, match="no node that was asked has it"):
+            Snapshot.restore("book", archive)
+
+
+def test_only_a_token_that_may_attest_can_and_it_cannot_trade() -> None:
+    venue, attestation = Secure(), Snapshot("book", 0, "0" * 64, b"").attestation
+    venue.run("token add attest --scope attest --config 0.toml")
+    with venue:
+        for token, allowed, forbidden in ("attest", attestation, b"buy"), ("publish", b"buy", attestation):
+            with Publisher(venue.endpoint, **venue.as_(token)) as publisher:
+                publisher.publish(allowed)
+                with pytest.raises(Refused, match="forbidden"):
+                    publisher.publish(forbidden)
+
+
+def test_the_example_book_starts_from_the_clerks_snapshot_and_makes_the_same_trades() -> None:
+    def start(name: str, node: int, *options: str) -> None:
+        with (venue.directory / f"{name}.out").open("w") as out:
+            command = [sys.executable, str(BOOK), f"{name}.json", "--api", venue.unix(node), *options]
+            venue.processes[len(venue.processes) + 10] = subprocess.Popen(
+                command, cwd=venue.directory, stdout=out
+            )
+
+    def printed(name: str) -> list[dict[str, object]]:
+        return [json.loads(it) for it in (venue.directory / f"{name}.out").read_text().split("\n")[:-1]]
+
+    with Venue(3) as venue, Publisher(venue.unix(0)) as publisher:
+        archive = start_archive(venue)
+        start("first", 0, "--attest", "1", "--keep", "archive/snapshots")
+        start("second", 1, "--attest", "1")
+        publisher.publish(b"sell 5 at 100")
+        wait_until(lambda: (it := Snapshot.restore("book", archive)) is not None and b'"size": 5' in it.data)
+        start("late", 2, "--archive", archive)
+        wait_until(lambda: bool(printed("late")))
+        publisher.publish(b"buy 2 at 101")
+        wait_until(lambda: all(any(it["trades"] for it in printed(name)) for name in ("first", "late")))
+        trades = [[it for it in printed(name) if it["trades"]] for name in ("first", "late")]
+        assert trades[0] == trades[1] and printed("late")[0]["block"] != 0

@@ -1,0 +1,235 @@
+//! An engine's state after one block, and the orders in which firms attest it. See `journal/starting-an-engine-late.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::path::Path;
+use std::{fmt, fs};
+
+use evencast_types::{NodeId, WriterName};
+use hex::FromHex;
+use sha2::{Digest, Sha256};
+
+use crate::{
+    Block, BlockHash, Connection, Error, EvidenceError, Membership, Message, Prefixes, Request, Selection,
+    Tape, TapeMessage, TapeOrder, Target, Wanted,
+};
+
+/// An engine's name follows the rules for a writer's.
+pub type EngineName = WriterName;
+
+/// So many of an engine's newest snapshots stay in a folder.
+const KEPT: usize = 8;
+/// The search reads this many of the last blocks, and then twice as many before those, up to about two busy hours.
+const FIRST_SEARCHED: u64 = 128;
+const MOST_SEARCHED: u64 = 1 << 17;
+
+/// Names a snapshot's bytes, and the file that has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotName {
+    pub engine: EngineName,
+    pub sha256: [u8; 32],
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", hex::encode(self.sha256), self.engine)
+    }
+}
+
+/// A firm's word that its engine had this state after this block. It is published as an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Attestation {
+    pub block: u64,
+    pub hash: BlockHash,
+    pub name: SnapshotName,
+}
+
+impl Attestation {
+    /// A node takes an order that begins so only from a token with the scope `attest`.
+    pub const PREFIX: &str = "\0evencast snapshot ";
+
+    pub fn to_order(&self) -> String {
+        let SnapshotName { engine, sha256 } = self.name;
+        format!("{}{engine} {} {} {}", Self::PREFIX, self.block, self.hash, hex::encode(sha256))
+    }
+
+    /// None unless the order counts, and is just as [`Self::to_order`] writes it.
+    pub fn in_order(order: &TapeOrder) -> Option<Self> {
+        let text = str::from_utf8(order.bytes.strip_prefix(Self::PREFIX.as_bytes())?).ok()?;
+        let [engine, block, hash, sha256] = Vec::from_iter(text.split(' ')).try_into().ok()?;
+        let name = SnapshotName { engine: engine.parse().ok()?, sha256: FromHex::from_hex(sha256).ok()? };
+        let it = Self { block: block.parse().ok()?, hash: BlockHash(FromHex::from_hex(hash).ok()?), name };
+        (order.void.is_none() && it.to_order() == order.bytes).then_some(it)
+    }
+
+    /// The members that attest, in this later block, another state of the same engine after the same block.
+    pub fn disputed_in(&self, block: &Block) -> BTreeSet<NodeId> {
+        let differs = |it: Self| (it.name.engine, it.block) == (self.name.engine, self.block) && it != *self;
+        block
+            .orders
+            .iter()
+            .filter(|it| Self::in_order(it).is_some_and(differs))
+            .map(|it| it.publisher)
+            .collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub attestation: Attestation,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Node(#[from] Error),
+    #[error(transparent)]
+    Roster(#[from] EvidenceError),
+    #[error(
+        "the clerks attest a snapshot at block {0}, but no node that was asked has it; an engine must keep its snapshots \
+         in the folder `snapshots` of the archive's data directory"
+    )]
+    NotKept(u64),
+}
+
+impl Snapshot {
+    /// `bytes` are the engine's state after the block with that number and hash. Every replica must make the same.
+    pub fn new(engine: EngineName, block: u64, hash: BlockHash, bytes: Vec<u8>) -> Self {
+        let name = SnapshotName { engine, sha256: Sha256::digest(&bytes).into() };
+        Self { attestation: Attestation { block, hash, name }, bytes }
+    }
+
+    /// Writes it where an archive serves it from, and deletes the engine's older ones.
+    pub fn keep(&self, folder: &Path) -> io::Result<()> {
+        let name = self.attestation.name;
+        let draft = folder.join(format!("{}.draft", name.engine));
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(&self.bytes).and_then(|()| file.sync_all())?;
+        fs::rename(draft, folder.join(name.to_string()))?;
+        let mut own = Vec::new();
+        for entry in fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()? {
+            let parts =
+                entry.file_name().to_str().and_then(|it| it.split_at_checked(64)).map(|it| it.1.to_owned());
+            if parts == Some(format!(".{}", name.engine)) {
+                own.push((entry.metadata()?.modified()?, entry.path()));
+            }
+        }
+        own.sort();
+        own.iter().rev().skip(KEPT).try_for_each(|it| fs::remove_file(&it.1))
+    }
+
+    /// The newest that over a third of the clerks attest, and that the target has. None if they attest none lately.
+    pub async fn restore(target: &Target, engine: EngineName) -> Result<Option<Self>, RestoreError> {
+        let (mut search, mut tried) = (Attestations::begin(target, engine).await?, BTreeSet::new());
+        while search.read_earlier().await? {
+            for attestation in search.trusted().into_iter().rev().filter(|&it| tried.insert(it)) {
+                if let Some(snapshot) = Self::fetch(target, attestation).await? {
+                    return Ok(Some(snapshot));
+                }
+            }
+        }
+        tried.last().map_or(Ok(None), |it| Err(RestoreError::NotKept(it.block)))
+    }
+
+    /// From the first node that has the right bytes. It fails only if none answers.
+    async fn fetch(target: &Target, attestation: Attestation) -> Result<Option<Self>, Error> {
+        let mut outcome = Err(Error::Ended);
+        for node in target.each() {
+            let Attestation { block, hash, name } = attestation;
+            match download(&node, name)
+                .await
+                .map(|it| it.map(|bytes| Self::new(name.engine, block, hash, bytes)))
+            {
+                Ok(Some(snapshot)) if snapshot.attestation == attestation => return Ok(Some(snapshot)),
+                other => outcome = outcome.or(other.map(|_| None)),
+            }
+        }
+        outcome
+    }
+}
+
+async fn download(node: &Target, name: SnapshotName) -> Result<Option<Vec<u8>>, Error> {
+    let ((mut connection, _), mut whole) = (Connection::open(node).await?, Vec::new());
+    connection.send(&Request::Copy(Wanted::Snapshot(name)));
+    loop {
+        match connection.receive().await? {
+            Message::Tape(TapeMessage::Piece { more, bytes }) => {
+                whole.extend_from_slice(&bytes);
+                if !more {
+                    return Ok(Some(whole));
+                }
+            }
+            Message::Tape(TapeMessage::Unreadable { .. }) | Message::Invalid { .. } => return Ok(None),
+            _ => {}
+        }
+    }
+}
+
+/// One engine's attestations, as far back as the tape has been read from its end.
+pub struct Attestations {
+    target: Target,
+    prefixes: Prefixes,
+    /// By the newest roster.
+    pub clerks: Vec<NodeId>,
+    /// Who has attested each.
+    pub found: BTreeMap<Attestation, BTreeSet<NodeId>>,
+    /// The blocks that are yet to be read, and how many of them come next.
+    unread: std::ops::Range<u64>,
+    stride: u64,
+}
+
+impl Attestations {
+    pub async fn begin(target: &Target, engine: EngineName) -> Result<Self, RestoreError> {
+        let (end, asked) = (Tape::connect(target.clone(), None).await?.cursor(), target.clone());
+        let roster = tokio::task::spawn_blocking(move || Membership::fetch(&asked, None)).await;
+        Ok(Self {
+            target: target.clone(),
+            prefixes: Prefixes::new([format!("{}{engine} ", Attestation::PREFIX)]).expect("it is short"),
+            clerks: roster.map_err(|_| Error::Ended)??.clerks,
+            found: BTreeMap::new(),
+            unread: end.saturating_sub(MOST_SEARCHED)..end,
+            stride: FIRST_SEARCHED,
+        })
+    }
+
+    /// False if nothing was left to read.
+    pub async fn read_earlier(&mut self) -> Result<bool, Error> {
+        while !self.unread.is_empty() {
+            let from = self.unread.end.saturating_sub(self.stride).max(self.unread.start);
+            match self.read(from).await {
+                Err(Error::TooOld { first }) if first > from => self.unread.start = first,
+                outcome => {
+                    (self.unread.end, self.stride) = (from, 2 * self.stride);
+                    return outcome.map(|()| true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn read(&mut self, from: u64) -> Result<(), Error> {
+        let selection = Selection { since: None, prefixes: self.prefixes.clone() };
+        let mut tape = Tape::select(self.target.clone(), Some(from), selection).await?;
+        while tape.cursor() < self.unread.end {
+            for order in tape.next().await?.orders {
+                if let Some(attestation) = Attestation::in_order(&order) {
+                    self.found.entry(attestation).or_default().insert(order.publisher);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn clerks_for(&self, attestation: &Attestation) -> usize {
+        self.found.get(attestation).map_or(0, |by| self.clerks.iter().filter(|it| by.contains(it)).count())
+    }
+
+    /// The oldest comes first. An honest clerk is among those that attest each. Two for one block show that honest
+    /// engines differ, and neither is trusted then.
+    pub fn trusted(&self) -> Vec<Attestation> {
+        let backed =
+            Vec::from_iter(self.found.keys().filter(|it| 3 * self.clerks_for(it) > self.clerks.len()));
+        backed.chunk_by(|a, b| a.block == b.block).filter(|it| it.len() == 1).map(|it| *it[0]).collect()
+    }
+}
