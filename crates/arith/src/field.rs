@@ -2,6 +2,8 @@
 
 use fiat_crypto::curve25519_64::*;
 
+use crate::inverse::quick_inverse;
+
 /// Least first, each worth 2^51 of the one before.
 pub type Limbs = [u64; 5];
 /// A sum or a difference. It can only be multiplied, or carried.
@@ -55,20 +57,20 @@ pub fn from_bytes(mut bytes: [u8; 32]) -> Tight {
 
 /// The encoding of the point (x/z, y/z).
 pub fn encode([x, y, z]: [Tight; 3]) -> [u8; 32] {
-    let inverse = inverse(z);
+    let inverse = quick_inverse(z).unwrap_or_else(|| power_inverse(z));
     let mut bytes = to_bytes(product(y, inverse));
     bytes[31] |= to_bytes(product(x, inverse))[0] << 7;
     bytes
 }
 
-fn to_bytes(number: Tight) -> [u8; 32] {
+pub fn to_bytes(number: Tight) -> [u8; 32] {
     let mut bytes = [0; 32];
     fiat_25519_to_bytes(&mut bytes, &number);
     bytes
 }
 
 /// The number to the power p - 2. That of zero is zero.
-fn inverse(number: Tight) -> Tight {
+pub fn power_inverse(number: Tight) -> Tight {
     // `high` squared so many times, times `low`. Each `ones_n` is the number to the power 2^n - 1.
     let join = |high, squarings, low| product((0..squarings).fold(high, |it, _| squared(relaxed(it))), low);
     let square = squared(relaxed(number));
@@ -95,7 +97,7 @@ mod tests {
         fn a_number_times_its_inverse_is_one(bytes in prop::array::uniform32(prop_oneof![Just(0), Just(0xff), any::<u8>()]), length in 0..40_usize) {
             let number = from_bytes(std::array::from_fn(|at| if at < length { bytes[at] } else { 0 }));
             let expected = if to_bytes(number) == [0; 32] { ZERO } else { ONE };
-            prop_assert_eq!(to_bytes(product(number, inverse(number))), to_bytes(expected));
+            prop_assert_eq!(to_bytes(product(number, power_inverse(number))), to_bytes(expected));
         }
     }
 }

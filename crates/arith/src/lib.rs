@@ -8,6 +8,7 @@
 mod bytes;
 mod comb;
 mod field;
+mod inverse;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 mod multiples;
