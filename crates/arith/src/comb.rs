@@ -24,17 +24,19 @@ const ROOT_OF_MINUS_ONE: Tight =
 #[repr(align(128))]
 pub struct Addend(pub [Limbs; 3]);
 
-pub struct Comb<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> {
-    pub entries: Box<[Addend]>,
+pub struct Comb<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize, E = Addend> {
+    pub entries: Box<[E]>,
 }
 
-impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS, TEETH, COLUMNS> {
+impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize, E: From<Addend>>
+    Comb<BLOCKS, TEETH, COLUMNS, E>
+{
     pub const COLUMNS: usize = COLUMNS;
     const DIGITS: usize = BLOCKS * TEETH * COLUMNS;
     const PER_BLOCK: usize = 1 << (TEETH - 1);
 
     pub fn new(point: EdwardsPoint) -> Self {
-        const { assert!(Self::DIGITS >= 256) };
+        const { assert!(Self::DIGITS >= 256 && Self::DIGITS <= 288 && COLUMNS <= 25) };
         let next_tooth = |&tooth: &EdwardsPoint| Some((0..COLUMNS).fold(tooth, |point, _| point + point));
         let teeth: Vec<_> = std::iter::successors(Some(point), next_tooth).take(BLOCKS * TEETH).collect();
         let mut sums = Vec::with_capacity(BLOCKS * Self::PER_BLOCK);
@@ -51,11 +53,13 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS,
             let (y, x) = (from_bytes(pair[0].0), product(from_bytes(pair[1].0), ROOT_OF_MINUS_ONE));
             Addend([carried(plus(y, x)).0, carried(minus(y, x)).0, product(product(x, y), TWICE_D).0])
         };
-        Self { entries: EdwardsPoint::compress_batch_alloc(&both).chunks(2).map(entry).collect() }
+        Self {
+            entries: EdwardsPoint::compress_batch_alloc(&both).chunks(2).map(entry).map(E::from).collect(),
+        }
     }
 
     /// Least first. A clear bit stands for -1, and so does each digit past these.
-    pub fn digits(scalar: &Scalar) -> [u8; 32] {
+    fn digits(scalar: &Scalar) -> [u8; 32] {
         static ALL_ONES: LazyLock<Vec<Scalar>> = LazyLock::new(|| {
             std::iter::successors(Some(Scalar::ZERO), |ones| Some(ones + ones + Scalar::ONE))
                 .take(300)
@@ -64,18 +68,31 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize> Comb<BLOCKS,
         (scalar + ALL_ONES[Self::DIGITS]).div_by_2().to_bytes()
     }
 
-    /// The entry for one column of a block, and whether it is to be subtracted.
+    /// The entry for each column of each block, and whether it is to be subtracted.
     #[inline(always)]
-    pub fn term(&self, digits: &[u8; 32], block: usize, column: usize) -> (&Addend, bool) {
-        let mut signs = 0;
-        for tooth in 0..TEETH {
-            let place = (block * TEETH + tooth) * COLUMNS + column;
-            signs |= usize::from(digits.get(place / 8).map_or(0, |byte| byte >> (place % 8) & 1)) << tooth;
+    pub fn terms(&self, scalar: &Scalar) -> [[(&E, bool); COLUMNS]; BLOCKS] {
+        let (mut digits, mut terms) = ([0; 40], [[(&self.entries[0], false); COLUMNS]; BLOCKS]);
+        digits[..32].copy_from_slice(&Self::digits(scalar));
+        for (block, terms) in terms.iter_mut().enumerate() {
+            let mut signs = [0; COLUMNS];
+            for tooth in 0..TEETH {
+                let place = (block * TEETH + tooth) * COLUMNS;
+                let row = u32::from_le_bytes(digits[place / 8..].as_chunks().0[0]) >> (place % 8);
+                for (column, signs) in signs.iter_mut().enumerate() {
+                    *signs |= (row >> column & 1) << tooth;
+                }
+            }
+            for (term, signs) in terms.iter_mut().zip(signs) {
+                *term = self.pick(block, signs as usize);
+            }
         }
+        terms
+    }
+
+    #[inline(always)]
+    fn pick(&self, block: usize, signs: usize) -> (&E, bool) {
         let is_minus = signs < Self::PER_BLOCK;
-        (
-            &self.entries[block * Self::PER_BLOCK + if is_minus { !signs } else { signs } % Self::PER_BLOCK],
-            is_minus,
-        )
+        let flip = usize::from(is_minus).wrapping_neg();
+        (&self.entries[block * Self::PER_BLOCK + (signs ^ flip) % Self::PER_BLOCK], is_minus)
     }
 }

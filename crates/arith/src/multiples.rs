@@ -8,13 +8,15 @@ use curve25519_dalek::scalar::Scalar;
 
 use crate::comb::Comb;
 use crate::field::{Tight, encode};
-#[cfg(target_arch = "x86_64")]
-use crate::lanes;
 use crate::plain;
+#[cfg(target_arch = "x86_64")]
+use crate::{lanes, words};
 
 /// These take up to milliseconds to make, so they come with the first key's table, and not with its first check.
 #[cfg(target_arch = "x86_64")]
 static LANE_BASE: LazyLock<lanes::LaneComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
+#[cfg(target_arch = "x86_64")]
+static WORD_BASE: LazyLock<words::BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
 static PLAIN_BASE: LazyLock<plain::BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
 
 /// Whether this processor multiplies in eight lanes: Intel's since Ice Lake, and AMD's since Zen 4.
@@ -29,6 +31,8 @@ pub struct Multiples(Form);
 enum Form {
     #[cfg(target_arch = "x86_64")]
     Lanes(lanes::LaneComb),
+    #[cfg(target_arch = "x86_64")]
+    Words(words::KeyComb),
     Plain(plain::KeyComb),
 }
 
@@ -38,6 +42,9 @@ impl Multiples {
         if has_lanes() {
             LazyLock::force(&LANE_BASE);
             return Self(Form::Lanes(Comb::new(point)));
+        } else if words::is_usable() {
+            LazyLock::force(&WORD_BASE);
+            return Self(Form::Words(Comb::new(point)));
         }
         LazyLock::force(&PLAIN_BASE);
         Self(Form::Plain(Comb::new(point)))
@@ -51,6 +58,11 @@ impl Multiples {
             Form::Lanes(key) => {
                 // SAFETY: `new` makes this form only where the processor has the features.
                 unsafe { lanes::sum_of(key, k, &LANE_BASE, s) }
+            }
+            #[cfg(target_arch = "x86_64")]
+            Form::Words(key) => {
+                // SAFETY: `new` makes this form only where the processor has the features.
+                unsafe { words::sum_of(key, k, &WORD_BASE, s) }
             }
             Form::Plain(key) => plain_sum(key, k, s),
         })
@@ -89,7 +101,12 @@ mod tests {
         fn each_form_gives_the_librarys_sum(of_point in scalar(), k in scalar(), s in scalar(), torsion in 1..8_usize) {
             let point = EdwardsPoint::mul_base(&of_point);
             let expected = point * k + EdwardsPoint::mul_base(&s);
-            for make in [Multiples::new, |point| Multiples(Form::Plain(Comb::new(point)))] {
+            let mut forms = vec![Multiples::new as fn(_) -> _, |point| Multiples(Form::Plain(Comb::new(point)))];
+            #[cfg(target_arch = "x86_64")]
+            if words::is_usable() {
+                forms.push(|point| Multiples(Form::Words(Comb::new(point))));
+            }
+            for make in forms {
                 prop_assert_eq!(make(point).combine(&k, &s), expected.compress().0);
                 let mixed = CompressedEdwardsY(make(point + EIGHT_TORSION[torsion]).combine(&k, &s));
                 prop_assert!((mixed.decompress().unwrap() - expected).is_small_order());

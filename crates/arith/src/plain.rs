@@ -42,13 +42,11 @@ impl Parts {
 /// The sum's x, y and z.
 #[inline(always)]
 pub fn sum_of(key: &KeyComb, k: &Scalar, base: &BaseComb, s: &Scalar) -> [Tight; 3] {
-    let (k, s) = (KeyComb::digits(k), BaseComb::digits(s));
+    let (k, s) = (key.terms(k), base.terms(s));
     let mut terms = Vec::with_capacity(64);
     for column in (0..KeyComb::COLUMNS).rev() {
-        terms.extend((0..2).map(|block| Some(key.term(&k, block, column))));
-        terms.extend(
-            (0..2).filter(|_| column < BaseComb::COLUMNS).map(|block| Some(base.term(&s, block, column))),
-        );
+        terms.extend(k.iter().map(|block| Some(block[column])));
+        terms.extend(s.iter().filter_map(|block| block.get(column)).map(|term| Some(*term)));
         terms.extend((column > 0).then_some(None));
     }
     // A key's table is seldom in cache. Touched together, its lines come together.

@@ -5,7 +5,7 @@ mod field;
 
 use curve25519_dalek::scalar::Scalar;
 
-use crate::comb::{Comb, TWICE_D};
+use crate::comb::{Addend, Comb, TWICE_D};
 use crate::field::{ONE, Tight, ZERO};
 use field::Field;
 
@@ -48,10 +48,10 @@ impl Points {
 
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn terms(comb: &LaneComb, digits: &[u8; 32], column: usize) -> [Field; 3] {
-    let (mut negated, mut entries) = (0, [&comb.entries[0].0; 8]);
+fn column_of(terms: &[[(&Addend, bool); 8]; 8], column: usize) -> [Field; 3] {
+    let (mut negated, mut entries) = (0, [&terms[0][0].0.0; 8]);
     for (lane, place) in entries.iter_mut().enumerate() {
-        let (entry, is_minus) = comb.term(digits, lane, column);
+        let (entry, is_minus) = terms[lane][column];
         (*place, negated) = (&entry.0, negated | u8::from(is_minus) << lane);
     }
     let (sum, difference) = (Field::gather(entries, 0), Field::gather(entries, 1));
@@ -68,12 +68,12 @@ pub fn sum_of(key: &LaneComb, k: &Scalar, base: &LaneComb, s: &Scalar) -> [Tight
             std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(part.as_ptr().cast());
         }
     }
-    let products = [(key, LaneComb::digits(k)), (base, LaneComb::digits(s))];
+    let products = [key.terms(k), base.terms(s)];
     let (zero, one) = (Field::splat(ZERO), Field::splat(ONE));
     let mut sum = Points { x: zero, y: one, z: one, t: zero };
     for column in (0..LaneComb::COLUMNS).rev() {
-        for (comb, digits) in &products {
-            sum = sum.plus(terms(comb, digits, column), sum.z);
+        for terms in &products {
+            sum = sum.plus(column_of(terms, column), sum.z);
         }
         if column > 0 {
             sum = sum.doubled();
