@@ -1,6 +1,7 @@
 """Signals and forks. A handler runs as a function begins or a built-in returns, so the tests try each."""
 
 import itertools
+import math
 import os
 import struct
 import sys
@@ -87,10 +88,14 @@ def test_an_interrupted_subscriber_loses_no_event(node: StandIn, is_resumed: boo
 
 
 @pytest.mark.parametrize("deed", ["raise", "publish", "close"])
-def test_a_handler_neither_alters_an_order_nor_hangs_the_publisher(node: StandIn, deed: str) -> None:
+@pytest.mark.parametrize("next_hand_off", [-math.inf, math.inf], ids=["alone", "in a burst"])
+def test_a_handler_neither_alters_an_order_nor_hangs_the_publisher(
+    node: StandIn, deed: str, next_hand_off: float
+) -> None:
     for place in itertools.count():
         node.orders.clear()
         with Publisher(node.endpoint, silence_limit_s=PATIENCE_S) as publisher:
+            publisher._next_hand_off = next_hand_off
             handler = {
                 "raise": interrupt,
                 "publish": lambda: publisher.publish(b"2", id=2),

@@ -199,10 +199,14 @@ def decode(kind: int, body: bytes) -> TapeMessage:
         firm, writer = _LAPSE.unpack_from(body, at)
         name, at = _conditions.decode_name(body, at + _LAPSE.size)
         it.lapsed.append(Lapse(firm, name, writer))
-    while at < len(body):
+    size, expiries, writers = len(body), it.expires_ns, it.writer
+    while at < size:
         place, void, firm = _MARK.unpack_from(body, at)
-        it.expires_ns[place], it.writer[place], at = _conditions.decode(body, at + _MARK.size)
-        it.void[place], it.firm[place] = _VOIDS[void], firm if it.writer[place] else None
+        expiries[place], writers[place], at = _conditions.decode(body, at + _MARK.size)
+        if void:
+            it.void[place] = _VOIDS[void]
+        if writers[place]:
+            it.firm[place] = firm
     if at > len(body):
         raise ValueError("a block is cut short")
     return Part(it, has_more)

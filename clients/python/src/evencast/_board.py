@@ -74,10 +74,11 @@ class WritersSide(_Side):
     def note_awake(self, number: int | None, settled: int, next_block: int) -> None:
         """With no number, the writer has no lease to renew."""
         self._set(_SETTLED, settled)
+        head = self._numbers[_HEAD]
         while self._ends and self._ends[0][0] <= settled:
-            turn, end = self._ends.popleft()
+            turn, head = self._ends.popleft()
             self._lost.discard(turn)
-            self._set(_HEAD, end)
+        self._set(_HEAD, head)
         self._set(_NEXT_BLOCK, next_block)
         self._set(_SWITCH_US, min(round(sys.getswitchinterval() * 1e6), 1 << 62))
         self._set(_AWAKE_NS, time.monotonic_ns())
@@ -91,27 +92,40 @@ class WritersSide(_Side):
 
     def claim(self, number: int, turn: OpenTurn) -> bool:
         """False if the understudy has got that number first, or the ring is full."""
-        order, tail = turn.order, self._numbers[_TAIL]
-        data, *times = (order._data, order._deadline, order._stale_at()) if order else (b"", 0.0, 0.0)
-        record = _RECORD.pack(number, turn.id.to_bytes(16), turn.expires_ns or 0, *times, len(data)) + data
-        if tail + len(record) - self._numbers[_HEAD] > _RING_BYTES:
+        order, numbers, fence = turn.order, self._numbers, self._fence
+        data, deadline, stale_at = (order._data, order._deadline, order._stale_at()) if order else (b"", 0, 0)
+        record = (
+            _RECORD.pack(number, turn.id.to_bytes(16), turn.expires_ns or 0, deadline, stale_at, len(data))
+            + data
+        )
+        at, tail = numbers[_TAIL] % _RING_BYTES, numbers[_TAIL] + len(record)
+        if tail - numbers[_HEAD] > _RING_BYTES:
             return False
-        at = tail % _RING_BYTES
-        fits = min(len(record), _RING_BYTES - at)
-        with self._fence:
-            self._ring[at : at + fits], self._ring[: len(record) - fits] = record[:fits], record[fits:]
-        self._ends.append((number, tail + len(record)))
-        self._set(_TAIL, tail + len(record))
-        # The understudy wants it too, and is about to see whether this record came first.
+        self._ends.append((number, tail))
+        with fence:
+            if (fits := _RING_BYTES - at) < len(record):
+                self._ring[at:], at, record = record[:fits], 0, record[fits:]
+            self._ring[at : at + len(record)] = record
+        with fence:
+            numbers[_TAIL] = tail
+        with fence:
+            is_wanted = numbers[_WANTED] == number
+        if is_wanted:
+            self._await_understudy(number)
+        with fence:
+            if numbers[_RENEWED] < number:
+                return True
+        # Its latest renewals are `_RUN` to `_RENEWED`. It may have sent this turn, and gone on after it.
+        if not (is_won := number < self._get(_RUN)):
+            self._lost.add(number)
+        return is_won
+
+    def _await_understudy(self, number: int) -> None:
+        """It wants that turn too, and is about to see whether the writer's record came first."""
         began = time.monotonic()
         while (now := time.monotonic()) and self._get(_WANTED) == number:
             if now > began + _LONGEST_CLAIM_S:
-                self._end_understudy()
-                break
-        # Its latest renewals are `_RUN` to `_RENEWED`. It may have sent this turn, and gone on after it.
-        if not (is_won := self._get(_RENEWED) < number or number < self._get(_RUN)):
-            self._lost.add(number)
-        return is_won
+                return self._end_understudy()
 
 
 class UnderstudysSide(_Side):

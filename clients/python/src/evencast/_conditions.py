@@ -3,6 +3,7 @@
 import struct
 from dataclasses import dataclass
 from enum import StrEnum, auto
+from functools import lru_cache
 
 _EXPIRES, _WRITES, _OPENS = 1, 2, 4
 _TIME = struct.Struct("<Q")
@@ -39,6 +40,7 @@ class Opening:
     standby: bool
 
 
+@lru_cache(maxsize=64)
 def encode_name(name: str) -> bytes:
     return bytes([len(name)]) + name.encode()
 
@@ -56,7 +58,7 @@ def encode(expires_ns: int | None, writer: Turn | Opening | None = None) -> byte
     elif writer:
         flags |= _OPENS
         fields += encode_name(writer.name) + _OPENING.pack(writer.since, writer.lease_ms, writer.standby)
-    return bytes([flags]) + fields
+    return flags.to_bytes() + fields
 
 
 def decode(data: bytes, at: int) -> tuple[int | None, Turn | Opening | None, int]:
@@ -68,7 +70,8 @@ def decode(data: bytes, at: int) -> tuple[int | None, Turn | Opening | None, int
         return expires_ns, None, at
     name, at = decode_name(data, at)
     if act == _WRITES:
-        return expires_ns, Turn(name, *_TURN.unpack_from(data, at)), at + _TURN.size
+        number, turn = _TURN.unpack_from(data, at)
+        return expires_ns, Turn(name, number, turn), at + _TURN.size
     if act == _OPENS:
         return expires_ns, Opening(name, *_OPENING.unpack_from(data, at)), at + _OPENING.size
     raise ValueError("an order has unknown conditions")

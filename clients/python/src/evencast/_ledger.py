@@ -13,7 +13,7 @@ from . import _conditions, _wire
 from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
-from ._pending import ID_TAG, Pending, State
+from ._pending import IN_FLIGHT, WAITING, Pending, given_up
 
 # A running node knows an id for this long. An older order is only asked after, and never published.
 SAFE_RETRY_AGE_S = 150.0
@@ -131,7 +131,7 @@ class Ledger:
                     OutcomeUnknown(order.id, None) if is_same else Refused(Refusal.ID_REUSED)
                 )
             order._is_in_doubt |= is_same
-            order._is_retry |= is_same and order.id % 2**32 == ID_TAG
+            order._is_retry |= is_same and not order._has_own_id
             order._age_s = max(order._age_s, order._submitted - doubt.submitted)
             self.must_reconnect |= not is_same and doubt.connection == self._connection
         self._turns = order._turn = self._turns + 1
@@ -154,8 +154,8 @@ class Ledger:
         while self._waiting:
             _, order = heapq.heappop(self._waiting)
             order._count_sleep(now, wall)
-            if order._state is State.WAITING and now < order._give_up_at():
-                take_by = self._take_by(order)
+            take_by = self._take_by(order)
+            if order._state is WAITING and (now < take_by or not order._is_given_up(now)):
                 deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0
                 conditions = b""
                 if order._expires_in_s < math.inf:
@@ -163,21 +163,21 @@ class Ledger:
                     conditions = _conditions.encode(expires_ns + self._skew_ns)
                     # Past its expiry, only an order that says that it is a retry is looked up.
                     order._is_retry |= order._is_in_doubt
-                if order._is_retry and order._knows_age and order.id % 2**32 != ID_TAG:
+                if order._is_retry and order._knows_age and order._has_own_id:
                     frames.append(_wire.retry(self._deadlines.at_node_ns(order._submitted - order._age_s)))
                 frames.append(
                     _wire.publish(
                         order.id, order._data, deadline_ns, run.is_begun, order._is_retry, conditions
                     )
                 )
-                order._state, run.is_begun, run.last = State.IN_FLIGHT, True, order.id
+                order._state, run.is_begun, run.last = IN_FLIGHT, True, order.id
                 self._unanswered[order.id] = self._unanswered.get(order.id, 0) + 1
         return b"".join(frames)
 
     def _give_up_the_oldest(self, now: float) -> None:
         self._margin_s = widened(self._margin_s)
         while self._waiting:
-            if (order := self._waiting[0][1])._state is State.WAITING:
+            if (order := self._waiting[0][1])._state is WAITING:
                 if order._is_in_doubt or order._stale_at() >= now + self._margin_s:
                     break
                 self._finish(now, order, order._failure())
@@ -223,7 +223,7 @@ class Ledger:
         # What kept the node from taking an earlier order goes for this one too, unless it lay in that order.
         if reason is Refusal.OUT_OF_TURN and not self._run.is_cause_in_one_order:
             reason = cause
-        order._state = State.WAITING
+        order._state = WAITING
         heapq.heappush(self._waiting, (order._turn, order))
         if reason is Refusal.OUT_OF_TURN:
             return
@@ -242,16 +242,16 @@ class Ledger:
         self._run, self._unanswered, self._deadlines, self.must_reconnect = _Run(), {}, None, False
         self._connection, self._skew_ns = self._connection + 1, 0
         for order in self.open.values():
-            order._is_in_doubt |= order._state is not State.WAITING
-            order._state = State.WAITING
+            order._is_in_doubt |= order._state is not WAITING
+            order._state = WAITING
         self._waiting = [(order._turn, order) for order in self.open.values()]
 
     def sweep(self, now: float) -> None:
         self._run.is_resting, self._swept_at = False, now
-        for order in [order for order in self.open.values() if not now < order._give_up_at()]:
+        for order in given_up(self.open.values(), now):
             self._finish(now, order, order._failure(self.turned_away))
         if len(self._waiting) > 2 * len(self.open):
-            self._waiting = sorted(it for it in self._waiting if it[1]._state is State.WAITING)
+            self._waiting = sorted(it for it in self._waiting if it[1]._state is WAITING)
 
     def _finish(self, now: float, order: Pending, error: EvencastError | None) -> None:
         if isinstance(error, OutcomeUnknown):
@@ -259,7 +259,7 @@ class Ledger:
             if order._age_s < SAFE_RETRY_AGE_S:
                 self._strays_until = max(self._strays_until, order._submitted + order._expires_in_s)
                 self._last_stray = max(self._last_stray, order._turn)
-        if order.id % 2**32 != ID_TAG and order._knows_age and not order._is_unsent():
+        if order._has_own_id and order._knows_age and not order._is_unsent():
             first = order._submitted - order._age_s, order._submitted_at - order._age_s
             self._first_uses.setdefault(_key(order), first)
             if len(self._first_uses) > _FIRST_USES_KEPT:
@@ -276,7 +276,8 @@ class Ledger:
 
     def _take_by(self, order: Pending) -> float:
         """Until when the node may publish it."""
-        return min(order._stale_at(), order._submitted + self._safe_age_s - order._age_s)
+        stale_at, too_old_at = order._stale_at(), order._submitted + self._safe_age_s - order._age_s
+        return stale_at if stale_at < too_old_at else too_old_at
 
 
 def _key(order: Pending) -> int:

@@ -3,6 +3,7 @@
 import math
 import os
 import threading
+from collections.abc import Iterable
 from enum import Enum, auto
 
 from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused
@@ -28,6 +29,16 @@ class State(Enum):
     DONE = auto()
 
 
+# Python 3.11 takes as long to find an enum's member as to call a function.
+WAITING, IN_FLIGHT, ACCEPTED, DONE = State
+
+
+def given_up(orders: "Iterable[Pending]", now: float) -> "list[Pending]":
+    """Tens of thousands may be open, so it calls nothing for one that is fresh."""
+    stale = [it for it in orders if not now < it._deadline or not now < it._submitted + it._expires_in_s]
+    return [it for it in stale if it._is_given_up(now)]
+
+
 def shut_gate() -> threading.Lock:
     """Any number of callers wait for it to open by entering it. Unlike an `Event`, it runs no Python while
     it is held, so a signal's handler can never find it held by the code that it interrupted."""
@@ -40,14 +51,13 @@ class Pending:
     """A submitted order. Each wait raises an `EvencastError` if it fails."""
 
     __slots__ = (
-        "_accepted",
         "_age_s",
         "_data",
         "_deadline",
-        "_done",
         "_error",
         "_expires_in_s",
-        "_handed",
+        "_gates",
+        "_has_own_id",
         "_is_in_doubt",
         "_is_retry",
         "_knows_age",
@@ -67,18 +77,20 @@ class Pending:
         self,
         id: int,
         data: bytes,
-        *,
         is_retry: bool,
         now: float,
         timeout_s: float,
         age_s: float | None = None,
         wall: float = 0.0,
         expires_in_s: float = math.inf,
+        process: int = 0,
     ) -> None:
         self.id = id
         # The node whose sequence number it has.
         self.publisher: int | None = None
         self._data = data
+        # The trader chose it, so it does not tell its age.
+        self._has_own_id = id & 0xFFFF_FFFF != ID_TAG
         # Whatever the node has under this id is this order, however old that is.
         self._is_retry = is_retry
         # An attempt other than the one in flight may have published the order.
@@ -92,33 +104,36 @@ class Pending:
         self._age_s = age_s or 0.0
         # The first attempt is known to be no older than that.
         self._knows_age = not is_retry or age_s is not None
-        self._process = os.getpid()
+        self._process = process or os.getpid()
         self._turn = 0
-        self._state = State.WAITING
+        self._state = WAITING
         self._refusal: Refusal | None = None
         self._sequence: int | None = None
         self._error: EvencastError | None = None
         # Later submissions of its id and bytes, which share its fate.
         self._twins: tuple[Pending, ...] = ()
-        self._handed, self._accepted, self._done = shut_gate(), shut_gate(), shut_gate()
+        # One for each caller that waits for its state to change.
+        self._gates: list[threading.Lock] = []
 
     def done(self) -> bool:
         """Whether `confirmed` would return or raise at once."""
-        return self._state is State.DONE or self._process != os.getpid()
+        return self._state is DONE or self._process != os.getpid()
 
     def accepted(self) -> int:
         """Waits until the order is on the node's own disk, and returns its sequence number."""
-        if self._sequence is None and not self.done():
-            with self._accepted:
-                pass
+        while self._sequence is None and not self.done():
+            self._gates.append(gate := shut_gate())
+            if self._sequence is None and not self.done():
+                gate.acquire()
         return self.confirmed() if self._sequence is None else self._sequence
 
     def confirmed(self) -> int:
         """Waits until it is on enough peers' disks to outlive the node's, and returns its number."""
-        if not self.done():
-            with self._done:
-                pass
-        if self._state is not State.DONE:
+        while self._state is not DONE and not self.done():
+            self._gates.append(gate := shut_gate())
+            if not self.done():
+                gate.acquire()
+        if self._state is not DONE:
             # Only the process that submitted it hears the answer.
             raise OutcomeUnknown(self.id, None)
         if self._error:
@@ -127,18 +142,19 @@ class Pending:
         return self._sequence
 
     def _is_unsent(self) -> bool:
-        return self._state is State.WAITING and not self._is_in_doubt
+        return self._state is WAITING and not self._is_in_doubt
 
     def _stale_at(self) -> float:
-        return min(self._deadline, self._submitted + self._expires_in_s)
+        expiry = self._submitted + self._expires_in_s
+        return expiry if expiry < self._deadline else self._deadline
 
     def _count_sleep(self, now: float, wall: float) -> None:
         """The monotonic clock stops while a host is suspended, and the wall clock does not."""
         if (slept_s := (wall - self._submitted_at) - (now - self._submitted)) > 0:
             self._submitted, self._deadline = self._submitted - slept_s, self._deadline - slept_s
 
-    def _give_up_at(self) -> float:
-        return self._stale_at() if self._is_unsent() else self._deadline
+    def _is_given_up(self, now: float) -> bool:
+        return not now < (self._stale_at() if self._is_unsent() else self._deadline)
 
     def _failure(self, cause: str | None = None) -> EvencastError:
         """Why it ends, if it is given up now."""
@@ -152,19 +168,18 @@ class Pending:
 
     def _accept(self, publisher: int, sequence: int) -> None:
         self.publisher = publisher
-        is_first, self._sequence = self._sequence is None, sequence
+        self._sequence = sequence
         # A library's id needs no such word, which after a lost disk would cost a search of the node's log.
-        self._state, self._is_retry = State.ACCEPTED, self._is_retry or self.id % 2**32 != ID_TAG
-        if is_first:
-            self._accepted.release()
+        self._state, self._is_retry = ACCEPTED, self._is_retry or self._has_own_id
+        while self._gates:
+            self._gates.pop().release()
         for twin in self._twins:
             twin._accept(publisher, sequence)
 
     def _finish(self, error: EvencastError | None) -> None:
         self._error = error
-        self._state = State.DONE
-        self._done.release()
-        if self._sequence is None:
-            self._accepted.release()
+        self._state = DONE
+        while self._gates:
+            self._gates.pop().release()
         for twin in self._twins:
             twin._finish(error)

@@ -4,10 +4,12 @@ Only the publisher's own thread touches the socket and the ledger, and signals' 
 caller adds to a queue and waits at gates, so it holds nothing that an interruption could leave broken.
 """
 
+import atexit
 import math
 import operator
 import os
 import socket
+import struct
 import threading
 import time
 import weakref
@@ -22,7 +24,7 @@ from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._inquiries import Inquiries
 from ._ledger import NO_NODE_YET, Ledger
-from ._pending import ID_TAG, Pending, State, shut_gate
+from ._pending import ID_TAG, Pending, shut_gate
 from ._poll import READ, new_poll
 from ._tls import CaFile
 from ._turns import Turns
@@ -35,6 +37,21 @@ READY_POLL_S = 0.002
 # A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
 _MAX_EXPIRY_S = 86_400.0
+# A caller waits until its order is written, since a caller that went on computing would keep the interpreter,
+# and so the order, for milliseconds. That takes two changes of thread. So beyond a burst of this many,
+# callers wait only once in each period of their own running. See `journal/speed-of-python.md`.
+_HAND_OFF_BURST, _HAND_OFF_PERIOD_S = 64, 0.0005
+_LAST_HAND_OFF_S = 1.0
+# Each call of `os.urandom` lets go of the interpreter, so one serves many ids.
+_RANDOMS = struct.Struct("512Q")
+_RUNNING: "set[Publisher]" = set()
+
+
+@atexit.register
+def _hand_off_the_last_orders() -> None:
+    for publisher in _RUNNING.copy():
+        if publisher._process == os.getpid() and len(publisher._ledger.open) <= _MAX_PENDING_ORDERS:
+            publisher._hand_off(_LAST_HAND_OFF_S)
 
 
 class Publisher:
@@ -65,8 +82,11 @@ class Publisher:
         self._inquiries = Inquiries()
         self._ledger, self._tick_s = ledger, tick_s
         self._inbox: deque[Pending] = deque()
-        # Orders whose `submit` has yet to return.
-        self._held: list[Pending] = []
+        # The gates at which callers wait. The orders of those that are held have left the inbox.
+        self._callers: deque[threading.Lock] = deque()
+        self._held: list[threading.Lock] = []
+        self._next_hand_off = -math.inf
+        self._randoms: list[int] = []
         self._health: Health | None = None
         self._is_closing = self._has_ended = False
         self._ended = shut_gate()
@@ -78,6 +98,7 @@ class Publisher:
         self._wake = nodes.on_news = partial(_press, self._button)
         if link:
             self._use(link)
+        _RUNNING.add(self)
         threading.Thread(target=self._run, name="evencast-publisher", daemon=True).start()
 
     @property
@@ -135,27 +156,41 @@ class Publisher:
             raise ValueError("give id or retry_of, not both")
         if age_s is not None and (retry_of is None or not age_s >= 0):
             raise ValueError("age_s goes with retry_of, and is not negative")
-        id = _checked_id(self._id_for(id) if retry_of is None else retry_of)
-        timeout_s = max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
-        order = Pending(
-            id,
-            memoryview(data).tobytes(),
-            is_retry=retry_of is not None,
-            now=time.monotonic(),
-            wall=time.time(),
-            timeout_s=timeout_s,
-            age_s=None if retry_of is None else _age_s(id, age_s),
-            expires_in_s=_checked_expiry(expires_in_s),
-        )
+        now, wall = time.monotonic(), time.time()
+        if retry_of is None:
+            id = self._id_for(id, wall)
+        else:
+            age_s = _age_s(id := _checked_id(retry_of), age_s)
+        timeout_s = float(timeout_s)
+        if not 0 <= timeout_s <= _MAX_TIMEOUT_S:
+            timeout_s = _MAX_TIMEOUT_S if timeout_s > 0 else 0.0
+        data = data if type(data) is bytes else memoryview(data).tobytes()
+        life_s = math.inf if expires_in_s is None else _checked_expiry(expires_in_s)
+        order = Pending(id, data, retry_of is not None, now, timeout_s, age_s, wall, life_s, self._process)
         if self._is_closing:
             raise order._failure("the publisher is closed")
         self._inbox.append(order)
+        if now >= self._next_hand_off or len(self._ledger.open) > _MAX_PENDING_ORDERS or self._has_ended:
+            due = max(self._next_hand_off, now - _HAND_OFF_BURST * _HAND_OFF_PERIOD_S)
+            self._hand_off(timeout_s + _SWEEP_PERIOD_S)
+            self._next_hand_off = min(due, now) + _HAND_OFF_PERIOD_S + time.monotonic() - now
+        else:
+            # The thread does not sleep while the inbox has any, so only the first must wake it.
+            try:
+                is_first = self._inbox[0] is order
+            except IndexError:
+                is_first = False
+            if is_first:
+                self._wake()
+        return order
+
+    def _hand_off(self, timeout_s: float) -> None:
+        """Waits until the thread has written what it can of the orders so far, and has room for more."""
+        self._callers.append(gate := shut_gate())
         if self._has_ended:
             self._turn_away()
         self._wake()
-        # If the caller went on, it would keep the interpreter for milliseconds, and the order would wait.
-        order._handed.acquire(timeout=timeout_s + _SWEEP_PERIOD_S)
-        return order
+        gate.acquire(timeout=timeout_s)
 
     def close(self) -> None:
         """Waits until every submitted order has its outcome."""
@@ -171,8 +206,16 @@ class Publisher:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _id_for(self, chosen: int | None) -> int:
-        return new_id() if chosen is None else chosen
+    def _id_for(self, chosen: int | None, wall: float) -> int:
+        return _id_of(self._random(), wall) if chosen is None else _checked_id(chosen)
+
+    def _random(self) -> int:
+        # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
+        try:
+            return self._randoms.pop()
+        except IndexError:
+            self._randoms += (drawn := list(_RANDOMS.unpack(os.urandom(_RANDOMS.size))))[1:]
+            return int(drawn[0])
 
     def _check_process(self) -> None:
         if self._process != os.getpid():
@@ -184,7 +227,9 @@ class Publisher:
         with suppress(IndexError):
             while order := self._inbox.popleft():
                 order._finish(order._failure("the publisher is closed"))
-                order._handed.release()
+        with suppress(IndexError):
+            while gate := self._callers.popleft():
+                gate.release()
 
     def _run(self) -> None:
         next_sweep = 0.0
@@ -203,7 +248,9 @@ class Publisher:
                 order._finish(OutcomeUnknown(order.id, order._refusal))
             for asker in self._askers:
                 asker._is_closing = True
+            self._callers += self._held
             self._turn_away()
+            _RUNNING.discard(self)
             self._nodes.stop_searching()
             if self._link:
                 self._link.close()
@@ -226,36 +273,44 @@ class Publisher:
             self._ledger.turned_away = str(error)
         bell = new_poll()
         bell.register(self._bell.fileno(), READ)
-        bell.poll(_SEARCH_TICK_S * 1000)
+        bell.poll(0 if self._inbox else _SEARCH_TICK_S * 1000)
+        self._silence_bell()
         self._take_orders()
 
-    def _take_orders(self) -> None:
+    def _silence_bell(self) -> None:
         with suppress(BlockingIOError):
             self._bell.recv(4096)
+
+    def _take_orders(self) -> None:
+        # A caller adds its order before its gate.
+        self._held += [self._callers.popleft() for _ in range(len(self._callers))]
+        add, take = self._ledger.add, self._inbox.popleft
         for _ in range(len(self._inbox)):
-            self._held.append(order := self._inbox.popleft())
-            self._ledger.add(order)
+            add(take())
 
     def _converse(self, link: Connection) -> None:
         ledger, nodes = self._ledger, self._nodes
         if not link.messages:
-            link.read(self._tick_s)
+            link.read(0 if self._inbox or self._callers else self._tick_s)
         self._take_orders()
         if isinstance(ledger, Ledger) and ledger.must_reconnect:
             raise ConnectionError
         now = time.monotonic()
-        while link.messages:
-            if isinstance(message := link.messages.popleft(), Acknowledgement):
+        messages, link.messages, handle = link.messages, deque(), ledger.handle
+        for message in messages:
+            if isinstance(message, Acknowledgement):
                 self._has_served = True
             elif isinstance(message, Health):
                 self._health = message
                 link.handle_health(message)
-            ledger.handle(now, message)
+            handle(now, message)
         least = self._least_to_leave_for(link, now)
         # Each further order would keep it from the better node for longer.
         if not (least and isinstance(ledger, Ledger) and nodes.has_met(least)):
             link.output += ledger.take_frames(wall=time.time(), now=time.monotonic())
         link.send()
+        # Only now, since each system call can lose the interpreter to a caller for milliseconds.
+        self._silence_bell()
         self._move_to(nodes.find_instead(least, ledger.bound_to))
 
     def _least_to_leave_for(self, link: Connection, now: float) -> Fitness | None:
@@ -304,13 +359,8 @@ class Publisher:
         self._link, self._health, self._has_served = None, None, False
 
     def _release_callers(self) -> None:
-        is_full = len(self._ledger.open) > _MAX_PENDING_ORDERS
-        held, self._held = self._held, []
-        for order in held:
-            if is_full and order._state is not State.DONE:
-                self._held.append(order)
-            else:
-                order._handed.release()
+        while self._held and len(self._ledger.open) <= _MAX_PENDING_ORDERS:
+            self._held.pop().release()
 
 
 class _Asker(Publisher):
@@ -328,8 +378,11 @@ def _press(button: socket.socket) -> None:
 
 
 def new_id() -> int:
-    # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
-    return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | ID_TAG
+    return _id_of(int.from_bytes(os.urandom(8)), time.time())
+
+
+def _id_of(random: int, wall: float) -> int:
+    return random << 64 | (int(wall) & 0xFFFF_FFFF) << 32 | ID_TAG
 
 
 def _checked_id(given: int) -> int:
@@ -338,9 +391,7 @@ def _checked_id(given: int) -> int:
     return chosen
 
 
-def _checked_expiry(expires_in_s: float | None) -> float:
-    if expires_in_s is None:
-        return math.inf
+def _checked_expiry(expires_in_s: float) -> float:
     if math.isnan(expires_in_s):
         raise ValueError("expires_in_s is not a number")
     return max(0.0, min(float(expires_in_s), _MAX_EXPIRY_S))

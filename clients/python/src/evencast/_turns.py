@@ -17,7 +17,7 @@ from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, Fenced, Refused
 from ._events import Health, Heartbeat, Refusal
-from ._pending import RENEWAL, Pending, State
+from ._pending import DONE, IN_FLIGHT, RENEWAL, WAITING, Pending, given_up
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
 _FENCED = "the writer has been fenced, since its name was opened again"
@@ -36,6 +36,7 @@ _MOST_DOUBLINGS = 3
 _REST_S = 0.1
 _OPENING_EXPIRY_S = 10.0
 _WINDOW_AFTER_A_REFUSAL = 1024
+_TAKES_ITS_TURN = (None, Void.EXPIRED)
 
 
 @dataclass(slots=True)
@@ -151,7 +152,6 @@ class Turns:
             link.follows, link.unanswered = True, link.unanswered + 1
 
         while link.unanswered < link.window and now >= link.rest_until:
-            next_turn = max(link.sent, self._settled) + 1
             if self.number is None:
                 if not self._may_open() or (link.follows and now < self._beat_at):
                     break
@@ -159,32 +159,34 @@ class Turns:
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
                 last_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
                 send(self._opening_id, None, last_ns, self._opening)
-            elif turn := self._turn(next_turn):
-                fresh = turn.order if turn.order and now < turn.order._stale_at() else None
-                fresh = fresh if fresh and link.too_late < fresh._deadline else None
-                id = turn.id if fresh else _stand_in_for(turn.id)
-                if id != RENEWAL:
-                    link.turns[id] = next_turn
-                expires_ns = turn.expires_ns
-                if fresh and expires_ns is not None:
-                    # The first attempt may have gone by a node whose clock was fast.
-                    anew_ns = at_node_ns(fresh._submitted + fresh._expires_in_s) + link.skew_ns
-                    expires_ns = min(expires_ns, anew_ns)
-                send(id, fresh, expires_ns, Turn(name, self.number, next_turn))
-                link.sent = next_turn
-            elif (order := self._take_unsent(now, wall)) or now >= self._beat_at:
+                continue
+            next_turn = (link.sent if link.sent > self._settled else self._settled) + 1
+            if not (turn := self._turn(next_turn)):
+                if not (order := self._take_unsent(now, wall)) and now < self._beat_at:
+                    break
                 turn = OpenTurn(order.id if order else RENEWAL, None, order)
                 if order and order._expires_in_s < math.inf:
                     turn.expires_ns = at_node_ns(order._submitted + order._expires_in_s) + link.skew_ns
-                if self._board.claim(next_turn, turn):
-                    self._turns[next_turn], self._beat_at = turn, now + self.beat_s
-                elif order:
-                    order._state = State.WAITING
+                if not self._board.claim(next_turn, turn):
+                    if not order:
+                        break
+                    order._state = WAITING
                     self._unsent.appendleft(order)
-                else:
-                    break
-            else:
-                break
+                    continue
+                self._turns[next_turn], self._beat_at = turn, now + self.beat_s
+            fresh = turn.order
+            if fresh and not (now < fresh._stale_at() and link.too_late < fresh._deadline):
+                fresh = None
+            id = turn.id if fresh else _stand_in_for(turn.id)
+            if id != RENEWAL:
+                link.turns[id] = next_turn
+            expires_ns = turn.expires_ns
+            if fresh and expires_ns is not None:
+                # The first attempt may have gone by a node whose clock was fast.
+                anew_ns = at_node_ns(fresh._submitted + fresh._expires_in_s) + link.skew_ns
+                expires_ns = min(expires_ns, anew_ns)
+            send(id, fresh, expires_ns, Turn(name, self.number, next_turn))
+            link.sent = next_turn
         return b"".join(frames)
 
     def _may_open(self) -> bool:
@@ -205,19 +207,20 @@ class Turns:
         while self._unsent and self._board.has_room():
             order = self._unsent.popleft()
             order._count_sleep(now, wall)
-            if order._state is State.WAITING and now < order._stale_at():
-                order._state = State.IN_FLIGHT
+            if order._state is WAITING and now < order._stale_at():
+                order._state = IN_FLIGHT
                 return order
         return None
 
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
+        if isinstance(message, _wire.Acknowledgement):
+            if link.turns.pop(message.id, None) and (order := self.open.get(message.id)):
+                order._accept(self._node, message.sequence)
+                link.margin_s = 0.0
+            link.unanswered, link.window = link.unanswered - 1, link.window + 1
+            return
         match message:
-            case _wire.Acknowledgement(id, sequence):
-                if link.turns.pop(id, None) and (order := self.open.get(id)):
-                    order._accept(self._node, sequence)
-                    link.margin_s = 0.0
-                link.unanswered, link.window = link.unanswered - 1, link.window + 1
             case _wire.Refusing(id, Refusal.OUT_OF_TURN):
                 link.turns.pop(id, None)
                 link.unanswered -= 1
@@ -265,6 +268,7 @@ class Turns:
         self._hash = block.parent if part.has_more else block.hash
         if any(lapse.number == self.number for lapse in block.lapsed):
             self._end(_LAPSED)
+        is_heard = False
         for order in block.orders:
             if self.ended:
                 break
@@ -274,16 +278,17 @@ class Turns:
                     self.number = block.number
                 elif is_own and order.void is Void.TOO_MANY:
                     self._end("the firm has as many writers open as it may")
-                elif isinstance(tag, Turn) and order.void in (None, Void.EXPIRED):
+                elif isinstance(tag, Turn) and order.void in _TAKES_ITS_TURN:
                     self._holder_heard.append(order.instant_ns / 1e9)
             elif isinstance(tag, Turn):
                 is_own = tag.number == self.number
-                if is_own and tag.turn == self._settled + 1 and order.void in (None, Void.EXPIRED):
+                if is_own and tag.turn == self._settled + 1 and order.void in _TAKES_ITS_TURN:
                     self._settle(tag.turn, order)
             elif not order.void and block.number > self.number:
                 self._end(_FENCED)
-            if is_own and order.publisher == self._node and self._link.follows:
-                self._link.leave_at, self._fruitless_moves = now + _SILENT_BEATS * self.beat_s, 0
+            is_heard = is_heard or (is_own and order.publisher == self._node)
+        if is_heard and self._link.follows:
+            self._link.leave_at, self._fruitless_moves = now + _SILENT_BEATS * self.beat_s, 0
         self._next_block = block.number + (not part.has_more)
         if self.number is None and len(self._holder_heard) == 2:
             before, last = self._holder_heard
@@ -293,12 +298,13 @@ class Turns:
             self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
     def _settle(self, number: int, taped: TapeOrder) -> None:
-        if not (turn := self._turn(number)) or turn.id not in (taped.id, _stand_in_for(taped.id)):
+        turn = self._turns.get(number) or self._turn(number)
+        if not turn or (turn.id != taped.id and turn.id != _stand_in_for(taped.id)):
             # Another program of the firm's has used this writer's number, so the later turns are unknown.
             self.give_up(_FENCED)
         elif order := self._turns.pop(number).order:
             order.publisher = taped.publisher
-            if stands := not taped.void and (taped.id, taped.data) == (order.id, order._data):
+            if stands := not taped.void and taped.id == order.id and taped.data == order._data:
                 order._accept(taped.publisher, taped.sequence)
             self._finish(order, None if stands else Expired(taped.sequence))
         self._settled = number
@@ -312,12 +318,12 @@ class Turns:
         self._time_out(now)
 
     def _time_out(self, now: float) -> None:
-        for order in [order for order in self.open.values() if now >= order._give_up_at()]:
+        for order in (ended := given_up(self.open.values(), now)):
             self._finish(order, order._failure(self.turned_away))
-        for turn in self._turns.values():
-            if turn.order and turn.order._state is State.DONE:
+        for turn in self._turns.values() if ended else ():
+            if turn.order and turn.order._state is DONE:
                 turn.order = None
-        while self._unsent and self._unsent[0]._state is State.DONE:
+        while self._unsent and self._unsent[0]._state is DONE:
             self._unsent.popleft()
 
     def give_up(self, cause: str) -> None:

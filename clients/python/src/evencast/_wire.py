@@ -56,10 +56,12 @@ _ORDER_HEAD = struct.Struct("<IBHQ16sQQB16s")
 _BARE_ORDER = struct.Struct("<HQ16sQQB")
 _LAST_ORDER = struct.Struct("<HQ16s")
 _ACKNOWLEDGEMENT = struct.Struct("<16sQ")
+_OUTCOMES = frozenset((_ACCEPTED, _CONFIRMED, _EXPIRED))
 _POSITION = struct.Struct("<HQ")
-_TERMS_BODY = struct.Struct("<Q??")
+_TERMS_HEAD = struct.Struct("<IBQ??")
 # Looked up once, not for each order.
 _ORDER_HEAD_BYTES, _order_head, _from_bytes = _ORDER_HEAD.size, _ORDER_HEAD.unpack_from, int.from_bytes
+_OUTCOME_BYTES, _outcome = _ACKNOWLEDGEMENT.size + _HEAD.size, struct.Struct("<Ix16sQ").unpack_from
 
 
 @dataclass(frozen=True)
@@ -166,8 +168,8 @@ def hello(credential: str) -> bytes:
 def publish(
     id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: bool, conditions: bytes = b""
 ) -> bytes:
-    terms = _frame(_TERMS, _TERMS_BODY.pack(deadline_ns, follows, is_retry) + conditions)
-    return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
+    terms = _TERMS_HEAD.pack(11 + len(conditions), _TERMS, deadline_ns, follows, is_retry)
+    return b"".join((terms, conditions, _HEAD.pack(17 + len(data), _PUBLISH), id.to_bytes(16), data))
 
 
 def retry(first_sent_ns: int) -> bytes:
@@ -230,12 +232,21 @@ def decode(stream: bytes) -> tuple[list[Message], bytes]:
     start, size = 0, len(stream)
     try:
         while size - start >= _HEAD.size:
-            # Nearly every frame is an order, so one call reads it as such before its type is known.
-            if size - start >= _ORDER_HEAD_BYTES:
+            # Nearly every frame is an order or an acknowledgement, and one call reads either.
+            kind = stream[start + 4]
+            if kind in _OUTCOMES and size - start >= _OUTCOME_BYTES:
+                length, id, sequence = _outcome(stream, start)
+                if length == _OUTCOME_BYTES - 4:
+                    messages.append(
+                        Acknowledgement(_from_bytes(id), sequence, kind != _ACCEPTED, kind == _EXPIRED)
+                    )
+                    start += _OUTCOME_BYTES
+                    continue
+            elif kind == _HASHED_ORDER and size - start >= _ORDER_HEAD_BYTES:
                 length, kind, publisher, sequence, id, instant_ns, arrived_ns, code, batch = _order_head(
                     stream, start
                 )
-                if kind == _HASHED_ORDER and start + _ORDER_HEAD_BYTES <= (end := start + 4 + length) <= size:
+                if start + _ORDER_HEAD_BYTES <= (end := start + 4 + length) <= size:
                     id, data = _from_bytes(id), stream[start + _ORDER_HEAD_BYTES : end]
                     messages.append(
                         Order(
@@ -288,7 +299,7 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
 
 
 def _decode_other(kind: int, body: bytes) -> Message | None:
-    if kind in (_ACCEPTED, _CONFIRMED, _EXPIRED):
+    if kind in _OUTCOMES:
         id, sequence = _ACKNOWLEDGEMENT.unpack_from(body)
         return Acknowledgement(int.from_bytes(id), sequence, kind != _ACCEPTED, kind == _EXPIRED)
     if kind == _ORDER:

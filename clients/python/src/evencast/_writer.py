@@ -54,7 +54,7 @@ class Writer(Publisher):
         nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
         self.firm = _firm_of(nodes.target, name).firm
         opening = Opening(name, 0, round(lease_s * 1000), standby)
-        self._mark = int.from_bytes(os.urandom(3)) or 1
+        self._ids_end = (int.from_bytes(os.urandom(3)) or 1) << 40 | MARKED
         connection, node = nodes.connect(lambda it: it.welcome.node)
         self._understudy = Understudy(nodes, self.firm, opening)
         self._board = board = self._understudy.board
@@ -97,14 +97,14 @@ class Writer(Publisher):
     def _handle_end(self) -> None:
         self._understudy.close()
 
-    def _id_for(self, chosen: int | None) -> int:
+    def _id_for(self, chosen: int | None, wall: float) -> int:
         if chosen is not None:
             # Nothing could tell whether an earlier writer had used it.
             raise ValueError("a writer chooses its orders' ids itself")
-        return self._new_id()
+        return self._random() << 64 | self._ids_end
 
     def _new_id(self) -> int:
-        return int.from_bytes(os.urandom(8)) << 64 | self._mark << 40 | MARKED
+        return int.from_bytes(os.urandom(8)) << 64 | self._ids_end
 
 
 def _firm_of(target: Target, name: str) -> _wire.Firm:
