@@ -32,6 +32,7 @@ pub struct Context {
     pub rosters_file: PathBuf,
     pub tape: evencast_replica::Reader,
     pub passages: Arc<crate::passages::Passages>,
+    pub pool: Arc<crate::pool::Pool>,
     pub venue_clock: crate::tape::VenueClock,
     pub old_orders: OldOrders,
     pub outcomes: Outcomes,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blocks::Blocks;
 use crate::kept_outcomes::Kept;
+use crate::scans::Scans;
 
 /// A run is a stretch of orders with one outcome. What is forgotten is sought again, or is unknown.
 const MOST_RUNS: usize = 1 << 20;
@@ -30,7 +31,7 @@ pub enum Outcome {
 pub enum Wait {
     /// The disk has been read once. Ask again when others have had their turn.
     Turn,
-    /// A node that is catching up knows that an order is final before it has the block.
+    /// A node that is catching up knows that an order is final before it has the block. Or its file is being read.
     Block,
     /// The same, but it has the block of a later order, which need not wait.
     Hole,
@@ -64,6 +65,7 @@ pub struct Outcomes<Tape = evencast_replica::Reader> {
     me: NodeId,
     log: evencast_store::Reader,
     tape: Tape,
+    scans: Option<Scans>,
     /// By the first number of each run, its end, and what its orders are once they are final.
     runs: BTreeMap<u64, (u64, Outcome)>,
     /// New orders with an expiry. Their blocks are read even if their clients have gone, since the tape may have
@@ -90,6 +92,7 @@ impl<Tape: Blocks> Outcomes<Tape> {
             me,
             log,
             tape,
+            scans: None,
             runs,
             unjudged,
             search,
@@ -99,6 +102,11 @@ impl<Tape: Blocks> Outcomes<Tape> {
             lately_judged,
             has_changed: false,
         }
+    }
+
+    /// A search then waits while another thread reads a file through.
+    pub fn scanning_by(self, scans: Scans) -> Self {
+        Self { scans: Some(scans), ..self }
     }
 
     /// Whether a block may be retired while its orders can still be retried.
@@ -207,7 +215,11 @@ impl<Tape: Blocks> Outcomes<Tape> {
         let end = self.tape.end();
         let is_later = search.orders.as_ref().map(|it| sequence >= it.end);
         let is_earlier = search.orders.as_ref().is_none_or(|it| sequence < it.start);
-        match search.blocks.start.checked_sub(1).filter(|_| is_earlier).map(|it| self.tape.entry(it)) {
+        let mut read = |number| match &mut self.scans {
+            Some(scans) => scans.entry(number).ok_or(Wait::Block),
+            None => Ok(self.tape.entry(number)),
+        };
+        match search.blocks.start.checked_sub(1).filter(|_| is_earlier).map(&mut read).transpose()? {
             Some(Ok(entry)) => self.read_entry(&entry, search),
             Some(Err(ReadError::Unreadable(_))) => search.blocks.start -= 1,
             Some(Err(ReadError::NotYet)) if is_later == Some(false) => return Err(Wait::Hole),

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use evencast_client::{Block, BlockProof, TapeMessage, TapeOrder};
-use evencast_replica::{Proof, ReadError, Reader};
+use evencast_replica::{Bookmark, Proof, ReadError, Reader};
 use evencast_types::Lapse;
 
 use crate::tape::client_block;
@@ -72,18 +72,19 @@ impl Passages {
     }
 
     /// The entry that has this block, from that block on.
-    pub fn open(self: &Arc<Self>, form: Form, number: u64) -> Result<Passage, ReadError> {
+    pub fn open(
+        self: &Arc<Self>,
+        form: Form,
+        number: u64,
+        bookmark: &mut Bookmark,
+    ) -> Result<Passage, ReadError> {
         let has_it = |it: &&Loaded| it.outline.form == form && it.outline.numbers.contains(&number);
         let known = self.lock().iter().find(has_it).map(|it| Arc::clone(&it.outline));
         let (outline, own) = match known.filter(|_| self.tape.has_come(number)) {
             Some(outline) => (outline, None),
-            None => match self.load(form, number)? {
+            None => match self.load(form, number, bookmark)? {
                 small if small.bytes <= MOST_OWN_BYTES => (small.outline, Some(small.parts)),
-                large => {
-                    let outline = Arc::clone(&large.outline);
-                    self.share(large);
-                    (outline, None)
-                }
+                large => (self.share(large), None),
             },
         };
         let at = outline.starts.get((number - outline.numbers.start) as usize).copied().unwrap_or(0);
@@ -94,27 +95,37 @@ impl Passages {
         self.shared.lock().expect("no thread panics with the lock")
     }
 
-    fn share(&self, loaded: Loaded) {
+    /// Returns the outline that its readers have in common.
+    fn share(&self, mut loaded: Loaded) -> Arc<Outline> {
         let mut shared = self.lock();
+        // Another thread may have read it meanwhile, and its readers can use this copy.
+        if let Some(at) = shared.iter().position(|it| it.outline == loaded.outline) {
+            loaded.outline = shared.remove(at).outline;
+        }
+        let outline = Arc::clone(&loaded.outline);
         shared.push(loaded);
         while shared.len() > 1 && shared.iter().map(|it| it.bytes).sum::<usize>() > self.most_bytes {
             shared.remove(0);
         }
+        outline
     }
 
     fn parts_of(&self, outline: &Arc<Outline>) -> Option<Parts> {
-        let kept = self.lock().extract_if(.., |it| it.outline == *outline).next();
-        let loaded = kept.or_else(|| {
-            let again = self.load(outline.form, outline.numbers.end - 1).ok()?;
-            (again.outline == *outline).then(|| Loaded { outline: Arc::clone(outline), ..again })
-        })?;
+        let mut shared = self.lock();
+        if let Some(at) = shared.iter().position(|it| it.outline == *outline) {
+            shared[at..].rotate_left(1);
+            return shared.last().map(|it| Arc::clone(&it.parts));
+        }
+        drop(shared);
+        let again = self.load(outline.form, outline.numbers.end - 1, &mut Bookmark::default()).ok()?;
+        let loaded = (again.outline == *outline).then(|| Loaded { outline: Arc::clone(outline), ..again })?;
         let parts = Arc::clone(&loaded.parts);
         self.share(loaded);
         Some(parts)
     }
 
-    fn load(&self, form: Form, number: u64) -> Result<Loaded, ReadError> {
-        let (entry, stored) = self.tape.stored_entry(number)?;
+    fn load(&self, form: Form, number: u64, bookmark: &mut Bookmark) -> Result<Loaded, ReadError> {
+        let (entry, stored) = self.tape.next_entry(number, bookmark)?;
         let numbers = entry.numbers();
         let (mut parts, mut starts, mut bytes) = (Vec::new(), Vec::new(), stored.len());
         match form {
@@ -279,7 +290,7 @@ pub mod tests {
         let dir = tempfile::tempdir().unwrap();
         let vault = tape(dir.path());
         let passages = Passages::new(vault.reader().clone());
-        let mut readers = [0, 1].map(|_| passages.open(Form::Orders, 1).unwrap());
+        let mut readers = [0, 1].map(|_| passages.open(Form::Orders, 1, &mut Bookmark::default()).unwrap());
         let [one, other] = readers.each_mut().map(orders);
         assert_eq!(one[0].bytes.as_ptr(), other[0].bytes.as_ptr());
         drop(readers);
@@ -292,7 +303,8 @@ pub mod tests {
         let vault = tape(dir.path());
         let passages =
             Arc::new(Passages { tape: vault.reader().clone(), most_bytes, shared: Mutex::default() });
-        let mut readers = [0, 1, 2, 3].map(|it| (passages.open(Form::Orders, it).unwrap(), Vec::new()));
+        let mut readers = [0, 1, 2, 3]
+            .map(|it| (passages.open(Form::Orders, it, &mut Bookmark::default()).unwrap(), Vec::new()));
         while !readers[0].0.is_over() {
             for (passage, got) in &mut readers {
                 got.extend(orders(passage).iter().map(|it| it.sequence));

@@ -20,8 +20,10 @@ use crate::kept_outcomes::{self, Kept};
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
+use crate::pool::Pool;
 use crate::rates::Rates;
 use crate::room;
+use crate::scans::Scans;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
 use crate::silence;
@@ -78,12 +80,16 @@ impl Server {
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
         let outcomes_file = settings.tape.data_dir().filter(|_| !is_archive).map(|it| it.join("outcomes"));
         let kept = outcomes_file.as_deref().and_then(Kept::read).unwrap_or_default();
+        let bell = Arc::clone(&shared);
+        let pool = Arc::new(Pool::new(move || bell.wake_server()));
         let context = Context {
             gate: settings.access.gate(),
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             old_orders: OldOrders::new(log.clone(), settings.node),
-            outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone(), kept),
+            outcomes: Outcomes::new(settings.node, log.clone(), settings.tape.reader.clone(), kept)
+                .scanning_by(Scans::new(&pool, &settings.tape.reader)),
+            pool,
             silences: silence::Listener::new(log.clone(), Arc::clone(&settings.tape.clock), Instant::now()),
             passages: crate::passages::Passages::new(settings.tape.reader.clone()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),

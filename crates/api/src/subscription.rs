@@ -156,6 +156,11 @@ impl Subscription {
         self.tail.pass_ahead();
     }
 
+    /// Its replay is over.
+    pub fn is_live(&self) -> bool {
+        self.level_at.is_some()
+    }
+
     fn has_read_all(&self) -> bool {
         self.tail.is_caught_up() && !self.withheld.is_due()
     }

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use evencast_client::{
     Block, BlockHash, ChangeKind, MemberChange, Message, Prefixes, Selection, TapeMessage, TapeOrder, Wanted,
 };
-use evencast_replica::{ReadError, Reader, STOPPED_AFTER};
+use evencast_replica::{Bookmark, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::{Judge, Ledger, Placed};
 use evencast_types::{Instant, NodeId, Now, Roster, WriterName};
 
 use crate::context::Context;
-use crate::passages::{Form, Passage, Passages, pieces};
+use crate::passages::{Form, Passage, Passages, piece_bytes, pieces};
+use crate::pool::Urgency;
 use crate::seek::Seek;
 use crate::snapshots::SnapshotFile;
 use crate::stall::Stall;
@@ -54,6 +55,15 @@ impl Default for TapeView {
     }
 }
 
+/// A reader that is at most so many blocks behind follows the present.
+const LIVE_BLOCKS: u64 = 20;
+
+/// All that an archive has asked for.
+enum Document {
+    Checkpoint { after: u64 },
+    File(PathBuf),
+}
+
 pub struct Reading {
     tape: Reader,
     /// None until the reader has been told where it starts.
@@ -76,6 +86,9 @@ pub struct Reading {
     passage: Option<(Passage, u64)>,
     /// The reader is an archive, and gets entries as they are stored.
     is_copying: bool,
+    /// It has yet to be read.
+    document: Option<Document>,
+    bookmark: Bookmark,
     /// Nothing follows the parts.
     has_ended: bool,
     /// A writer's next block cannot be read. It is tried again at the next tick.
@@ -101,6 +114,8 @@ impl Reading {
             snapshot: None,
             parts: VecDeque::new(),
             is_copying: false,
+            document: None,
+            bookmark: Bookmark::default(),
             has_ended: false,
             is_held: false,
             stall: Stall::default(),
@@ -109,25 +124,45 @@ impl Reading {
     }
 
     pub fn copying(wanted: Wanted, context: &Context) -> Self {
-        let mut reading = Self { is_copying: true, ..Self::new(&context.passages, None) };
-        let (number, bytes) = match wanted {
-            Wanted::Entries { from } => return Self { next: Some(from), ..reading },
+        let reading = Self { is_copying: true, ..Self::new(&context.passages, None) };
+        match wanted {
+            Wanted::Entries { from } => Self { next: Some(from), ..reading },
             Wanted::Checkpoint { after } => {
-                (after, context.tape.base_after(after).and_then(|it| it.read().ok()))
+                Self { document: Some(Document::Checkpoint { after }), ..reading }
             }
             Wanted::Snapshot(name) => {
                 match context.rosters_file.parent().map(|it| SnapshotFile::open(it, name)) {
-                    Some(Ok(file)) => return Self { snapshot: Some(file), has_ended: true, ..reading },
-                    _ => (0, None),
+                    Some(Ok(file)) => Self { snapshot: Some(file), has_ended: true, ..reading },
+                    _ => Self {
+                        parts: [TapeMessage::Unreadable { number: 0 }].into(),
+                        has_ended: true,
+                        ..reading
+                    },
                 }
             }
-            Wanted::Rosters => (0, std::fs::read(&context.rosters_file).ok().map(Bytes::from)),
+            Wanted::Rosters => {
+                Self { document: Some(Document::File(context.rosters_file.clone())), ..reading }
+            }
+        }
+    }
+
+    fn read_document(&mut self, document: Document) {
+        let (number, bytes) = match document {
+            Document::Checkpoint { after } => {
+                (after, self.tape.base_after(after).and_then(|it| it.read().ok()))
+            }
+            Document::File(path) => (0, std::fs::read(path).ok().map(Bytes::from)),
         };
         match bytes {
-            Some(bytes) => reading.parts.extend(pieces(bytes)),
-            None => reading.parts.push_back(TapeMessage::Unreadable { number }),
+            Some(bytes) => self.parts.extend(pieces(bytes)),
+            None => self.parts.push_back(TapeMessage::Unreadable { number }),
         }
-        Self { has_ended: true, ..reading }
+        self.has_ended = true;
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        let is_past = self.next.is_some_and(|next| next + LIVE_BLOCKS < self.tape.shown_end());
+        if is_past { Urgency::Past } else { Urgency::Live }
     }
 
     pub fn of_orders(self, Selection { since, prefixes }: Selection, roster: &Arc<ArcSwap<Roster>>) -> Self {
@@ -156,6 +191,7 @@ impl Reading {
         !self.parts.is_empty()
             || self.snapshot.is_some()
             || self.passage.is_some()
+            || self.document.is_some()
             || !self.has_ended
                 && !self.is_held
                 && self.tape.is_open()
@@ -240,6 +276,9 @@ impl Reading {
     }
 
     fn read(&mut self) {
+        if let Some(document) = self.document.take() {
+            return self.read_document(document);
+        }
         if let Some(mut seek) = self.seek.take() {
             self.from = seek.step(&self.tape);
             self.seek = self.from.is_none().then_some(seek);
@@ -256,7 +295,7 @@ impl Reading {
             Some(_) => Form::Writers,
             None => Form::Orders,
         };
-        match self.passages.open(form, next) {
+        match self.passages.open(form, next, &mut self.bookmark) {
             Ok(passage) => (self.next, self.passage) = (Some(passage.numbers().end), Some((passage, next))),
             Err(ReadError::NotYet) => {}
             Err(ReadError::TooOld { first }) => self.end_with(TapeMessage::TooOld { first }),
@@ -332,8 +371,46 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
     }
 }
 
+/// The HTTP answer that gives the proof of a block.
+pub struct Proving {
+    passages: Arc<Passages>,
+    /// The block, until the answer's head is out.
+    number: Option<u64>,
+    wants_body: bool,
+    body: Option<Passage>,
+}
+
+impl Proving {
+    pub fn new(passages: &Arc<Passages>, number: u64, wants_body: bool) -> Self {
+        Self { passages: Arc::clone(passages), number: Some(number), wants_body, body: None }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.number.is_none() && self.body.is_none()
+    }
+
+    /// If the block can no longer be read, the client sees that the answer was cut short.
+    pub fn feed(&mut self, out: &mut Vec<u8>) {
+        let Some(number) = self.number.take() else {
+            let part = self.body.as_mut().and_then(Passage::take_part);
+            self.body.take_if(|it| it.is_over() || part.is_none());
+            return out.extend_from_slice(part.as_ref().map_or(&[], piece_bytes));
+        };
+        match self.passages.open(Form::Proof(number), number, &mut Bookmark::default()) {
+            Ok(proof) => {
+                http::respond_with_head(out, http::OK, http::TEXT, proof.bytes());
+                self.body = self.wants_body.then_some(proof);
+            }
+            Err(error) => {
+                let (status, body) = no_proof_page(&self.passages.tape, number, error);
+                http::respond(out, status, http::TEXT, &body, self.wants_body);
+            }
+        }
+    }
+}
+
 /// The status and body of the answer, when the proof of this block cannot be had.
-pub fn no_proof_page(tape: &Reader, number: u64, error: ReadError) -> (&'static str, String) {
+fn no_proof_page(tape: &Reader, number: u64, error: ReadError) -> (&'static str, String) {
     match error {
         ReadError::TooOld { first } => (
             http::NOT_FOUND,

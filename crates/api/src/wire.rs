@@ -80,6 +80,25 @@ impl Wire {
         self.websocket = Some(Box::new(WebSocket { context, text: Vec::new() }));
     }
 
+    /// An empty one with the same encoding, whose output can be [appended](Self::append) to this one's.
+    pub fn twin(&self) -> Self {
+        let mut twin =
+            Self { takes_hashes: self.takes_hashes, takes_columns: self.takes_columns, ..Self::default() };
+        if self.is_websocket() {
+            twin.upgrade();
+        }
+        twin
+    }
+
+    pub fn append(&mut self, frames: Vec<u8>) {
+        let output = &mut self.buffers.output;
+        if output.is_empty() && frames.len() > output.capacity() {
+            *output = frames;
+        } else {
+            output.extend_from_slice(&frames);
+        }
+    }
+
     pub fn is_websocket(&self) -> bool {
         self.websocket.is_some()
     }

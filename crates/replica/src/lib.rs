@@ -27,7 +27,7 @@ mod transfer;
 mod vault;
 mod venue_time;
 
-pub use archive::{Found, Gleaner, Lacking, Needy, ReadError, Reader, Scrubber};
+pub use archive::{Bookmark, Found, Gleaner, Lacking, Needy, ReadError, Reader, Scrubber};
 pub use entry::Entry;
 pub use follower::Peer;
 pub use mender::Mender;

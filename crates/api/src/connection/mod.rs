@@ -1,5 +1,6 @@
 //! One client's connection: its life, its socket and its limits.
 
+mod feeds;
 mod next_order;
 mod requests;
 
@@ -10,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, WriterName};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
@@ -20,16 +21,14 @@ use crate::context::Context;
 use crate::counters::Tally;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
-use crate::passages::{Form, Passage, piece_bytes};
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
-use crate::tape::Reading;
+use crate::tape::{Proving, Reading};
 use crate::wire::Wire;
+use feeds::{Lendable, MissedTicks};
 use next_order::NextOrder;
 
-/// The log is the subscriber's queue. Only this much of it, and one more read, is encoded ahead.
-const FEED_AHEAD_BYTES: usize = 32 * 1024;
 /// How long a client may take to say who it is.
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 /// How long the core may take to answer a question.
@@ -93,12 +92,16 @@ pub struct Connection {
     unknown: Option<Positions>,
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
-    subscription: Option<Subscription>,
-    tape: Option<Reading>,
+    subscription: Lendable<Subscription>,
+    /// The subscription's start is being fixed. Later requests wait, so that an order of theirs comes after it.
+    is_subscribing: bool,
+    tape: Lendable<Reading>,
+    /// The firm and the name of the only writer whose orders it reads on the tape.
+    writer: Option<(NodeId, WriterName)>,
+    proof: Lendable<Proving>,
+    missed_ticks: MissedTicks,
     /// What the reading of the tape is to have, until it begins.
     selection: evencast_client::Selection,
-    /// What is left of the answer's body.
-    proof: Option<Passage>,
     /// What a writer was last told of the node's firm.
     firm: Option<(NodeId, u16)>,
 }
@@ -128,10 +131,13 @@ impl Connection {
             history: History::default(),
             unknown: None,
             wanted_start: None,
-            subscription: None,
-            tape: None,
+            subscription: Lendable::default(),
+            is_subscribing: false,
+            tape: Lendable::default(),
+            writer: None,
+            proof: Lendable::default(),
+            missed_ticks: MissedTicks::default(),
             selection: evencast_client::Selection::default(),
-            proof: None,
             firm: None,
         })
     }
@@ -141,7 +147,7 @@ impl Connection {
     }
 
     pub fn is_served(&self) -> bool {
-        self.subscription.is_some() || matches!(self.phase, Phase::Streaming | Phase::Asking(_))
+        self.subscription.exists() || matches!(self.phase, Phase::Streaming | Phase::Asking(_))
     }
 
     pub fn is_streaming(&self) -> bool {
@@ -159,12 +165,12 @@ impl Connection {
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.subscription.is_some() || (self.wanted_start.is_some() && self.is_streaming())
+        self.subscription.exists() || (self.wanted_start.is_some() && self.is_streaming())
     }
 
     /// Called on the core thread or a writer. True if the server's thread must take over.
     pub fn hand_over(&mut self, tally: &Tally, most_behind_bytes: u64) -> bool {
-        let Some(subscription) = &mut self.subscription else { return false };
+        let Some(subscription) = &mut self.subscription.here else { return false };
         // A blocked connection gets its next turn from its socket.
         if subscription.is_caught_up() || self.awaits_room {
             return false;
@@ -179,18 +185,18 @@ impl Connection {
     /// and then call [`Self::pass_ahead`].
     pub fn hand_over_ahead(&mut self, tally: &Tally, records: &[evencast_proto::Record]) -> bool {
         !self.awaits_room
-            && self.subscription.as_mut().is_some_and(|it| it.take_ahead(records))
+            && self.subscription.here.as_mut().is_some_and(|it| it.take_ahead(records))
             && self.feed_and_write(tally)
     }
 
     pub fn pass_ahead(&mut self) {
-        if let Some(subscription) = &mut self.subscription {
+        if let Some(subscription) = &mut self.subscription.here {
             subscription.pass_ahead();
         }
     }
 
     fn feed_and_write(&mut self, tally: &Tally) -> bool {
-        let Some(subscription) = &mut self.subscription else { return false };
+        let Some(subscription) = &mut self.subscription.here else { return false };
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
         self.write(now).is_err() || !is_done || self.has_output()
@@ -202,8 +208,8 @@ impl Connection {
         if outcome.is_err() {
             self.enter(Phase::Over, context.now);
         }
-        if self.phase != Phase::Streaming && self.subscription.take().is_some() {
-            context.subscribers_changed = true;
+        if self.phase != Phase::Streaming {
+            self.end_feeds(context);
         }
         outcome.unwrap_or(false)
     }
@@ -214,27 +220,17 @@ impl Connection {
         }
         let mut has_more = self.take_input(context)?;
         self.check_rights(context);
+        let mut was_full = self.is_subscribing;
+        self.take_back_feeds(context);
         if self.phase == Phase::Streaming {
             self.open_subscription(context);
             has_more |= self.tell_outcomes(context);
-            if self.is_tape_due(context)
-                && let Some(tape) = &mut self.tape
-            {
-                tape.feed(&mut self.wire);
-            }
-            if self.is_feed_due()
-                && let Some(subscription) = &mut self.subscription
-                && let Err(reason) = subscription.feed(&mut self.wire, context.now, &context.tally)
-            {
-                self.close(reason, context);
-            }
+            self.feed_live(context);
         }
-        if self.is_proof_due() {
-            self.feed_proof(context.now);
-        }
-        let was_full = !self.wants_input(context);
+        was_full |= !self.wants_input(context);
         self.write(context.now)?;
-        if self.phase == Phase::Closing && !self.has_output() && self.proof.is_none() {
+        has_more |= self.lend_feeds(context);
+        if self.phase == Phase::Closing && !self.has_output() && !self.proof.exists() {
             self.stream.end_output();
             if !self.has_output() {
                 self.enter(Phase::Draining, context.now);
@@ -245,56 +241,12 @@ impl Connection {
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        has_more |= self.is_proof_due();
-        Ok(has_more
-            || self.is_feed_due()
-            || self.is_tape_due(context)
-            || (was_full && self.wants_input(context)))
+        Ok(has_more || (was_full && self.wants_input(context)))
     }
 
     /// True if there is more to do at once.
     fn tell_outcomes(&mut self, context: &mut Context) -> bool {
         self.acks.release(context.marks, &mut context.outcomes, |message| self.wire.send(&message))
-    }
-
-    fn respond_with_proof(&mut self, number: u64, context: &Context) {
-        match context.passages.open(Form::Proof(number), number) {
-            Ok(proof) => {
-                http::respond_with_head(&mut self.wire.buffers.output, http::OK, http::TEXT, proof.bytes());
-                self.proof = self.wants_body.then_some(proof);
-                self.enter(Phase::Closing, context.now);
-            }
-            Err(error) => {
-                let (status, body) = crate::tape::no_proof_page(&context.tape, number, error);
-                self.respond(status, http::TEXT, &body, context);
-            }
-        }
-    }
-
-    fn is_proof_due(&self) -> bool {
-        self.phase == Phase::Closing
-            && self.proof.is_some()
-            && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
-    }
-
-    /// If the block can no longer be read, the client sees that the answer was cut short.
-    fn feed_proof(&mut self, now: Instant) {
-        let part = self.proof.as_mut().and_then(Passage::take_part);
-        self.proof.take_if(|it| it.is_over() || part.is_none());
-        self.wire.buffers.output.extend_from_slice(part.as_ref().map_or(&[], piece_bytes));
-        self.enter(Phase::Closing, now);
-    }
-
-    fn is_tape_due(&self, context: &Context) -> bool {
-        let must_wait = |it: &Reading| it.seeks_the_present() && !context.has_the_present();
-        self.is_streaming()
-            && self.wire.buffers.output.len() < FEED_AHEAD_BYTES
-            && self.tape.as_ref().is_some_and(|it| it.can_be_fed() && !must_wait(it))
-    }
-
-    fn is_feed_due(&self) -> bool {
-        self.wire.buffers.output.len() < FEED_AHEAD_BYTES
-            && self.subscription.as_ref().is_some_and(Subscription::can_be_fed)
     }
 
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
@@ -312,7 +264,7 @@ impl Connection {
 
     /// A client stays only if it would be let in now, to do what it is doing. A new roster can change that too.
     fn check_rights(&mut self, context: &mut Context) {
-        let of_tape = match self.tape.as_ref().map(Reading::writer) {
+        let of_tape = match self.tape.exists().then_some(self.writer) {
             None => Reach::Nobodys,
             Some(Some((firm, name))) if firm == context.firm() => Reach::OwnWriter(name),
             Some(_) => Reach::Anyones,
@@ -392,7 +344,7 @@ impl Connection {
                 self.enter(Phase::Over, now)
             }
             Phase::Streaming | Phase::Closing if self.stream.has_vanished() => {
-                context.subscribers_changed |= self.subscription.take().is_some();
+                self.end_feeds(context);
                 self.enter(Phase::Over, now);
             }
             Phase::Closing if age > LINGER_LIMIT => self.enter(Phase::Over, now),
@@ -403,18 +355,14 @@ impl Connection {
                 if self.is_writer() {
                     self.tell_settled_firm(context);
                 }
-                self.tape.iter_mut().for_each(|it| it.handle_tick(&mut self.wire));
-                let behind_since =
-                    self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));
-                if [self.blocked_since, behind_since]
-                    .into_iter()
-                    .flatten()
-                    .any(|at| now - at > SLOW_READER_LIMIT)
-                {
+                self.tick_tape();
+                self.tick_subscription(context);
+                if self.blocked_since.is_some_and(|at| now - at > SLOW_READER_LIMIT) {
                     self.close(CloseReason::SlowReader, context);
-                } else {
+                } else if self.is_streaming() {
                     // Orders from before a step back may be unwritten while the subscriber is behind.
-                    let is_level = self.subscription.as_ref().is_none_or(Subscription::is_caught_up);
+                    let is_level = !self.subscription.is_lent()
+                        && self.subscription.here.as_ref().is_none_or(Subscription::is_caught_up);
                     self.wire.send_skew(context.clocks, is_level);
                     self.wire
                         .send(&Message::Event(Event::Heartbeat { time: self.wire.time(context.clocks) }));
@@ -438,7 +386,7 @@ impl Connection {
     }
 
     fn stop_streaming(&mut self, context: &mut Context) {
-        context.subscribers_changed |= self.subscription.take().is_some();
+        self.end_feeds(context);
         self.enter(Phase::Closing, context.now);
     }
 

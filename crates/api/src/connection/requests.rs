@@ -16,9 +16,7 @@ use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
-use crate::sources::Sources;
 use crate::steady::SteadyClock;
-use crate::subscription::Subscription;
 use crate::tape;
 use crate::wire::Incoming;
 
@@ -69,6 +67,7 @@ impl Connection {
     pub(super) fn wants_input(&self, context: &Context) -> bool {
         match self.phase {
             Phase::Asking(_) | Phase::Over => false,
+            Phase::Streaming if self.is_subscribing => false,
             Phase::Streaming => {
                 self.acks.unanswered < MAX_UNANSWERED
                     && !self.awaits_firm()
@@ -85,7 +84,7 @@ impl Connection {
         match self.phase {
             Phase::Opening | Phase::Greeting => self.enter(Phase::Over, context.now),
             Phase::Streaming
-                if self.acks.open_orders() == 0 && !self.is_subscribed() && self.tape.is_none() =>
+                if self.acks.open_orders() == 0 && !self.is_subscribed() && !self.tape.exists() =>
             {
                 self.stop_streaming(context)
             }
@@ -254,27 +253,29 @@ impl Connection {
                 (self.history, self.wire.takes_hashes) = (history, true);
             }
             (Incoming::Request(Request::Copies { unknown }), _) => self.unknown = Some(unknown),
-            (Incoming::Request(Request::Select(_)), _) if self.tape.is_some() => {
+            (Incoming::Request(Request::Select(_)), _) if self.tape.exists() => {
                 self.reject("`select` comes before `tape`", context)
             }
             (Incoming::Request(Request::Select(selection)), _) => self.selection = selection,
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Tape { .. } | Request::Writer { .. } | Request::Copy(_)), _)
-                if self.tape.is_some() =>
+                if self.tape.exists() =>
             {
                 self.reject("a connection reads the tape once", context)
             }
             (Incoming::Request(Request::Tape { from }), _) => {
-                let reading = tape::Reading::new(&context.passages, from);
-                self.tape = Some(reading.of_orders(std::mem::take(&mut self.selection), &context.roster))
+                let selection = std::mem::take(&mut self.selection);
+                self.read_tape(
+                    tape::Reading::new(&context.passages, from).of_orders(selection, &context.roster),
+                )
             }
             (Incoming::Request(Request::Copy(wanted)), _) => {
-                self.tape = Some(tape::Reading::copying(wanted, context))
+                self.read_tape(tape::Reading::copying(wanted, context))
             }
             (Incoming::Request(Request::Writer { name, from }), _) => {
                 let (firm, from) = from.unzip();
                 let reading = tape::Reading::new(&context.passages, from);
-                self.tape = Some(reading.of_writer(firm.unwrap_or(context.firm()), name));
+                self.read_tape(reading.of_writer(firm.unwrap_or(context.firm()), name));
                 self.tell_settled_firm(context);
             }
             (Incoming::Request(Request::AskTime { asked }), _) => {
@@ -416,7 +417,7 @@ impl Connection {
     }
 
     pub(super) fn is_writer(&self) -> bool {
-        self.tape.as_ref().is_some_and(|it| it.writer().is_some())
+        self.writer.is_some()
     }
 
     fn subscribe(&mut self, from: Option<Positions>, context: &mut Context) {
@@ -425,21 +426,6 @@ impl Connection {
         }
         self.wanted_start = Some(from);
         self.open_subscription(context);
-    }
-
-    pub(super) fn open_subscription(&mut self, context: &mut Context) {
-        if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
-            context.silences.listen(context.now, true);
-            let history = std::mem::take(&mut self.history);
-            self.subscription = Some(Subscription::open(
-                from,
-                history,
-                self.unknown.take(),
-                &Sources::of(context),
-                &mut self.wire,
-            ));
-            context.subscribers_changed = true;
-        }
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {

@@ -10,6 +10,7 @@ mod feed;
 mod guards;
 mod holders;
 mod old_orders;
+mod pool;
 mod publishing;
 mod rig;
 mod senders;

@@ -11,6 +11,11 @@ use super::file::{Index, Kind, Name};
 use crate::lineage::Lineage;
 use crate::ranges::Ranges;
 
+/// Old files whose records' places are kept in memory.
+const INDEXED_FILES: usize = 4;
+/// Where history is what readers come for, each may be in a file of its own.
+const INDEXED_FILES_FOR_GOOD: usize = 256;
+
 #[derive(Default)]
 pub(super) struct Kept {
     pub bytes: u64,
@@ -117,6 +122,17 @@ impl Contents {
     pub fn index(&self, name: Name) -> Option<&Index> {
         let last = self.last.as_ref().filter(|it| it.name == name && it.writer.is_some());
         last.map(|it| &it.index).or(self.indexed.iter().find(|it| it.0 == name).map(|it| &it.1))
+    }
+
+    /// Returns the one that has made room, which the caller closes once it holds no lock.
+    pub fn keep_index(&mut self, name: Name, index: Index) -> Option<(Name, Index)> {
+        if !self.files.contains_key(&name) {
+            return Some((name, index));
+        }
+        let replaced = self.unindex(name);
+        self.indexed.push_front((name, index));
+        let most = if self.is_for_good { INDEXED_FILES_FOR_GOOD } else { INDEXED_FILES };
+        replaced.or_else(|| (self.indexed.len() > most).then(|| self.indexed.pop_back())?)
     }
 
     /// The caller closes the file, once it holds no lock.

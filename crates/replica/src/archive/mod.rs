@@ -4,6 +4,7 @@
 //! those. Only [`retention`] deletes a file, and no file that has a record is written over, since it may be the last
 //! copy. journal/holding-the-tape.md has the reasons.
 
+mod bookmark;
 mod contents;
 mod file;
 mod given_up;
@@ -27,6 +28,7 @@ use evencast_tape::Ledger;
 use evencast_types::{Instant, Roster};
 
 use crate::ranges::Ranges;
+pub use bookmark::Bookmark;
 use contents::{Kept, Last};
 pub use file::Found;
 use file::{Index, Kind, MAGIC, Name, Place};
@@ -215,10 +217,10 @@ impl Archive {
         }
         contents.renamings += 1;
         contents.files.insert(name, Kept { bytes: writer.end(), held: Ranges::default(), is_bare: true });
-        let _closed = (
-            contents.last.replace(Last { name, index, has_lost_base: false, writer: Some(Arc::new(writer)) }),
-            contents.unindex(name),
-        );
+        let last = Last { name, index, has_lost_base: false, writer: Some(Arc::new(writer)) };
+        // Those who follow the present are still reading the segment that has just closed.
+        let closed = contents.last.replace(last).filter(|it| it.writer.is_some());
+        let _unindexed = (closed.map(|it| contents.keep_index(it.name, it.index)), contents.unindex(name));
         contents.recount();
         drop(contents);
         Ok(())

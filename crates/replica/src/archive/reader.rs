@@ -12,14 +12,9 @@ use evencast_tape::{Hash, Ledger};
 use evencast_types::Instant;
 
 use super::contents::Contents;
-use super::file::{Found, Index, Kind, Name, Scan, damaged};
+use super::file::{Found, Index, Kind, Name, Place, Scan, damaged};
 use crate::ranges::Ranges;
 use crate::{Entry, STOPPED_AFTER};
-
-/// Old files whose records' places are kept in memory.
-const INDEXED_FILES: usize = 4;
-/// Where history is what readers come for, each may be in a file of its own.
-const INDEXED_FILES_FOR_GOOD: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -94,6 +89,10 @@ impl Reader {
 
     /// The same, even if it is withheld or lies beyond the tape's end.
     pub(crate) fn held_entry(&self, number: u64) -> Result<(Entry, Bytes), ReadError> {
+        self.placed_entry(number).map(|(read, ..)| read)
+    }
+
+    pub(super) fn placed_entry(&self, number: u64) -> Result<((Entry, Bytes), Name, Place), ReadError> {
         loop {
             let (name, found) = self.locate(number)?;
             let read = match found.entry() {
@@ -102,7 +101,7 @@ impl Reader {
                 read => read.or_else(|_| found.entry()),
             };
             match read {
-                Ok(entry) => return Ok(entry),
+                Ok(read) => return Ok((read, name, found.place)),
                 Err(_) => self.doubt(name, found.place.numbers),
             }
         }
@@ -210,8 +209,12 @@ impl Reader {
 
     /// Whether finding this block takes a scan of an old file.
     pub fn needs_scan(&self, number: u64) -> bool {
+        self.unindexed_holder(number).is_some()
+    }
+
+    pub(super) fn unindexed_holder(&self, number: u64) -> Option<Name> {
         let contents = self.lock();
-        holder(&contents, number).is_some_and(|name| contents.index(name).is_none())
+        holder(&contents, number).filter(|&name| contents.index(name).is_none())
     }
 
     /// Where a peer that is too far behind should start. The oldest segment is about to go.
@@ -259,13 +262,7 @@ impl Reader {
         }
         let Some(Scan { index, .. }) = self.check(name)? else { return Ok(None) };
         let found = look(&index);
-        let mut contents = self.lock();
-        if contents.files.contains_key(&name) {
-            contents.indexed.push_front((name, index));
-        }
-        let most = if contents.is_for_good { INDEXED_FILES_FOR_GOOD } else { INDEXED_FILES };
-        let _unindexed = (contents.indexed.len() > most).then(|| contents.indexed.pop_back());
-        drop(contents);
+        let _unindexed = self.lock().keep_index(name, index);
         Ok(found)
     }
 

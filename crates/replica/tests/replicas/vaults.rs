@@ -5,12 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use evencast_disk::FaultyDisk;
-use evencast_replica::{Entry, Mender, Reader, Scrubber, Vault, VaultError};
+use evencast_replica::{Bookmark, Entry, Mender, Reader, Scrubber, Vault, VaultError};
 use evencast_tape::{Certified, Ledger};
 use evencast_types::{Committee, Roster, TapeEnd};
 
 use crate::SECOND;
-use crate::disks::{edit, files, offset_of, unreadable};
+use crate::disks::{edit, files, offset_of, unreadable, wreck};
 use crate::former_clerks::signed;
 use crate::venue::Venue;
 
@@ -247,4 +247,28 @@ fn files_that_are_deleted_under_it_are_written_again_or_listed_as_missing() {
     mend(&mut vault, &venue, |&it| it < 40);
     let vault = open(&venue, dir.path(), &disk);
     assert_eq!((vault.reader().numbers(), unreadable(vault.reader())), (0..80, vec![]));
+}
+
+#[test]
+fn a_reader_that_goes_on_in_turn_has_no_file_read_through_and_gets_past_damage() {
+    let (venue, dir, disk) = venue();
+    let mut vault = open(&venue, dir.path(), &disk);
+    for end in [10, 20, 30] {
+        follow(&mut vault, &venue, end);
+        vault.leap(ledger_at(&venue, end), &venue.roster).unwrap();
+        assert!(!vault.reader().needs_scan(end - 1), "a segment keeps its index as it closes");
+    }
+    follow(&mut vault, &venue, 40);
+    let (vault, mut bookmark) = (open(&venue, dir.path(), &disk), Bookmark::default());
+    let mut read = |number| vault.reader().next_entry(number, &mut bookmark).ok().map(|it| it.0);
+    let entry = |number| venue.nodes[0].reader.entry(number).ok();
+    assert!((0..40).map(&mut read).eq((0..40).map(entry)));
+    assert!([0, 10, 20].iter().all(|&it| vault.reader().needs_scan(it)));
+
+    edit(&files(dir.path())[0], |bytes| {
+        let at = offset_of(bytes, 2);
+        wreck(bytes, at)
+    });
+    let numbers = [0, 1, 2, 3, 15, 11];
+    assert_eq!(numbers.map(read), numbers.map(|it| entry(it).filter(|_| it != 2)));
 }
