@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
+use std::process::Command;
 use std::time::Duration;
 
 use evencast_netns::{GATEWAY_MAC, HOST_MAC, HostLink, LinkIndex, Namespace, Netlink, in_isolation};
@@ -62,6 +63,28 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
         queue.flush(|place| panic!("packet {place} was refused"));
         (first..first + 50).for_each(&mut assert_receives);
     }
+}
+
+#[test]
+fn a_change_of_a_nexthop_group_alone_is_noticed() {
+    if !in_isolation() {
+        return;
+    }
+    let ip = |words: &str| {
+        let status = Command::new("ip").args(words.split(' ')).status().expect("the tests need iproute2");
+        assert!(status.success(), "ip {words}");
+    };
+    std::fs::write("/proc/sys/net/ipv4/nexthop_compat_mode", "0").unwrap();
+    ip("link set lo up");
+    for hop in ["1 dev lo", "2 dev lo", "10 group 1/2"] {
+        ip(&format!("nexthop add id {hop}"));
+    }
+    ip("route add 198.51.100.0/24 nhid 10");
+    let routes = Routes::open().unwrap();
+    let has_news = || wait_readable([routes.as_fd()], clock::mono()).unwrap() == [true];
+    assert!(!has_news());
+    ip("nexthop replace id 10 group 2");
+    assert!(has_news());
 }
 
 #[test]

@@ -24,6 +24,8 @@ use socket2::{Protocol, Socket, Type};
 
 /// The multicast group of routing rules, which `libc` has only as a number of the newer kind.
 const RTMGRP_IPV4_RULE: i32 = 1 << (libc::RTNLGRP_IPV4_RULE - 1);
+/// And that of nexthop objects. With `nexthop_compat_mode` off, a change of one is told in no other group.
+const RTMGRP_NEXTHOP: i32 = 1 << (libc::RTNLGRP_NEXTHOP - 1);
 /// The most that the kernel puts in one part of a dump.
 const DUMP_BYTES: usize = 32 << 10;
 /// From linux/nexthop.h, which neither `libc` nor the netlink crates know.
@@ -105,7 +107,11 @@ impl Routes {
             )
         };
         let changes = open()?;
-        let groups = libc::RTMGRP_LINK | libc::RTMGRP_NEIGH | libc::RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE;
+        let groups = libc::RTMGRP_LINK
+            | libc::RTMGRP_NEIGH
+            | libc::RTMGRP_IPV4_ROUTE
+            | RTMGRP_IPV4_RULE
+            | RTMGRP_NEXTHOP;
         bind(changes.as_raw_fd(), &NetlinkAddr::new(0, groups as u32))?;
         Ok(Self { queries: open()?, changes })
     }
