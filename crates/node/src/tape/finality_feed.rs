@@ -7,17 +7,21 @@ use std::sync::mpsc::{SyncSender, TrySendError};
 
 use evencast_proto::Final;
 use evencast_proto::batch::Batch;
-use evencast_replica::Reader;
+use evencast_replica::{Entry, Reader};
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence, WallTime};
 
 /// The core takes no more than this between two looks at its socket.
 const LINKS_PER_TURN: usize = 128;
+/// A core that is further behind is told from the archive's files.
+const MOST_APPENDED: usize = 16;
 
 pub(super) struct FinalityFeed {
     archive: Reader,
     core: SyncSender<Final>,
     untold: VecDeque<Final>,
+    /// The latest entries, so that they need not be read back.
+    appended: VecDeque<Entry>,
     /// The first block that has not been read.
     next: u64,
     /// The ledger at the start or past a hole, and where each chain in the log ended then. None once that ledger has been told.
@@ -43,7 +47,20 @@ impl FinalityFeed {
         let earlier =
             |later: &Ledger| later.blocks().checked_sub(1).filter(|_| has_news(later)).and_then(base);
         let next = std::iter::successors(Some(ledger.clone()), earlier).last().map_or(0, |it| it.blocks());
-        Self { archive, core, untold: VecDeque::new(), next, start: Some((ledger.clone(), ends)) }
+        Self {
+            archive,
+            core,
+            untold: VecDeque::new(),
+            appended: VecDeque::new(),
+            next,
+            start: Some((ledger.clone(), ends)),
+        }
+    }
+
+    pub fn handle_appended(&mut self, entry: Entry) {
+        if self.appended.len() < MOST_APPENDED {
+            self.appended.push_back(entry);
+        }
     }
 
     /// True if it has told the core anything. `on_read` sees each batch that has become final since the start.
@@ -81,8 +98,10 @@ impl FinalityFeed {
         if self.next >= ledger.blocks().min(shown) {
             return;
         }
+        self.appended.retain(|it| it.numbers().start >= self.next);
+        let appended = self.appended.pop_front_if(|it| it.numbers().start == self.next);
         // Past a checkpoint, or damage, the heads are enough for the core to fetch the rest.
-        let Ok(entry) = self.archive.entry(self.next) else {
+        let Ok(entry) = appended.map_or_else(|| self.archive.entry(self.next), Ok) else {
             (self.next, self.start) = (ledger.blocks(), Some((ledger.clone(), BTreeMap::new())));
             return;
         };

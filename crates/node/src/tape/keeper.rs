@@ -12,6 +12,7 @@ use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
+use super::at_hand::AtHand;
 use super::clerking::Clerking;
 use super::finality_feed::FinalityFeed;
 use super::hearsay::Hearsay;
@@ -60,6 +61,7 @@ pub(super) struct Keeper {
     machine: Box<dyn Machine>,
     outlook: Outlook,
     replica: Replica<Production>,
+    at_hand: AtHand,
     clerking: Clerking,
     finality_feed: FinalityFeed,
     /// How far the core has been told that the tape goes, beyond the replica.
@@ -81,11 +83,12 @@ pub(super) struct Keeper {
     hopeful_at: Instant,
 }
 
-struct Logged<'a>(&'a evencast_store::Reader, &'a Outlook);
+struct Logged<'a>(&'a evencast_store::Reader, &'a Outlook, &'a AtHand);
 
 impl Stream for Logged<'_> {
     fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
-        self.0.batch_after(publisher, end - 1).ok()?.filter(|batch| batch.header().end() == end)
+        let logged = || self.0.batch_after(publisher, Sequence(end.0.checked_sub(1)?)).ok()?;
+        self.2.get(publisher, end).cloned().or_else(|| logged().filter(|batch| batch.header().end() == end))
     }
 
     fn has_started(&self) -> bool {
@@ -120,6 +123,7 @@ impl Keeper {
             finality_feed: FinalityFeed::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
             time_to_final: TimeToFinal::default(),
             lateness: Lateness::default(),
+            at_hand: AtHand::default(),
             clerking: Clerking::new(replica.ledger()),
             time_awaited_since: (replica.ledger().blocks() == 0).then_some(now),
             time: clock_file::recall(&setup.clock_file, setup.clocks.of_host(machine.now())),
@@ -229,20 +233,30 @@ impl Keeper {
     /// Returns how long to wait for the next input.
     pub fn turn(&mut self, now: Instant) -> Duration {
         let shown = self.setup.reader.shown_end();
-        let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook));
+        match self.replica.is_fed_by_clerk() {
+            true => self.at_hand = AtHand::default(),
+            false => self.at_hand.follow(&self.setup.log, self.replica.ledger()),
+        }
+        let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook, &self.at_hand));
         if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
             self.machine.note_tip(self.replica.ledger().tip());
         }
         self.desk.send(Voice::Replica, self.replica.take_notes());
         if self.replica.take_jump() {
             self.unsynced.clear();
+            self.at_hand = AtHand::default();
             self.clerking.handle_jump(&self.desk, self.replica.ledger());
         }
-        let appended = self.replica.take_appended();
-        let ends = Vec::from_iter(appended.iter().filter(|it| it.tip().next.is_some()));
-        ends.iter().for_each(|it| self.machine.note_end_of_epoch(&it.certificate));
-        let is_handover = !ends.is_empty();
-        self.unsynced.extend(appended);
+        let mut is_handover = false;
+        for entry in self.replica.take_appended() {
+            if entry.certified.tip().next.is_some() {
+                self.machine.note_end_of_epoch(&entry.certified.certificate);
+                is_handover = true;
+            }
+            self.at_hand.handle_placed(&entry.certified);
+            self.unsynced.push_back(Arc::new(entry.certified.clone()));
+            self.finality_feed.handle_appended(entry);
+        }
         if shown != self.setup.reader.shown_end() {
             self.announce_growth();
         }

@@ -1,5 +1,6 @@
 //! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
 
+mod at_hand;
 mod canvass;
 mod clerk_feed;
 mod clerking;

@@ -1,7 +1,6 @@
 //! How a replica takes the next entry, from its clerk, its own disk or a peer.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -120,7 +119,7 @@ impl<S: Suite> Replica<S> {
                     Ok(()) => {
                         let patience = entry.next_due_within();
                         (self.hold_us, self.is_fed_here) = (Some(hold_us), source.is_none());
-                        self.appended.push(Arc::new(entry.certified));
+                        self.appended.push(entry);
                         self.move_to(now, after, source, patience);
                         return true;
                     }
