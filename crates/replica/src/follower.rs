@@ -108,6 +108,12 @@ impl Follower {
         self.feed.iter().chain(&self.tried).filter_map(ready).collect()
     }
 
+    /// The brief that begins at block `first`, if that peer has given it.
+    pub fn brief(&self, peer: NodeId, first: u64) -> Option<Bytes> {
+        let transfer = self.feed.iter().chain(&self.tried).find(|it| it.peer == peer)?;
+        transfer.ready(first).filter(|it| it.0 == Form::Bare).map(|it| it.1)
+    }
+
     /// The tape now ends before `wanted`, thanks to `source`, or else to this node's own clerk. The next entry is due
     /// within `patience`.
     pub fn advance(&mut self, now: Instant, wanted: u64, source: Option<NodeId>, patience: Duration) {

@@ -21,6 +21,7 @@ mod repairs;
 mod replica;
 mod revoked;
 mod roll_call;
+mod scouting;
 mod second_copy;
 mod source;
 mod transfer;
@@ -35,6 +36,7 @@ pub use note::{Form, Note, Offsets};
 pub use proof::{Proof, ProofError, Proven};
 pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};
+pub use scouting::Lacked;
 pub use vault::{Vault, VaultError};
 pub use venue_time::{ClockSetting, VenueTime};
 

@@ -242,6 +242,11 @@ impl Keeper {
             self.machine.note_tip(self.replica.ledger().tip());
         }
         self.desk.send(Voice::Replica, self.replica.take_notes());
+        for lacked in self.replica.take_lacked() {
+            if self.desk.lacked.push(lacked).is_ok() {
+                (self.desk.wake_core)();
+            }
+        }
         if self.replica.take_jump() {
             self.unsynced.clear();
             self.at_hand = AtHand::default();

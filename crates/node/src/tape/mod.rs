@@ -24,11 +24,12 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
+use crossbeam_queue::ArrayQueue;
 use evencast_clerk::{Input as ToClerk, Output};
 use evencast_proto::batch::Batch;
 use evencast_proto::notice::Notice;
 use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
-use evencast_replica::Reader;
+use evencast_replica::{Lacked, Reader};
 use evencast_store::Log;
 use evencast_sys::host::clock;
 use evencast_tape::{Certified, slot};
@@ -99,6 +100,8 @@ struct SharedWithTape {
     notes_in: AtomicUsize,
     notes_out: Mutex<VecDeque<(Voice, NodeId, Bytes)>>,
     has_notes_out: AtomicBool,
+    /// Final batches that the core is to fetch.
+    lacked: ArrayQueue<Lacked>,
     /// Terms that the core has not yet taken.
     terms: ArcSwapOption<Terms>,
     clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
@@ -115,6 +118,7 @@ impl SharedWithTape {
         let (notes_in, notes_out, has_notes_out, terms, clerk, clerk_feed, status, pace) = Default::default();
         Self {
             read_until: AtomicU64::new(0),
+            lacked: ArrayQueue::new(MOST_NOTES),
             wake_core,
             inputs,
             notes_in,
@@ -229,6 +233,9 @@ impl Tape {
             core.set_notice_delay(terms.notice_delay, &terms.notice_delays);
             core.set_placed_late(terms.is_placed_late);
         }
+        for Lacked { peer, publisher, end } in std::iter::from_fn(|| desk.lacked.pop()).take(NOTES_PER_TURN) {
+            core.handle_lacked(now, peer, publisher, end);
+        }
         while let Some((arrived, news)) = core.poll_tape() {
             if let TapeNews::Note { note, .. } | TapeNews::ClerkNote { note, .. } = &news {
                 self.bytes_received += note.len() as u64;
@@ -261,7 +268,7 @@ impl Tape {
         }
         core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);
-        self.send_notes(core) || news.is_some()
+        self.send_notes(core) || news.is_some() || !self.desk.lacked.is_empty()
     }
 
     fn tell_outlook(&mut self, core: &mut Core<Production, Log>, now: Instant) {

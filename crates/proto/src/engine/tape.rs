@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{NodeId, Now};
+use evencast_types::{NodeId, Now, Sequence};
 
 use super::Core;
 use crate::admission::cost;
@@ -13,12 +13,13 @@ use crate::admission::tape_room::TapePace;
 use crate::crypto::Suite;
 use crate::finality::{Closure, Final, FinalPlace};
 use crate::publish::offers;
+use crate::repair::Grounds;
 use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
 use crate::wire::batch::Batch;
 use crate::wire::notice::Notice;
-use crate::wire::{Frame, Piece};
+use crate::wire::{Frame, Head, Piece};
 
 /// More than one turn of a driver can bring.
 const MOST_WAITING: usize = 4096;
@@ -111,6 +112,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.streams.review::<S>(now, &mut self.context);
         self.follow_changes(now.mono);
         self.tend_own_chain(now);
+    }
+
+    /// A block that `peer` has sent names this batch, which the log lacks.
+    pub fn handle_lacked(&mut self, now: Now, peer: NodeId, publisher: NodeId, end: Sequence) {
+        self.handle_claim(now.mono, peer, Head { publisher, end }, Grounds::Fresh);
     }
 
     /// A node whose clerk starves rations publishers sooner.

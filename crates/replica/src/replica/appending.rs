@@ -15,6 +15,8 @@ use crate::note::Form;
 
 /// How long the stream has to bring a final batch, before the tape fetches it too.
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
+/// The same, once it has been told whom to ask. It covers a round trip around the world.
+const FETCH_PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 struct Malformed;
@@ -88,9 +90,15 @@ impl<S: Suite> Replica<S> {
             }
         }
         let since = *self.lacking_since.get_or_insert(now);
+        // A joiner lacks whole entries, and a stream that is behind may have the batches in its queue.
+        if let Some((_, peer, _)) = unread.as_ref().filter(|_| self.is_caught_up && stream.has_room()) {
+            self.scouting.look(*peer, &self.follower, &self.ledger, stream);
+        }
+        let patience =
+            if self.scouting.has_sought(self.ledger.blocks()) { FETCH_PATIENCE } else { STREAM_PATIENCE };
         if unread.is_none() {
             self.lacking_since = None;
-        } else if now >= since + STREAM_PATIENCE && stream.has_room() {
+        } else if now >= since + patience && stream.has_room() {
             (self.foresight.is_needed, self.kept_brief) = (true, unread);
             self.follower.want_batches(now, &mut self.out);
         } else {
