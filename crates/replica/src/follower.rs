@@ -77,6 +77,20 @@ impl Follower {
         self.feed.as_ref().map(|it| it.peer)
     }
 
+    /// Until the next entry is overdue, unless it already is.
+    pub fn time_to_quiet(&self, now: Instant) -> Option<Duration> {
+        (now < self.quiet_at).then(|| self.quiet_at - now)
+    }
+
+    /// The feed has sent something that follows a piece which has not come.
+    pub fn has_hole(&self) -> bool {
+        self.feed.as_ref().is_some_and(|it| it.has_hole(self.wanted))
+    }
+
+    pub fn has_more_to_ask(&self) -> bool {
+        self.feed.iter().chain(&self.tried).any(Transfer::has_more_to_ask)
+    }
+
     fn transfer(&mut self, peer: NodeId) -> Option<&mut Transfer> {
         self.feed.iter_mut().chain(&mut self.tried).find(|it| it.peer == peer)
     }

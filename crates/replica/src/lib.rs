@@ -38,7 +38,7 @@ pub use reach::Claims;
 pub use replica::{Replica, Stream, Trouble};
 pub use scouting::Lacked;
 pub use vault::{Vault, VaultError};
-pub use venue_time::{ClockSetting, VenueTime};
+pub use venue_time::{ASK_EVERY, ClockSetting, VenueTime, parts_among};
 
 /// A tape whose last block ended longer ago has stopped. The death of a leader costs less.
 pub const STOPPED_AFTER: std::time::Duration = std::time::Duration::from_secs(3);

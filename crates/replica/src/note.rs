@@ -34,8 +34,13 @@ pub enum Note<'a> {
     End { next: u64, will_feed: bool },
     /// The sender lacks that entry. Its tape goes on at block `first`, and it has a checkpoint there or later.
     TooOld { first: u64 },
-    /// `asked` is by the sender's monotonic clock.
-    AskTime { asked: u64 },
+    /// `asked` is by the sender's monotonic clock. The question may carry the sender's `Reach`, which then takes
+    /// short-handed clerks' blocks.
+    AskTime {
+        asked: u64,
+        #[serde(deserialize_with = "or_zero")]
+        reach_us: Option<u32>,
+    },
     /// The sender's wall clock with its lead, when the question arrived and when this answer was made.
     Time {
         asked: u64,
@@ -66,7 +71,7 @@ pub struct Offsets {
     pub error_ns: i64,
 }
 
-/// Release 0.4.0 neither sends such a field nor reads that far.
+/// An earlier release neither sends such a field nor reads that far.
 fn or_zero<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(bytes: D) -> Result<T, D::Error> {
     Ok(T::deserialize(bytes).unwrap_or_default())
 }
@@ -93,6 +98,12 @@ mod tests {
         let released = [5, 1, 2, 3];
         assert_eq!(Note::decode(&released), Some(note(Offsets::default())));
         assert!(note(Offsets { lead_ns: 9, error_ns: -9 }).encode().starts_with(&released));
+    }
+
+    #[test]
+    fn so_does_the_question() {
+        assert_eq!(Note::decode(&[4, 7]), Some(Note::AskTime { asked: 7, reach_us: None }));
+        assert!(Note::AskTime { asked: 7, reach_us: Some(9) }.encode().starts_with(&[4, 7]));
     }
 
     #[test]

@@ -174,6 +174,10 @@ impl Transfer {
         begun.map_or(0, |(_, it)| it.total.saturating_sub(it.bytes.len() as u32))
     }
 
+    pub fn has_more_to_ask(&self) -> bool {
+        self.unasked > 0
+    }
+
     /// Asks for the next of the expected windows, if that is due.
     pub fn ask_further(&mut self, now: Instant, follow: bool, out: &mut Outbox) {
         if self.unasked > 0 && now >= self.asked_at + WINDOW_EVERY {

@@ -282,7 +282,7 @@ impl<'a> Responder<'a> {
                         )));
                     }
                 }
-                Some(Note::AskTime { asked }) => {
+                Some(Note::AskTime { asked, .. }) => {
                     let time = clock::now().wall_at(now + self.peers.cast.round_trip(peer) / 2).as_nanos();
                     let note =
                         Note::Time { asked, arrived: time, answered: time, offsets: Default::default() };

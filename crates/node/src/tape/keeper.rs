@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::{Final, Production, SecretKey, TapePace};
-use evencast_replica::{Claims, Note, Peer, Reader, Replica, Stream, VenueTime};
+use evencast_replica::{ASK_EVERY, Claims, Note, Peer, Reader, Replica, Stream, VenueTime, parts_among};
 use evencast_tape::Certified;
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
@@ -23,7 +23,7 @@ use crate::clocks::Clocks;
 use crate::saved::SavedFile;
 
 pub(super) const TURN: Duration = Duration::from_millis(20);
-/// While the replica waits for the stream, or for its peers' first answers.
+/// While the core has no room for what is final.
 const QUICK_TURN: Duration = Duration::from_millis(5);
 const TEND_EVERY: Duration = Duration::from_millis(50);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
@@ -34,7 +34,6 @@ const TIME_PATIENCE: Duration = Duration::from_secs(5);
 const LEVEL_WITHIN: Duration = Duration::from_millis(1500);
 /// A tape is this far behind only if something worse has happened than the death of a leader or two.
 const STARVED_AFTER: Duration = Duration::from_millis(2500);
-const CLAIM_EVERY: Duration = Duration::from_secs(4);
 /// A reach that has moved by this much is claimed at once.
 const NEW_REACH: Duration = Duration::from_millis(1);
 
@@ -78,6 +77,7 @@ pub(super) struct Keeper {
     unsynced: VecDeque<Arc<Certified>>,
     synced_at: Instant,
     sync_error: Option<String>,
+    started_at: Instant,
     tended_at: Instant,
     /// When it last seemed that the tape could go on without the signers.
     hopeful_at: Instant,
@@ -138,6 +138,7 @@ impl Keeper {
             foreseen_blocks: 0,
             synced_at: Instant::ZERO,
             sync_error: None,
+            started_at: now,
             tended_at: Instant::ZERO,
             hopeful_at: now,
         };
@@ -212,22 +213,35 @@ impl Keeper {
         }
         let is_clerk = |id| self.terms.clerks.contains(&id);
         match note {
-            Note::AskTime { asked } if is_clerk(self.setup.me) => {
-                let answer =
-                    self.time.answer(self.setup.clocks.of_host(self.machine.now()), arrived.mono, asked);
-                self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
-            }
-            Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
-            Note::Reach { micros, takes_short_handed } => {
-                self.claims.handle_claim(from, Duration::from_micros(micros.into()));
-                self.hearsay.handle_release(from, takes_short_handed);
-                if **self.desk.pace.load() == TapePace::Starved {
-                    self.desk.send(Voice::Replica, [(from, Note::Starved.encode().into())]);
+            Note::AskTime { asked, reach_us } => {
+                if is_clerk(self.setup.me) {
+                    let host = self.setup.clocks.of_host(self.machine.now());
+                    let answer = self.time.answer(host, arrived.mono, asked);
+                    self.desk.send(Voice::Replica, [(from, answer.encode().into())]);
+                }
+                if let Some(micros) = reach_us {
+                    self.handle_claim(from, micros, true);
                 }
             }
+            Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
+            Note::Reach { micros, takes_short_handed } => self.handle_claim(from, micros, takes_short_handed),
             Note::Starved => self.hearsay.handle_starved(arrived.mono, from),
             note => self.replica.handle_note(self.machine.now().mono, from, note),
         }
+    }
+
+    fn handle_claim(&mut self, from: NodeId, micros: u32, takes_short_handed: bool) {
+        self.claims.handle_claim(from, Duration::from_micros(micros.into()));
+        self.hearsay.handle_release(from, takes_short_handed);
+        if **self.desk.pace.load() == TapePace::Starved {
+            self.desk.send(Voice::Replica, [(from, Note::Starved.encode().into())]);
+        }
+    }
+
+    /// From wire 5 on, each question about the time carries the claim, and a large venue spreads them over rounds.
+    fn parts(&self) -> Option<u32> {
+        let roster = &self.outlook.roster;
+        roster.wire().has_wire_5(self.replica.ledger().blocks()).then(|| parts_among(roster.ids().len()))
     }
 
     /// Returns how long to wait for the next input.
@@ -285,10 +299,14 @@ impl Keeper {
         }
         let has_untold = !self.awaits_time(now) && self.tell_core();
         let has_more = has_more || has_batches || has_untold;
-        match (has_more, self.replica.is_waiting() || self.finality_feed.awaits_core()) {
+        let wait = self.replica.next_turn(now, self.outlook.has_met_peers);
+        match (has_more, self.finality_feed.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
-            (false, false) => TURN,
+            _ if self.terms.clerks.contains(&self.setup.me) || self.time_awaited_since.is_some() => {
+                wait.min(TURN)
+            }
+            _ => wait,
         }
     }
 
@@ -348,10 +366,14 @@ impl Keeper {
         let (me, clerks, clocks) = (self.setup.me, &self.terms.clerks, &self.setup.clocks);
         let setting =
             self.time.review(clocks.of_host(self.machine.now()), me, clerks, self.replica.ledger().tip().end);
-        let ask = Note::AskTime { asked: self.machine.now().mono.as_nanos() };
+        let reach_us = self.parts().map(|_| self.own_reach().as_micros() as u32);
+        let ask = Note::AskTime { asked: self.machine.now().mono.as_nanos(), reach_us };
+        // Clerks that starve say so in their answers, and a late order may mean that a route has changed.
+        let is_at_rest = self.setup.reader.lag(now) < LEVEL_WITHIN && !self.terms.is_placed_late;
+        let parts = self.parts().filter(|_| is_at_rest).unwrap_or(1);
         self.desk.send(
             Voice::Replica,
-            self.time.poll_asks(now, me, clerks).into_iter().map(|to| (to, ask.encode().into())),
+            self.time.poll_asks(now, me, clerks, parts).into_iter().map(|to| (to, ask.encode().into())),
         );
         let offset_ns = setting.offset_ns;
         if (clocks.replace_setting(setting) == 0) != (offset_ns == 0) {
@@ -363,6 +385,10 @@ impl Keeper {
                 ),
             }
         }
+    }
+
+    fn own_reach(&self) -> Duration {
+        self.terms.notice_delay.max(self.outlook.own_reach)
     }
 
     fn keep_terms(&mut self, now: Instant) {
@@ -383,18 +409,23 @@ impl Keeper {
             is_placed_late: self.lateness.is_too_high(now),
         };
         let (claimed, claimed_at, peers_then) = self.claimed;
-        let is_news = claimed.abs_diff(own_reach) >= NEW_REACH
-            || peers.len() != peers_then
-            || terms.clerks != self.terms.clerks;
-        if now >= claimed_at + if is_news { CLAIM_EVERY / 16 } else { CLAIM_EVERY } {
+        let is_news = claimed.abs_diff(own_reach) >= NEW_REACH || terms.clerks != self.terms.clerks;
+        let pause = match self.parts() {
+            Some(parts) => is_news.then_some(ASK_EVERY / 16 * parts),
+            None => Some(if is_news || peers.len() != peers_then { ASK_EVERY / 16 } else { ASK_EVERY }),
+        };
+        self.claims.handle_claim(self.setup.me, own_reach);
+        self.hearsay.handle_release(self.setup.me, true);
+        if pause.is_some_and(|it| now >= claimed_at + it) {
             self.claimed = (own_reach, now, peers.len());
-            self.claims.handle_claim(self.setup.me, own_reach);
-            self.hearsay.handle_release(self.setup.me, true);
             let claim = Note::Reach { micros: own_reach.as_micros() as u32, takes_short_handed: true };
             self.desk.send(Voice::Replica, terms.clerks.iter().map(|&to| (to, claim.encode().into())));
         }
         let may_go_short_handed = self.hearsay.may_go_short_handed(roster, &terms.bench);
-        self.clerking.tell_claims(now, || self.claims.venue_reach(roster), may_go_short_handed);
+        // A clerk that has just started has yet to hear most claims, so it asks for no less than the last block's hold.
+        let unheard_for = self.parts().filter(|&it| it > 1).map_or(Duration::ZERO, |it| 2 * ASK_EVERY * it);
+        let least = if now < self.started_at + unheard_for { terms.reach } else { Duration::ZERO };
+        self.clerking.tell_claims(now, || self.claims.venue_reach(roster).max(least), may_go_short_handed);
         if terms != self.terms {
             self.desk.terms.store(Some(Arc::new(terms.clone())));
             (self.desk.wake_core)();

@@ -8,6 +8,7 @@
 //! unbroken. While most clerks have a lead they let it fade, until their clocks have caught up. See
 //! `journal/one-time.md`.
 
+mod rounds;
 mod setting;
 mod slew;
 #[cfg(test)]
@@ -19,16 +20,19 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::{Note, Offsets};
+use rounds::Rounds;
+pub use rounds::{ASK_EVERY, parts_among};
 use setting::Change;
 pub use setting::ClockSetting;
 use slew::Slews;
 
-const ASK_EVERY: Duration = Duration::from_secs(4);
 /// For clerks that have yet to answer, or whose clocks are moving.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
-/// Three rounds, so that two lost questions do not count against a clerk.
-const HEARD_FOR: Duration = Duration::from_secs(13);
-const ANSWER_LIFE: Duration = Duration::from_secs(30);
+/// From when a clerk's next answer is due. Two lost questions do not count against it.
+const HEARD_FOR: Duration = Duration::from_secs(9);
+const ANSWER_LIFE: Duration = Duration::from_secs(26);
+/// A delay that differs by more from the usual one may mean another route.
+const NEW_DELAY: Duration = Duration::from_millis(2);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: i64 = 10_000;
 /// A clock that is wrong by less is left alone.
@@ -43,6 +47,8 @@ const DELAYS: usize = 3;
 /// A clerk's last answer.
 struct ClerkTime {
     at: Instant,
+    /// When the clerk's turn comes again, or came. From then on it is asked in every round.
+    due_at: Instant,
     /// The bounds on its clock with its lead, less this node's monotonic clock.
     low_ns: i64,
     high_ns: i64,
@@ -76,7 +82,9 @@ impl ClerkTime {
 #[derive(Default)]
 pub struct VenueTime {
     answers: BTreeMap<NodeId, ClerkTime>,
-    next_round: Instant,
+    rounds: Rounds,
+    /// Over how many rounds it has last spread its questions.
+    parts: u32,
     next_ask: Instant,
     /// Until then, all are asked each time.
     eager_until: Instant,
@@ -113,20 +121,24 @@ impl VenueTime {
         self.setting.unwrap_or(ClockSetting::new(host, self.lead_ns))
     }
 
-    /// The clerks that are to be asked now.
-    pub fn poll_asks(&mut self, now: Instant, me: NodeId, clerks: &[NodeId]) -> Vec<NodeId> {
+    /// The clerks that are to be asked now. While the time is at rest, each is asked in one round of `parts`.
+    pub fn poll_asks(&mut self, now: Instant, me: NodeId, clerks: &[NodeId], parts: u32) -> Vec<NodeId> {
         if now < self.next_ask {
             return Vec::new();
         }
         self.next_ask = now + ASK_AGAIN;
-        self.answers.retain(|id, answer| clerks.contains(id) && now < answer.at + ANSWER_LIFE);
-        let is_round = now >= self.next_round || now < self.eager_until;
-        if is_round {
-            self.next_round = now + ASK_EVERY;
-        }
-        let is_unsettled =
-            |id| self.answers.get(&id).is_none_or(|it| it.has_moved || it.delays_ns.len() < DELAYS);
-        clerks.iter().copied().filter(|&id| id != me && (is_round || is_unsettled(id))).collect()
+        self.answers.retain(|id, answer| clerks.contains(id) && now < answer.due_at + ANSWER_LIFE);
+        let keeps_own_clock = self.setting.is_some_and(|it| it.offset_ns == 0) && self.venue_lead_ns == 0;
+        let is_at_rest = self.is_known && keeps_own_clock && now >= self.moving_until.max(self.eager_until);
+        self.parts = if is_at_rest && !clerks.contains(&me) { parts } else { 1 };
+        let round = self.rounds.poll(now, now < self.eager_until, me, clerks, self.parts);
+        let is_asked = |id: &NodeId| {
+            let Some(answer) = self.answers.get_mut(id) else { return true };
+            let has_turn = round.as_ref().is_some_and(|it| it.contains(id) || now >= answer.due_at);
+            answer.due_at = if has_turn { answer.due_at.min(now) } else { answer.due_at };
+            has_turn || answer.has_moved || answer.delays_ns.len() < DELAYS
+        };
+        clerks.iter().copied().filter(|&id| id != me).filter(is_asked).collect()
     }
 
     /// A clerk's answer to a question that came at `arrived`. `host` is a reading of this host's clocks.
@@ -153,11 +165,19 @@ impl VenueTime {
         let has_moved = bounds_ns.is_some_and(|it| !fits(it, it.0.clamp(low_ns, high_ns)))
             || last.as_ref().is_some_and(|it| lead_ns - it.lead_ns > TOLERANCE_NS);
         let there_ns = WallTime::from_nanos(arrived).nanos_after(now.wall_at(Instant::from_nanos(asked)));
+        let usual = last.as_ref().map(ClerkTime::delay);
         let mut delays_ns = last.map_or(Vec::new(), |it| it.delays_ns);
         delays_ns
             .insert(0, there_ns.saturating_sub(offsets.error_ns).clamp(0, high_ns.saturating_sub(low_ns)));
         delays_ns.truncate(DELAYS);
-        let answer = ClerkTime { at: now.mono, low_ns, high_ns, lead_ns, doubt_ns: 0, has_moved, delays_ns };
+        let is_news = has_moved
+            || usual.is_some_and(|it| it.abs_diff(Duration::from_nanos(delays_ns[0] as u64)) > NEW_DELAY);
+        if is_news {
+            self.rounds.handle_news();
+        }
+        let due_at = now.mono + ASK_EVERY * if is_news { 1 } else { self.parts.max(1) };
+        let answer =
+            ClerkTime { at: now.mono, due_at, low_ns, high_ns, lead_ns, doubt_ns: 0, has_moved, delays_ns };
         self.answers.insert(clerk, answer);
     }
 
@@ -179,7 +199,7 @@ impl VenueTime {
     }
 
     pub fn hears(&self, now: Instant, clerk: NodeId) -> bool {
-        self.answers.get(&clerk).is_some_and(|answer| now < answer.at + HEARD_FOR)
+        self.answers.get(&clerk).is_some_and(|answer| now < answer.due_at + HEARD_FOR)
     }
 
     /// How far the venue's time is ahead of the clerks' clocks.

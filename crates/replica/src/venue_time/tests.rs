@@ -93,6 +93,8 @@ struct Venue {
     out_ms: Vec<i64>,
     /// How fast each host's raw clock is, in ppm, and what it has gained, in ns.
     raw: Vec<(i64, i64)>,
+    parts: u32,
+    member_asks: usize,
 }
 
 impl Venue {
@@ -106,7 +108,7 @@ impl Venue {
         let raw = vec![(0, 0); clerks + 1];
         let nodes = (0..=clerks).map(|_| (VenueTime::default(), error_ms)).collect();
         let (out_ms, clerks) = (vec![40; clerks], (0..clerks as u16).map(NodeId).collect());
-        Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms, raw }
+        Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms, raw, parts: 1, member_asks: 0 }
     }
 
     fn host(&self, node: usize, later_ms: i64) -> Now {
@@ -127,7 +129,8 @@ impl Venue {
             for node in 0..self.nodes.len() {
                 let (host, me) = (self.host(node, 0), NodeId(node as u16));
                 self.nodes[node].0.review(host, me, &self.clerks, self.tape_end);
-                for clerk in self.nodes[node].0.poll_asks(host.mono, me, &self.clerks) {
+                for clerk in self.nodes[node].0.poll_asks(host.mono, me, &self.clerks, self.parts) {
+                    self.member_asks += usize::from(node == self.clerks.len());
                     let out_ms = self.out_ms[clerk.index()];
                     let (there, back) = (self.host(clerk.index(), out_ms), self.time(node, out_ms + 2));
                     let answer = self.nodes[clerk.index()].0.answer(there, there.mono, host.mono.as_nanos());
@@ -433,4 +436,31 @@ fn the_time_of_a_lone_node_does_not_fall_either() {
     venue.set_all(0);
     venue.run(TURN_MS);
     assert_eq!(venue.ahead_ms(), 900);
+}
+
+fn large_venue() -> Venue {
+    let mut venue = Venue { parts: parts_among(4000), ..Venue::unstarted(31, 0) };
+    venue.run(9000);
+    Venue { member_asks: 0, ..venue }
+}
+
+#[test]
+fn a_member_of_a_large_venue_asks_each_clerk_twice_a_minute_and_still_hears_all() {
+    let mut venue = large_venue();
+    venue.run(64_000);
+    assert!((62..=70).contains(&venue.member_asks), "{}", venue.member_asks);
+    assert!(venue.clerks.iter().all(|&it| venue.nodes[31].0.hears(venue.host(31, 0).mono, it)));
+}
+
+#[test]
+fn it_follows_a_step_of_the_clerks_clocks_or_a_longer_route_as_soon_as_in_a_small_one() {
+    let mut venue = large_venue();
+    venue.nodes[..31].iter_mut().for_each(|it| it.1 = 5000);
+    venue.run(5000);
+    assert!((venue.time(31, 0).wall.nanos_after(venue.time(0, 0).wall) / MS).abs() < 25);
+
+    let mut venue = large_venue();
+    venue.out_ms.fill(90);
+    venue.run(9000);
+    assert_eq!(venue.nodes[31].0.notice_delay(&venue.clerks), Duration::from_millis(90));
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use evencast_netns::{ETHERNET_HEADER_BYTES, Frame as Captured, FrameRing};
 use evencast_proto::crypto::TAG_BYTES;
 use evencast_proto::wire::{Datagram, Frame, Lane};
-use evencast_replica::{Form, Note};
+use evencast_replica::{ASK_EVERY, Form, Note, parts_among};
 use evencast_sys::host::{PACKET_HEADER_BYTES, clock};
 use evencast_types::{Instant, NodeId};
 
@@ -24,7 +24,6 @@ use crate::script::Cue;
 const TICK: Duration = Duration::from_micros(150);
 const FRAMES_PER_TURN: usize = 1024;
 /// These follow the node's own habits.
-const CLAIM_EVERY: Duration = Duration::from_secs(4);
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 const REACH_US: u32 = 150_000;
 
@@ -70,7 +69,7 @@ pub fn route(ports: &[Port<'_>], own: Vec<(usize, FrameRing)>, followers: usize,
             let Reverse((_, _, at, packet)) = carried.pop().expect("it was there");
             ports[at].peers.send(&packet);
         }
-        let due = [(ports[0].cast.nearest.len(), CLAIM_EVERY), (followers, RENEW_EVERY)]
+        let due = [(ports[0].cast.nearest.len(), ASK_EVERY * parts(&ports[0])), (followers, RENEW_EVERY)]
             .map(|(many, every)| (many as f64 * (now - began).div_duration_f64(every)) as usize);
         for (port, ..) in own.iter().filter(|it| it.0.is_clerk) {
             chat(port, chatted[0]..due[0], chatted[1]..due[1], followers);
@@ -85,6 +84,15 @@ pub fn route(ports: &[Port<'_>], own: Vec<(usize, FrameRing)>, followers: usize,
     }
 }
 
+fn has_wire_5(port: &Port<'_>) -> bool {
+    port.cast.roster.wire().has_wire_5(0)
+}
+
+/// Played members are always at rest.
+fn parts(port: &Port<'_>) -> u32 {
+    if has_wire_5(port) { parts_among(port.cast.roster.ids().len()) } else { 1 }
+}
+
 /// What members say to a clerk whatever the flow: the claims and the renewals of these numbers.
 fn chat(port: &Port<'_>, claims: Range<usize>, renewals: Range<usize>, followers: usize) {
     let members = &port.cast.nearest;
@@ -93,8 +101,10 @@ fn chat(port: &Port<'_>, claims: Range<usize>, renewals: Range<usize>, followers
         port.peers.send_all(packet.as_slice());
     };
     for from in claims.map(|it| members[it % members.len()]) {
-        say(from, Note::AskTime { asked: 0 });
-        say(from, Note::Reach { micros: REACH_US, takes_short_handed: true });
+        say(from, Note::AskTime { asked: 0, reach_us: has_wire_5(port).then_some(REACH_US) });
+        if !has_wire_5(port) {
+            say(from, Note::Reach { micros: REACH_US, takes_short_handed: true });
+        }
     }
     for from in renewals.map(|it| members[it % followers.min(members.len())]) {
         say(from, Note::Ask { number: u64::MAX / 2, offset: 0, form: Form::Bare, follow: true });
