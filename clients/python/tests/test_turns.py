@@ -11,7 +11,7 @@ from venue import PATIENCE_S
 
 from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
 from evencast._blocks import Part, Taping
-from evencast._board import BOARD_BYTES, UnderstudysSide, WritersSide
+from evencast._board import BOARD_BYTES, OpenTurn, UnderstudysSide, WritersSide
 from evencast._connection import Target
 from evencast._endpoints import Nodes
 from evencast._turns import Turns
@@ -183,6 +183,37 @@ def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, memory, take_ov
     successor = Desk(desk.monkeypatch, UnderstudysSide(memory, desk.board.hand_on()), desk.now)
     successor.turns.resume(*successor.board.take_over())
     assert successor.sent_after(0)[: len(ours)] == ours
+
+
+@pytest.mark.parametrize("stuck_at", list(itertools.combinations(range(7), 2)), ids=str)
+@pytest.mark.parametrize("settled", [0, 1])
+def test_a_run_keeps_its_order_wherever_the_writer_sticks_twice(desk, memory, take_over, stuck_at, settled):
+    understudy, theirs, steps = take_over(), [], itertools.count()
+
+    class Sticking(nullcontext):
+        def __enter__(self):
+            if next(steps) in stuck_at:
+                theirs.extend(understudy.sent_after(1))
+                desk.monkeypatch.setattr(_wire, "publish", desk.note)
+
+    desk.board._fence = Sticking()
+    orders = [desk.add(id=it, data=bytes([it]))._data for it in (1, 2, 3)]
+    ours = desk.sent_after(0) + desk.sent_after(0)
+    desk.board._fence = nullcontext()
+    ours += desk.sent_after(0)
+    assert [it.data for it in ours if it.data] == orders and theirs == ours[: len(theirs)]
+
+    desk.tape(ours[:settled])
+    assert take_over().sent_after(0)[:-1] == ours[settled:]
+    successor = Desk(desk.monkeypatch, UnderstudysSide(memory, desk.board.hand_on()), desk.now)
+    successor.turns.resume(*successor.board.take_over())
+    assert successor.sent_after(0)[: len(ours) - settled] == ours[settled:]
+
+
+def test_a_lost_run_stays_lost_once_its_first_turn_is_forgotten(memory):
+    run = [OpenTurn(1), OpenTurn(2)]
+    assert UnderstudysSide(memory).claim(1, run[:1]) and not WritersSide(memory, pytest.fail).claim(1, run)
+    assert UnderstudysSide(memory).theirs(2) is None
 
 
 def test_orders_wait_for_room_on_the_board_and_renewals_go_on(desk, take_over):

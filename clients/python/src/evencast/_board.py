@@ -1,6 +1,7 @@
 """The memory in which a writer and its understudy share the turns that the tape has yet to show.
 
 The writer's thread can stick at any line, so the understudy never waits for it.
+The writer claims a **run** of turns at once, and loses all of it if the understudy has taken its first.
 """
 
 import mmap
@@ -9,20 +10,24 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from ._pending import RENEWAL, Pending
 
 # The places of the shared numbers. The understudy writes the last four, and the writer the rest.
 _AWAKE_NS, _ENDPOINT, _NUMBER, _NEXT_BLOCK, _SETTLED, _HEAD, _TAIL, _SWITCH_US = range(8)
-_WANTED, _RUN, _RENEWED, _UNDERSTUDY_AWAKE_NS = range(8, 12)
+_WANTED, _RENEWING_FROM, _RENEWED, _UNDERSTUDY_AWAKE_NS = range(8, 12)
 _NUMBERS_BYTES = 96
 # The writer's turns lie in a ring, from `_HEAD` to `_TAIL`. Its last eighth is kept for renewals.
 _RING_BYTES = 8 << 20
 BOARD_BYTES = _NUMBERS_BYTES + _RING_BYTES
-# A turn's number, id and expiry, then its order's deadline, staleness and length. The order's bytes follow.
-_RECORD = struct.Struct("<Q16sQddH")
+# Whether a run stands, its first turn's number, and the length of its turns, which follow.
+_RUN_HEAD = struct.Struct("<?QI")
+# A turn's id and expiry, then its order's deadline, staleness and length. The order's bytes follow.
+_RECORD = struct.Struct("<16sQddH")
+# The longest run takes a quarter of what is kept for renewals.
+MOST_IN_A_RUN = 64
 _LONGEST_CLAIM_S = 1.0
 
 
@@ -32,6 +37,13 @@ class OpenTurn:
     expires_ns: int | None = None
     # None for a renewal, and for an order whose timeout is over. Both are sent empty.
     order: Pending | None = None
+
+
+def _encode(turn: OpenTurn) -> bytes:
+    if not (order := turn.order):
+        return _RECORD.pack(turn.id.to_bytes(16), 0, 0, 0, 0)
+    id, data = turn.id.to_bytes(16), order._data
+    return _RECORD.pack(id, turn.expires_ns or 0, order._deadline, order._stale_at(), len(data)) + data
 
 
 class _Side:
@@ -54,10 +66,8 @@ class WritersSide(_Side):
     def __init__(self, memory: mmap.mmap, end_understudy: Callable[[], None]) -> None:
         super().__init__(memory)
         self._end_understudy = end_understudy
-        # The number of each turn in the ring, and where it ends.
-        self._ends: deque[tuple[int, int]] = deque()
-        # Those of its claims in the ring that failed.
-        self._lost: set[int] = set()
+        # The turns that each run in the ring has won, and where it ends.
+        self._ends: deque[tuple[range, int]] = deque()
 
     def understudy_idle_s(self) -> float:
         return (time.monotonic_ns() - self._get(_UNDERSTUDY_AWAKE_NS)) / 1e9
@@ -65,7 +75,7 @@ class WritersSide(_Side):
     def hand_on(self) -> list[int]:
         """Readies it for a new understudy, and returns the open turns that earlier ones took for renewals."""
         self._set(_WANTED, 0)
-        own = {number for number, _ in self._ends} - self._lost
+        own = {number for numbers, _ in self._ends for number in numbers}
         return [it for it in range(self._get(_SETTLED) + 1, self._get(_RENEWED) + 1) if it not in own]
 
     def note_endpoint(self, place: int) -> None:
@@ -75,9 +85,8 @@ class WritersSide(_Side):
         """With no number, the writer has no lease to renew."""
         self._set(_SETTLED, settled)
         head = self._numbers[_HEAD]
-        while self._ends and self._ends[0][0] <= settled:
-            turn, head = self._ends.popleft()
-            self._lost.discard(turn)
+        while self._ends and self._ends[0][0].stop <= settled + 1:
+            _, head = self._ends.popleft()
         self._set(_HEAD, head)
         self._set(_NEXT_BLOCK, next_block)
         self._set(_SWITCH_US, min(round(sys.getswitchinterval() * 1e6), 1 << 62))
@@ -90,38 +99,28 @@ class WritersSide(_Side):
     def theirs(self, number: int) -> OpenTurn | None:
         return OpenTurn(RENEWAL) if number <= self._get(_RENEWED) else None
 
-    def claim(self, number: int, turn: OpenTurn) -> bool:
-        """False if the understudy has got that number first, or the ring is full."""
-        order, numbers, fence = turn.order, self._numbers, self._fence
-        data, deadline, stale_at = (order._data, order._deadline, order._stale_at()) if order else (b"", 0, 0)
-        record = (
-            _RECORD.pack(number, turn.id.to_bytes(16), turn.expires_ns or 0, deadline, stale_at, len(data))
-            + data
-        )
-        at, tail = numbers[_TAIL] % _RING_BYTES, numbers[_TAIL] + len(record)
-        if tail - numbers[_HEAD] > _RING_BYTES:
+    def claim(self, first: int, run: list[OpenTurn]) -> bool:
+        """False if the understudy has got the first number first, or the ring is full."""
+        body = b"".join(map(_encode, run))
+        record, start = _RUN_HEAD.pack(True, first, len(body)) + body, self._numbers[_TAIL]
+        if (tail := start + len(record)) - self._numbers[_HEAD] > _RING_BYTES:
             return False
-        self._ends.append((number, tail))
-        with fence:
-            if (fits := _RING_BYTES - at) < len(record):
-                self._ring[at:], at, record = record[:fits], 0, record[fits:]
-            self._ring[at : at + len(record)] = record
-        with fence:
-            numbers[_TAIL] = tail
-        with fence:
-            is_wanted = numbers[_WANTED] == number
-        if is_wanted:
-            self._await_understudy(number)
-        with fence:
-            if numbers[_RENEWED] < number:
-                return True
-        # Its latest renewals are `_RUN` to `_RENEWED`. It may have sent this turn, and gone on after it.
-        if not (is_won := number < self._get(_RUN)):
-            self._lost.add(number)
+        at = start % _RING_BYTES
+        fits = min(len(record), _RING_BYTES - at)
+        with self._fence:
+            self._ring[at : at + fits], self._ring[: len(record) - fits] = record[:fits], record[fits:]
+        self._set(_TAIL, tail)
+        self._await_understudy(first)
+        # Its latest renewals are `_RENEWING_FROM` to `_RENEWED`. They may come after this run.
+        if not (is_won := self._get(_RENEWED) < first or first < self._get(_RENEWING_FROM)):
+            # The understudy knows that by the first number, but only until that turn is settled.
+            with self._fence:
+                self._ring[at] = False
+        self._ends.append((range(first, first + len(run) * is_won), tail))
         return is_won
 
     def _await_understudy(self, number: int) -> None:
-        """It wants that turn too, and is about to see whether the writer's record came first."""
+        """If it wants that turn too, it is about to see whether the writer's record came first."""
         began = time.monotonic()
         while (now := time.monotonic()) and self._get(_WANTED) == number:
             if now > began + _LONGEST_CLAIM_S:
@@ -131,7 +130,7 @@ class WritersSide(_Side):
 class UnderstudysSide(_Side):
     def __init__(self, memory: mmap.mmap, renewed: Iterable[int] = ()) -> None:
         super().__init__(memory)
-        # The ring may hold the writer's failed claim to one of these.
+        # The ring may hold the writer's failed claim to a run that begins with one of these.
         self._renewed = set(renewed)
         self._unread = 0
         self._read: dict[int, OpenTurn] = {}
@@ -166,12 +165,13 @@ class UnderstudysSide(_Side):
             self._read_to(tail)
         return self._read.get(number)
 
-    def claim(self, number: int, turn: OpenTurn) -> bool:
+    def claim(self, number: int, run: list[OpenTurn]) -> bool:
+        """Its runs have one renewal."""
         self._set(_WANTED, number)
         if is_free := not self.theirs(number) and self._get(_SETTLED) < number:
             self._renewed.add(number)
             if number != self._get(_RENEWED) + 1:
-                self._set(_RUN, number)
+                self._set(_RENEWING_FROM, number)
             self._set(_RENEWED, number)
         self._set(_WANTED, 0)
         return is_free
@@ -184,11 +184,21 @@ class UnderstudysSide(_Side):
         # The writer may have woken meanwhile, and written over turns that are settled.
         at, self._unread = max(self._get(_HEAD) - start, 0), tail
         while at < len(copy):
-            number, id, expires_ns, deadline, stale_at, length = _RECORD.unpack_from(copy, at)
-            at += _RECORD.size + length
-            turn = self._read[number] = OpenTurn(int.from_bytes(id), expires_ns or None)
-            if turn.id != RENEWAL:
-                data = copy[at - length : at]
-                turn.order = Pending(
-                    turn.id, data, is_retry=False, now=0.0, timeout_s=deadline, expires_in_s=stale_at
-                )
+            stands, first, length = _RUN_HEAD.unpack_from(copy, at)
+            at += _RUN_HEAD.size + length
+            if stands and first not in self._renewed:
+                self._read.update(enumerate(_decode(copy[at - length : at]), first))
+
+
+def _decode(run: bytes) -> Iterator[OpenTurn]:
+    at = 0
+    while at < len(run):
+        id, expires_ns, deadline, stale_at, length = _RECORD.unpack_from(run, at)
+        at += _RECORD.size + length
+        turn = OpenTurn(int.from_bytes(id), expires_ns or None)
+        if turn.id != RENEWAL:
+            data = run[at - length : at]
+            turn.order = Pending(
+                turn.id, data, is_retry=False, now=0.0, timeout_s=deadline, expires_in_s=stale_at
+            )
+        yield turn

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from . import _conditions, _wire
 from ._blocks import Lacking, Part, TapeOrder, Taping
-from ._board import OpenTurn, UnderstudysSide, WritersSide
+from ._board import MOST_IN_A_RUN, OpenTurn, UnderstudysSide, WritersSide
 from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines, widened
 from ._errors import EvencastError, Expired, Fenced, Refused
@@ -161,19 +161,10 @@ class Turns:
                 send(self._opening_id, None, last_ns, self._opening)
                 continue
             next_turn = (link.sent if link.sent > self._settled else self._settled) + 1
-            if not (turn := self._turn(next_turn)):
-                if not (order := self._take_unsent(now, wall)) and now < self._beat_at:
-                    break
-                turn = OpenTurn(order.id if order else RENEWAL, None, order)
-                if order and order._expires_in_s < math.inf:
-                    turn.expires_ns = at_node_ns(order._submitted + order._expires_in_s) + link.skew_ns
-                if not self._board.claim(next_turn, turn):
-                    if not order:
-                        break
-                    order._state = WAITING
-                    self._unsent.appendleft(order)
+            if not (turn := self._turns.get(next_turn) or self._turn(next_turn)):
+                if self._claim(next_turn, now, wall, link.deadlines):
                     continue
-                self._turns[next_turn], self._beat_at = turn, now + self.beat_s
+                break
             fresh = turn.order
             if fresh and not (now < fresh._stale_at() and link.too_late < fresh._deadline):
                 fresh = None
@@ -202,15 +193,31 @@ class Turns:
                 self.open[turn.id] = turn.order
         return self._turns.get(number)
 
-    def _take_unsent(self, now: float, wall: float) -> Pending | None:
-        """The next order that is still worth a turn. The sweep sees to the others."""
-        while self._unsent and self._board.has_room():
+    def _claim(self, first: int, now: float, wall: float, deadlines: Deadlines) -> bool:
+        """Gives turns from `first` on to a run of orders, or to a renewal. False if nothing is to be sent."""
+        run: list[OpenTurn] = []
+        room = min(MOST_IN_A_RUN, self._link.window - self._link.unanswered) if self._board.has_room() else 0
+        while self._unsent and len(run) < room:
             order = self._unsent.popleft()
             order._count_sleep(now, wall)
+            # The sweep sees to an order that is not worth a turn.
             if order._state is WAITING and now < order._stale_at():
-                order._state = IN_FLIGHT
-                return order
-        return None
+                order._state, expires_ns = IN_FLIGHT, None
+                if order._expires_in_s < math.inf:
+                    expires_ns = (
+                        deadlines.at_node_ns(order._submitted + order._expires_in_s) + self._link.skew_ns
+                    )
+                run.append(OpenTurn(order.id, expires_ns, order))
+        if not run and now < self._beat_at:
+            return False
+        if self._board.claim(first, turns := run or [OpenTurn(RENEWAL)]):
+            self._turns.update(enumerate(turns, first))
+            self._beat_at = now + self.beat_s
+            return True
+        for order in [it.order for it in reversed(run) if it.order]:
+            order._state = WAITING
+            self._unsent.appendleft(order)
+        return bool(run)
 
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
