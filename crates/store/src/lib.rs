@@ -3,7 +3,7 @@
 //! Five kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
 //! records to disk, and has a helper for the second of two syncs. A short-lived thread retires old segments and looks into damage. Another reads a slow disk for peers.
 //! Subscribers follow through [`Reader`].
-//! They share one lock, which nobody holds across a system call.
+//! They share one lock, which nobody holds across a system call, or while it copies records.
 //!
 //! A record's *position* is its offset in the log as if that were one endless file.
 
@@ -22,6 +22,7 @@ mod log;
 mod mirror;
 mod own;
 mod reader;
+mod recent;
 mod recover;
 mod retention;
 mod segment;
