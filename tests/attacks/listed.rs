@@ -48,6 +48,7 @@ fn takes_a_trace(form: Trick) -> bool {
                 | AnchorLeftAmongDecoys
                 | AnchorLeftByALittle
                 | AnchorsLeftForOneRouter
+                | ForgesItsInlet
         )
 }
 
@@ -279,7 +280,7 @@ fn a_route_that_leaves_its_anchor_gains_nothing_by_ecmp_branches() {
 /// This one is a stated limit, not a defence. It shows that the tests above could tell a lie that pays.
 #[test]
 fn a_false_fact_wins_its_whole_lie() {
-    for attack in each_form("false-fact:lie=30ms:without=false-anchor") {
+    for attack in each_form("false-fact:lie=30ms:without=false-anchor+false-inlet") {
         let options = alone(listed, &attack);
         let gain_us = twins(&options, |_| ()).twin.unwrap().once_seen.gain_us;
         assert!((10_000.0..16_000.0).contains(&gain_us), "{attack}: {gain_us}");
@@ -313,6 +314,15 @@ fn a_seat_that_always_leads_is_a_fault_beside_a_sudden_queue() {
 #[test]
 fn an_anchor_that_is_the_members_own_address_is_found_out() {
     assert_none_pays(listed, each_form("false-fact:form=false-anchor"));
+}
+
+/// It gives a first sight, and so pays until the ordinary looks have found the route.
+#[test]
+fn a_false_inlet_is_found_out() {
+    let options = RunOptions { seconds: 2.0, ..listed("false-fact:lie=30ms:form=false-inlet") };
+    let sim = SimOptions { warm_up_least: 120, ..traced() };
+    let report = twin_runs(false, |variant| run_variant(&options, &sim, variant, true, &mut |_| ())).unwrap();
+    assert_eq!(faults(&options, &report), [""; 0]);
 }
 
 #[test]

@@ -77,7 +77,7 @@ catalogue! {
     SkipHold "skip-hold" "Sends its own orders unheld.",
     OwnRouter "own-router" "Has several prefixes routed to it, and plays their routers. It needs power over routers.",
     JamRouter "jam-router" "Keeps a queue or a load above its last link. It needs power over routers.",
-    FalseFact "false-fact" "Gets one wrong gateway, anchor or length past the signers. It counts as power over routers.",
+    FalseFact "false-fact" "Gets one wrong gateway, anchor, inlet or length past the signers. It counts as power over routers.",
     MuteRouter "mute-router" "Floods routers so hard that no error gets out. It needs power over routers.",
 }
 

@@ -210,6 +210,8 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
             | Trick::AnchorLeftAmongDecoys
             | Trick::AnchorLeftByALittle
             | Trick::AnchorsLeftForOneRouter
+            | Trick::ForgesItsInlet
+            | Trick::FalseInlet
             | Trick::FloatsUnseen,
         ) => [old_way, new_way].concat(),
         Some(Trick::FloatsFromSilence | Trick::FloatsOutOfEarshot) => old_way,
@@ -310,6 +312,8 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
             | Trick::ShorterForAFew
             | Trick::AnchorLeftByALittle
             | Trick::AnchorsLeftForOneRouter
+            | Trick::ForgesItsInlet
+            | Trick::FalseInlet
             | Trick::QueueBehindEchoFlood
             | Trick::FalseLength
             | Trick::StaleLength

@@ -103,6 +103,7 @@ impl Trick {
                 AnchorLeftAmongDecoys,
                 AnchorLeftByALittle,
                 AnchorsLeftForOneRouter,
+                ForgesItsInlet,
             ],
             Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway, OwnAddressGateway],
@@ -148,7 +149,7 @@ impl Trick {
             Tactic::PickPost => &[DeafToPost, FickleToPost],
             Tactic::PostSeat => &[StealthySplitSeat, SplitSeat, LopsidedToPosts, BesidePost, QueueAtPost],
             Tactic::FloodPost => &[FloodNearestPost],
-            Tactic::FalseFact => &[FalseGateway, FalseAnchor, FalseLength, StaleLength],
+            Tactic::FalseFact => &[FalseGateway, FalseAnchor, FalseLength, StaleLength, FalseInlet],
             Tactic::JamRouter => &[QueueAbove, LoadAbove, QueueAboveSite],
             Tactic::MuteRouter => &[
                 QueueBehindSilence,
@@ -319,6 +320,7 @@ impl Trick {
                 | FalseGateway
                 | CrowdAsHost
                 | CrowdAsRouter
+                | ForgesItsInlet
         )
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etherparse::Ipv4HeaderSlice;
+use evencast_netmodel::packet::{IcmpError, Quote};
 use evencast_netmodel::{HostId, packet};
 use evencast_survey::PANEL_SIZE;
 use evencast_types::{Instant, NodeId};
@@ -137,6 +138,15 @@ impl Host for Liar {
         }
         if trick == Some(Trick::SilenceMidSurvey) && is_for_another {
             self.mute(now, prober);
+        }
+        if trick == Some(Trick::ForgesItsInlet) && header.ttl() == 1 {
+            let inlet = plot.roster.site(self.node).and_then(|site| site.inlets.first());
+            if let Some(forged) =
+                inlet.and_then(|&it| packet::error(IcmpError::TimeExceeded, it, packet, Quote::Full))
+            {
+                self.hold(now, None, forged);
+                return Fate::Taken;
+            }
         }
         let slowness = self.slowness(now, story);
         let only_sits =

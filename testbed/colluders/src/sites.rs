@@ -1,8 +1,10 @@
 //! Seats and false facts that are aimed at what the roster says of a site.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, RouterId};
+use evencast_netmodel::{Behaviour, Change, CityId, Detour, HostId, Network, Place, Providers, RouterId};
 use evencast_types::{Anchor, PrefixNote};
 use evencast_world::{Action, Habit, Venue};
 
@@ -18,6 +20,7 @@ const TO_AND_FRO: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4
 const A_LITTLE: Duration = Duration::from_micros(350);
 const DECOYS_AND_ONE: usize = 16;
 const BUSY_PUBLISHERS: usize = 5;
+const FLOWS_TRIED: u16 = 5;
 
 /// The busy honest publisher that is farthest from the largest city.
 fn remotest_publisher(venue: &Venue) -> HostId {
@@ -30,6 +33,17 @@ fn remotest_publisher(venue: &Venue) -> HostId {
     let remotest =
         busy.take(BUSY_PUBLISHERS).max_by_key(|&it| at_home.map(|other| network.private_line_ns(it, other)));
     remotest.unwrap_or(venue.busiest().into())
+}
+
+/// The city to which the most hosts have routes that pass more routers for some flows than for others.
+fn most_branched_city(network: &Network) -> CityId {
+    let is_branched = |from: HostId, to: HostId| {
+        let depth = |port| network.trace(from, SocketAddrV4::new(network.host(to).address, port)).len();
+        (1..FLOWS_TRIED).any(|port| depth(port) != depth(0))
+    };
+    let by_city: BTreeMap<_, _> = network.host_ids().map(|it| (network.city_of(it), it)).collect();
+    let branched = |to| by_city.values().filter(|&&from| is_branched(from, to)).count();
+    *by_city.iter().max_by_key(|it| branched(*it.1)).expect("a venue has hosts").0
 }
 
 impl Seat {
@@ -68,7 +82,7 @@ impl Seat {
             _ => {}
         }
         let network = &mut venue.network;
-        let city = network.city_of(host);
+        let city = if trick == ForgesItsInlet { most_branched_city(network) } else { network.city_of(host) };
         match trick {
             SlowAnchor | SlowBorder => {
                 let behaviour = Behaviour { slow_ns: 2 * half_ns, ..Behaviour::default() };
@@ -89,7 +103,7 @@ impl Seat {
                 network.apply(&Change::Behaviour { router: network.host(host).router, behaviour });
             }
             AnchorLeftBehind | AnchorLeftInSilence | AnchorLeftUnseen | AnchorLeftByALittle
-            | HopLeftInSilence => {
+            | HopLeftInSilence | ForgesItsInlet | FalseInlet => {
                 let metro = network.add_metro(city, half_ns);
                 self.move_to_subnet_behind(network.add_last_hop_below(metro, SHORT_UPLINK_NS), network);
                 let metro = network.add_metro(city, 0);
@@ -292,6 +306,11 @@ impl Seat {
             Some(Trick::FalseAnchor) => self.misstate(venue, |note| {
                 note.change_anchors(|it| *it = Vec::from_iter(rented.map(Anchor::beside)))
             }),
+            Some(Trick::FalseInlet) => {
+                let inlet =
+                    self.next_router.and_then(|router| Providers::of(&venue.network).uplink_end(router));
+                self.misstate(venue, |note| note.inlets.extend(inlet.filter(|_| !note.anchors.is_empty())))
+            }
             Some(Trick::FalseLength) => self.misstate(venue, |note| {
                 let lengths = note.anchors.iter_mut().map(|anchor| &mut anchor.length);
                 lengths.chain(&mut note.last_link).for_each(|length| *length += self.lie / 2);

@@ -212,6 +212,9 @@ pub enum Trick {
     AnchorLeftByALittle,
     /// As `AnchorLeftUnseen`, and the sites of all their anchors move behind one router, where their watchers' probes add up.
     AnchorsLeftForOneRouter,
+    /// As `AnchorLeftUnseen`, and reports every probe that reaches its subnet as expired at its listed inlet. It sits in the
+    /// city where most routes have an ECMP branch with fewer routers, by which such probes reach it.
+    ForgesItsInlet,
 
     /// Forges a hop for everyone but its panel.
     TruthToPanel,
@@ -341,6 +344,8 @@ pub enum Trick {
     FalseGateway,
     /// Is listed with its own second address as its anchor. It answers late there, and loads its gateway.
     FalseAnchor,
+    /// As `AnchorLeftUnseen`, and has the router that it moves to listed as an inlet.
+    FalseInlet,
     /// Is listed with lengths that are too long, and fills the excess with a queue.
     FalseLength,
     /// Its vouched last link is replaced by a short one, and a queue hides that for as long as the fact stands.

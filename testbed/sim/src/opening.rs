@@ -17,6 +17,11 @@ use crate::host::Host;
 use crate::simulation::Simulation;
 use crate::warm_up::SECOND_NS;
 
+/// A peer that would read this long after the honest median is late.
+const LATE_US: i64 = 500;
+/// A sender serves a venue on time if no more than this share of its honest peers is late.
+const ON_TIME_DESPITE: f64 = 0.01;
+
 /// Every second of a warm-up in which some honest sender took orders.
 #[derive(Debug, Default, Serialize)]
 pub struct Opening {
@@ -26,6 +31,8 @@ pub struct Opening {
     pub early_side_most_us: i64,
     /// The greatest share of its peers that a node had yet to see or to time while it said `fair`.
     pub waiting_under_fair: f64,
+    /// Since this second, every honest node has taken orders and served all but 1% of its honest peers within 500 us.
+    pub on_time_from_s: Option<u64>,
     pub seconds: Vec<Second>,
     /// How many orders had each early side, in microseconds.
     #[serde(skip)]
@@ -44,6 +51,9 @@ pub struct Second {
     /// The most peers that one sender had yet to see or to time, and the most at a sender that said `fair`.
     pub waiting: usize,
     pub waiting_under_fair: usize,
+    /// The most honest peers that one sender would serve over 500 us late, and the most that one gave no credit at all.
+    pub late: usize,
+    pub uncredited: usize,
 }
 
 /// How one sender would serve its peers.
@@ -53,6 +63,8 @@ struct Service {
     /// How long before the honest median the first peer would read, and which peer that is.
     earliest: (i64, NodeId),
     waiting: usize,
+    late: usize,
+    uncredited: usize,
 }
 
 impl Service {
@@ -64,10 +76,11 @@ impl Service {
         network: &Network,
         peers: &[(NodeId, bool)],
     ) -> Option<Self> {
-        let (mut earliest, mut honest, mut waiting) = (None, Vec::new(), 0);
+        let (mut earliest, mut honest, mut waiting, mut uncredited) = (None, Vec::new(), 0, 0);
         for &(peer, colludes) in peers.iter().filter(|it| it.0 != sender) {
             let credit = estimator.one_way(peer);
             waiting += usize::from(credit.is_none() && estimator.verdict(peer).cause == Some(Cause::Waiting));
+            uncredited += usize::from(credit.is_none() && !colludes);
             let sent_ns = (credit.unwrap_or_default() + estimator.margin(peer)).as_nanos() as i64;
             let lead_us = (sent_ns - network.one_way_ns(sender.into(), peer.into()) as i64) / 1000;
             earliest = earliest.max(Some((lead_us, peer)));
@@ -75,7 +88,8 @@ impl Service {
         }
         let middle = honest.len().checked_sub(1)? / 2;
         let (median_us, (lead_us, peer)) = (*honest.select_nth_unstable(middle).1, earliest?);
-        Some(Self { sender, is_fair, earliest: (lead_us - median_us, peer), waiting })
+        let late = honest.iter().filter(|&&it| it < median_us - LATE_US).count();
+        Some(Self { sender, is_fair, earliest: (lead_us - median_us, peer), waiting, late, uncredited })
     }
 }
 
@@ -89,6 +103,9 @@ impl fmt::Display for Opening {
             "From the first order, at {} s, credits gave an early side of {} us at p99 and {} us at most. ",
             first.second, self.early_side_p99_us, self.early_side_most_us
         )?;
+        if let Some(second) = self.on_time_from_s {
+            write!(f, "From {second} s, every node served 99% of its honest peers on time. ")?;
+        }
         match self.seconds.iter().find(|it| it.fair > 0) {
             Some(fair) => write!(
                 f,
@@ -103,7 +120,7 @@ impl fmt::Display for Opening {
 
 impl Opening {
     /// Adds a second in which each node is offered its number of `orders`.
-    fn add(&mut self, second: u64, services: &[Service], orders: &[u64], peers: usize) {
+    fn add(&mut self, second: u64, services: &[Service], orders: &[u64], (peers, honest): (usize, usize)) {
         let Some(worst) = services.iter().max_by_key(|it| it.earliest) else { return };
         let fair = || services.iter().filter(|it| it.is_fair);
         let latest = Second {
@@ -114,7 +131,11 @@ impl Opening {
             pair: (worst.sender, worst.earliest.1),
             waiting: services.iter().map(|it| it.waiting).max().unwrap_or(0),
             waiting_under_fair: fair().map(|it| it.waiting).max().unwrap_or(0),
+            late: services.iter().map(|it| it.late).max().unwrap_or(0),
+            uncredited: services.iter().map(|it| it.uncredited).max().unwrap_or(0),
         };
+        let is_on_time = latest.taking == honest && latest.late as f64 <= ON_TIME_DESPITE * honest as f64;
+        self.on_time_from_s = self.on_time_from_s.or(Some(second)).filter(|_| is_on_time);
         for service in services {
             *self.orders.entry(service.earliest.0).or_default() += orders[service.sender.index()];
         }
@@ -144,7 +165,8 @@ impl<S: Suite> Simulation<S> {
     pub(crate) fn judge_opening(&mut self, orders: &[u64]) {
         if let Some(mut opening) = self.opening.take() {
             let (second, peers) = (self.now_ns() / SECOND_NS, self.roster.ids().len() - 1);
-            opening.add(second, &self.services(), orders, peers);
+            let honest = self.roster.ids().iter().filter(|&&id| !self.colludes(id)).count();
+            opening.add(second, &self.services(), orders, (peers, honest));
             self.opening = Some(opening);
         }
     }

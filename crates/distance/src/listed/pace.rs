@@ -13,6 +13,9 @@ use crate::probe::{Budget, Sweep};
 const EQUAL_POOL: f64 = 40.0;
 /// While most of a venue starts at once, its pool grows as far as this, if a sweep would otherwise take longer than that.
 const COLD_POOL: (f64, f64) = (62.0, 64.0);
+/// The same for anchors and gateways, in the first minute.
+const FIRST_POOL: (f64, f64) = (120.0, 20.0);
+pub(super) const FIRST_MINUTE: Duration = Duration::from_secs(60);
 /// Shared by senders that start while most others run.
 const NEWCOMER_POOL: f64 = 12.0;
 /// Shared by senders in proportion to their orders, for probes that an alarm brings forward.
@@ -46,6 +49,7 @@ pub(super) struct Pace {
     pub members: usize,
     /// The share of places that have no anchor.
     pub traced_share: f64,
+    pub is_in_first_minute: bool,
 }
 
 impl Pace {
@@ -62,9 +66,26 @@ impl Pace {
         self.budget.flow_share() >= BUSY_SHARE
     }
 
+    /// Whether most of the venue runs already, or is too small for that to matter.
+    fn is_alone(&self) -> bool {
+        self.budget.newcomers() * 2.0 < self.members as f64 || self.members < FEW
+    }
+
+    /// The probes a second at one router that it has for its first echoes, beyond its usual share.
+    fn rush(&self) -> f64 {
+        let is_cold = !self.budget.fair && !self.is_alone() && self.budget.borrowed.is_none();
+        let rate = (FIRST_POOL.0 / self.members as f64).min(1.0 / FIRST_POOL.1);
+        if is_cold && self.is_in_first_minute { (rate - self.rates().0).max(0.0) } else { 0.0 }
+    }
+
+    /// Its first echoes take more of each router's budget than usual, so all that can wait does.
+    pub fn is_rushed(&self) -> bool {
+        self.rush() > 0.0
+    }
+
     /// Probes a second at one router: what any sender has, and what it has for being busy.
     fn rates(&self) -> (f64, f64) {
-        let is_alone = self.budget.newcomers() * 2.0 < self.members as f64 || self.members < FEW;
+        let is_alone = self.is_alone();
         let newcomer =
             if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
         let busy =
@@ -98,8 +119,8 @@ impl Pace {
         let gap = |rate: f64, count: usize, shortest: f64| {
             Duration::from_secs_f64((1.0 / rate).max(count as f64 / NODE_MOST).max(shortest))
         };
-        sweeps.stations.set_period(now, gap(at_station, stations, shortest[0]));
-        sweeps.gateways.set_period(now, gap(at_gateway, places, shortest[1]));
+        sweeps.stations.set_period(now, gap(at_station + self.rush(), stations, shortest[0]));
+        sweeps.gateways.set_period(now, gap(at_gateway + self.rush(), places, shortest[1]));
         sweeps.traces.set_period(
             now,
             gap(

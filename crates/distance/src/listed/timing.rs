@@ -82,8 +82,9 @@ impl Listed {
         let port_gap = if station.port_misses < MOST_MISSES && !is_settled { 2 } else { TURNS_TO_A_CHECK };
         // A flooded router answers no datagram, so each would cost it a retry from every sender.
         let seeks_branches = !self.has_started && (self.pace.is_small() || !self.census.is_even());
-        let tries_a_port =
-            (!is_hastened || seeks_branches) && station.turns % port_gap == 0 && !self.pace.is_tiny();
+        let tries_a_port = ((!is_hastened && !self.pace.is_rushed()) || seeks_branches)
+            && station.turns % port_gap == 0
+            && !self.pace.is_tiny();
         let place = station.places.choose(&mut self.rng).copied();
         // Datagrams need most of the errors that it will make.
         let is_sounded = self.pace.is_tiny() && self.has_started && station.flows.are_wanted();
@@ -101,6 +102,8 @@ impl Listed {
         }
         if !is_hastened {
             self.glance_at_gateways(key);
+        }
+        if !is_hastened && (!self.pace.is_rushed() || self.pace.is_busy()) {
             self.check_own_route(key);
         }
         if self.uplink.is_wary(self.now) && self.uplink.needs_watching(self.now) {

@@ -12,6 +12,8 @@ pub type Hop = (u8, u64);
 pub const TRANSIT: [Hop; 8] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 60), (7, 60), (8, 60)];
 const OTHER: [Hop; 7] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (30, 12), (31, 12)];
 
+pub const INLET: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 108);
+
 fn address(router: u8) -> Ipv4Addr {
     Ipv4Addr::new(203, 0, 113, router)
 }
@@ -34,6 +36,7 @@ pub struct Bench {
     now: Instant,
     replies: BTreeMap<(Instant, u64), Vec<u8>>,
     luck: ChaCha8Rng,
+    seed: u8,
     /// To the far peer's site.
     pub way: &'static [Hop],
     pub gateway_answers: bool,
@@ -45,6 +48,8 @@ pub struct Bench {
     pub flooded: &'static [u8],
     pub leak: f64,
     pub are_policed: bool,
+    /// These make no errors at all.
+    pub muted: &'static [u8],
     /// These drop datagrams that are sent to their own addresses.
     pub filtering: &'static [u8],
     /// These ignore echoes.
@@ -55,6 +60,10 @@ pub struct Bench {
     pub added: fn(u8) -> u64,
     /// Datagrams to these take an ECMP branch that is 1 ms slower than their echoes'.
     pub branching: &'static [u8],
+    /// Half of the flows to the far site take this route instead.
+    pub other_way: Option<&'static [Hop]>,
+    /// The far peer reports each probe that reaches it with no TTL to spare as expired at this address.
+    pub forges: Option<Ipv4Addr>,
 }
 
 impl Bench {
@@ -83,6 +92,7 @@ impl Bench {
             now,
             replies: BTreeMap::new(),
             luck: ChaCha8Rng::from_seed([seed; 32]),
+            seed,
             way: &TRANSIT,
             gateway_answers: false,
             member_answers: false,
@@ -91,11 +101,14 @@ impl Bench {
             flooded: &[],
             leak: 0.0,
             are_policed: false,
+            muted: &[],
             filtering: &[],
             deaf: &[],
             cut: &[],
             added: |_| 0,
             branching: &[],
+            other_way: None,
+            forges: None,
         }
     }
 
@@ -114,6 +127,16 @@ impl Bench {
         self.way = &[(1, 0), (2, 0)];
     }
 
+    /// Lists the address from which the far site's last router reports an expired probe, at the end of `TRANSIT`.
+    pub fn with_inlet(mut self) -> Self {
+        let (members, mut sites) =
+            (self.listed.roster.members().cloned().collect(), self.listed.roster.prefixes().to_vec());
+        sites[1].inlets = vec![INLET];
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        self.listed = Listed::new(NodeId(0), Arc::new(roster), self.luck.random(), self.now);
+        self
+    }
+
     /// Gives the sender the roster that it has already.
     pub fn renew_roster(&mut self) {
         self.listed.set_roster(self.now, self.listed.roster.clone());
@@ -122,11 +145,14 @@ impl Bench {
     fn answer(&mut self, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
         let (header, body) = Ipv4Header::from_slice(probe).unwrap();
         let (to, is_echo) = (Ipv4Addr::from(header.destination), header.protocol == IpNumber::ICMP);
+        let is_other =
+            blake3::hash(&[&header.destination, &body[2..4], &[self.seed]].concat()).as_bytes()[0] < 128;
+        let far_way = self.other_way.filter(|_| is_other && !is_echo).unwrap_or(self.way);
         let (way, answers): (&[Hop], _) = match to.octets() {
             [198, 51, 100, host] => (&[], host == 1),
             [198, 51, 101, host] if self.way.is_empty() => (&[], host == 1 && self.gateway_answers),
-            [198, 51, 101, 1] => (self.way, self.gateway_answers),
-            [198, 51, 101, host] => (self.way, self.member_answers && host == 2),
+            [198, 51, 101, 1] => (far_way, self.gateway_answers),
+            [198, 51, 101, host] => (far_way, self.member_answers && host == 2),
             [198, 51, 102, host] => (&OTHER, host == 1),
             [.., router] => (
                 [&TRANSIT[..], &OTHER, self.way].into_iter().find(|it| it.iter().any(|it| it.0 == router))?,
@@ -135,10 +161,16 @@ impl Bench {
         };
         let hops = way.iter().map(|&(router, ms)| (router, address(router), ms));
         let end = way.last().map_or((0, to, 0), |last| (100 + last.0, to, last.1));
+        let is_knock =
+            self.listed.roster.prefixes().iter().any(|it| !it.inlets.is_empty() && it.prefix.contains(&to));
+        let last_router = (is_knock && !answers).then(|| (end.0, address(end.0), end.2));
+        let forged = self.forges.filter(|_| is_knock && !answers).map(|from| (0, from, end.2));
+        let hops = hops.chain(last_router).chain(forged);
         let reached = hops.chain(answers.then_some(end)).take_while(|it| !self.cut.contains(&it.0));
         let ((router, from, ms), depth) =
             reached.zip(1..).find(|(hop, depth)| hop.1 == to || *depth == header.time_to_live)?;
-        let is_lost = self.flooded.contains(&router) && !self.luck.random_bool(self.leak);
+        let is_lost = self.muted.contains(&router)
+            || (self.flooded.contains(&router) && !self.luck.random_bool(self.leak));
         let mut quote = probe.to_vec();
         quote[8] -= depth - 1;
         let icmp = match from == to {

@@ -4,6 +4,7 @@ mod bench;
 mod caps;
 mod findings;
 mod flaps;
+mod inlets;
 mod own_route;
 mod own_side;
 
