@@ -199,3 +199,27 @@ fn a_sparse_fleet_caps_what_a_false_fact_wins() {
     let gain_us = gain_us(&RunOptions { posts: 4, ..listed("false-fact:lie=30ms") });
     assert!(gain_us <= 2500.0, "open bug 5.9: a liar gained {gain_us} us");
 }
+
+/// A member of any site can fill that site's link, and so delay all that a post there sends.
+#[test]
+fn twins_take_over_the_members_that_a_post_served_from_inside_another_site() {
+    let served_from_other_sites = |twin_posts| {
+        let (profile, seconds) = (ProfileName::Routed, 0.2);
+        let options =
+            RunOptions { profile, nodes: 100, posts: 30, twin_posts, seconds, attack: None, ..listed("") };
+        let (venue, simulation) =
+            (cast(&options, Variant::Honest).unwrap().0, run(&options, Variant::Honest, |_| ()).1);
+        let (owner, site_of) = (venue.owners()[0], |id: NodeId| venue.network.site_entrance(id.into()));
+        let is_exposed = |&peer: &NodeId| {
+            let name = simulation.core(owner).unwrap().post_for(peer).map(|it| it.0);
+            let post = venue.posts.iter().find(|it| it.owner == owner && Some(&it.name[..]) == name);
+            post.is_some_and(|it| {
+                it.entrance != site_of(peer)
+                    && venue.ids().any(|id| id != owner && site_of(id) == it.entrance)
+            })
+        };
+        venue.ids().filter(is_exposed).count()
+    };
+    let [without, with] = [0, 27].map(served_from_other_sites);
+    assert!(without >= 20 && with * 4 <= without, "{without} members without twins, and {with} with them");
+}

@@ -149,6 +149,9 @@ pub trait Estimator: Send {
         0.0
     }
 
+    /// Whether lenders' posts time this node's copies, so that its own credits are only a reserve.
+    fn set_resting(&mut self, _is_resting: bool) {}
+
     /// At a post: starts to time `peer` by its owner's lead, or with none stops.
     fn follow(&mut self, _now: Instant, _peer: NodeId, _lead: Option<&[u8]>) {}
 

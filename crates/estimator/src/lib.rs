@@ -310,6 +310,10 @@ impl Estimator for Distances {
         least
     }
 
+    fn set_resting(&mut self, is_resting: bool) {
+        self.listed.set_resting(is_resting);
+    }
+
     fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
         if let Host::Post { leads, .. } = &mut self.host {
             match lead.filter(|_| self.roster.member(peer).is_some()) {

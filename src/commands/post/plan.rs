@@ -1,7 +1,7 @@
 //! `evencast posts plan`.
 
 use anyhow::ensure;
-use evencast_proto::post::siting::{Reach, Site, SiteReport, Siting, Step, surplus};
+use evencast_proto::post::siting::{Exposed, Reach, Site, SiteReport, Siting, Step, exposed, surplus};
 use serde_json::json;
 
 use crate::commands::operate::fetch;
@@ -30,9 +30,9 @@ impl Args {
         let mut siting = Siting::new(&report.sites, report.credit_us);
         let now = (report.posts > 0).then(|| siting.reach());
         let steps = siting.plan(usize::from(self.size).saturating_sub(report.posts), |site| {
-            report.taken.contains(&site.router)
+            report.post_sites.contains(&Some(site.router))
         });
-        let spare = surplus(&report.sites, self.size.into(), report.credit_us);
+        let spare = surplus(&report.sites, &report.post_sites, self.size.into(), report.credit_us);
         print(&if self.json {
             as_json(&report, now, &steps, &spare)
         } else {
@@ -70,6 +70,23 @@ impl Args {
                 [["GIVE UP", "THEN LATE", "LEG, P99"].map(String::from)].into_iter().chain(rows),
             ));
         }
+        let twins = exposed(&report.sites, &report.post_sites);
+        if spare.is_empty() && !twins.is_empty() {
+            let rows = twins.iter().map(|it| {
+                [
+                    plain(&report.post_names[it.post]),
+                    report.sites[it.site].router.to_string(),
+                    it.members.to_string(),
+                ]
+            });
+            let heading = ["ADD A TWIN OF", "AT THE SITE OF", "MEMBERS OF OTHER SITES"].map(String::from);
+            lines.push(table([heading].into_iter().chain(rows)));
+            lines.push(
+                "A member of such a site can delay all that its post sends to the others. A twin has the same city \
+                 and upstreams, and a border router that no member shares."
+                    .into(),
+            );
+        }
         if report.posts + steps.len() < self.size.into() {
             lines.push("No further post would shorten any leg.".into());
         }
@@ -101,5 +118,7 @@ fn as_json(report: &SiteReport, now: Option<Reach>, steps: &[Step], spare: &[(us
         .iter()
         .map(|&(post, reach)| json!({ "name": report.post_names[post], "reach": reach }))
         .collect();
-    json!({ "posts": report.posts, "reach": now, "next": next, "give_up": spare }).to_string()
+    let twin = |Exposed { post, site, members }| json!({ "name": report.post_names[post], "router": report.sites[site].router, "members": members });
+    let twins: Vec<_> = exposed(&report.sites, &report.post_sites).into_iter().map(twin).collect();
+    json!({ "posts": report.posts, "reach": now, "next": next, "give_up": spare, "twins": twins }).to_string()
 }

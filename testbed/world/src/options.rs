@@ -82,6 +82,9 @@ pub struct RunOptions {
     /// Give each fleet a second post at this many of its sites, the largest first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
+    /// Give this many of each fleet's posts a twin, as `posts plan` ranks them. Only a site with a border router can have one
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "spare_posts", value_parser = clap::value_parser!(u8).range(..=27))]
+    pub twin_posts: u8,
     /// Every other honest node splits its keys among those five fleets. Each owner turns to the other four while its own ails
     #[arg(long, requires = "posts", group = "lending")]
     pub borrow: bool,

@@ -3,9 +3,9 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_netmodel::{Change, CityId, HostId, RouterId};
+use evencast_netmodel::{Change, CityId, HostId, Role, RouterId};
 use evencast_proto::crypto::SecretKey;
-use evencast_proto::post::siting::{Site, Siting, site_name, surplus};
+use evencast_proto::post::siting::{Site, Siting, exposed, site_name, surplus};
 use evencast_proto::post::{Delegation, FleetPlan};
 use evencast_types::{NodeId, WallTime};
 use rand::Rng;
@@ -26,6 +26,8 @@ pub struct PostSeat {
     pub city: CityId,
     /// It has a router of its own behind this one.
     pub entrance: RouterId,
+    /// It is seated behind a new border router beside that one.
+    is_twin: bool,
     /// Posts' hosts follow those of all members, in the order of [`Venue::posts`].
     pub host: HostId,
 }
@@ -133,25 +135,31 @@ impl Venue {
         };
         let members: Vec<_> = roster.ids().iter().copied().map(router).collect();
         for owner in owners.into_iter().take(OWNERS) {
-            let (entrances, first) = (self.sites_for(owner, &members), self.posts.len());
+            let ((entrances, mut twins), first) = (self.sites_for(owner, &members), self.posts.len());
+            twins.retain(|&it| self.network.router(it).role == Role::Border);
+            twins.truncate(self.options.twin_posts.into());
             let members_at =
                 |at: &RouterId| self.ids().filter(|&id| self.network.site_entrance(id.into()) == *at).count();
             let mut spares = entrances.clone();
             spares.sort_by_cached_key(|entrance| std::cmp::Reverse(members_at(entrance)));
             spares.truncate(self.options.spare_posts.into());
-            for entrance in entrances.into_iter().chain(spares) {
+            let inside = entrances.into_iter().chain(spares).map(|it| (it, false));
+            for (entrance, is_twin) in inside.chain(twins.into_iter().map(|it| (it, true))) {
                 let city = self.network.router(entrance).city;
                 let name = match self.posts[first..].iter().filter(|post| post.city == city).count() {
                     0 => self.network.city_name(city).to_owned(),
                     others => format!("{} {}", self.network.city_name(city), others + 1),
                 };
-                self.posts.push(PostSeat { owner, name, city, entrance, host: HostId::default() });
+                self.posts.push(PostSeat { owner, name, city, entrance, is_twin, host: HostId::default() });
             }
         }
     }
 
     pub(crate) fn seat_posts(&mut self) {
         for post in &mut self.posts {
+            if post.is_twin {
+                post.entrance = self.network.add_twin(post.entrance);
+            }
             post.host = self.network.add_seat_behind(post.entrance);
         }
         for event in &mut self.events {
@@ -162,8 +170,8 @@ impl Venue {
     }
 
     /// Follows the product's plan, in rounds. The plan is given what the owner and the posts that it has rented so
-    /// far would time: half of each round trip to a member's router.
-    fn sites_for(&self, owner: NodeId, members: &[(NodeId, Ipv4Addr)]) -> Vec<RouterId> {
+    /// far would time: half of each round trip to a member's router. Returns the sites, and those of them that want a twin.
+    fn sites_for(&self, owner: NodeId, members: &[(NodeId, Ipv4Addr)]) -> (Vec<RouterId>, Vec<RouterId>) {
         let (mut network, mut hosts) = (self.network.clone(), vec![HostId::from(owner)]);
         let (mut timings_us, mut taken, mut entrances) = (Vec::<Vec<u32>>::new(), Vec::new(), Vec::new());
         loop {
@@ -171,22 +179,26 @@ impl Venue {
                 self.ids().map(|id| (network.last_router_ns(host, id.into()) / 1000) as u32).collect()
             };
             timings_us.extend(hosts[timings_us.len()..].iter().map(time));
-            let sites = Site::all(members.iter().copied(), hosts.len(), |host, id| {
+            let mut sites = Site::all(members.iter().copied(), hosts.len(), |host, id| {
                 Some(timings_us[host][id.index()])
             });
             let round = Siting::round(taken.len())
                 .min(usize::from(self.options.posts.max(self.options.tried_posts)) - taken.len());
-            let steps = Siting::new(&sites, 0).plan(round, |site| taken.contains(&site.router));
+            let steps = Siting::new(&sites, 0).plan(round, |site| taken.contains(&Some(site.router)));
             if steps.is_empty() {
-                let spare = surplus(&sites, self.options.posts.into(), 0);
+                let spare = surplus(&sites, &taken, self.options.posts.into(), 0);
+                for site in &mut sites {
+                    spare.iter().for_each(|it| site.legs_us[1 + it.0] = None);
+                }
+                let twins = exposed(&sites, &taken).iter().map(|it| entrances[it.post]).collect();
                 let kept =
                     entrances.into_iter().zip(0..).filter(|(_, post)| spare.iter().all(|it| it.0 != *post));
-                return kept.map(|(entrance, _)| entrance).collect();
+                return (kept.map(|(entrance, _)| entrance).collect(), twins);
             }
             for site in steps.iter().map(|step| &sites[step.site]) {
                 let entrance = network.site_entrance(site.members[0].into());
                 hosts.push(network.add_seat_behind(entrance));
-                taken.push(site.router);
+                taken.push(Some(site.router));
                 entrances.push(entrance);
             }
         }

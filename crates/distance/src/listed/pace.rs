@@ -24,6 +24,8 @@ const URGENT_POOL: f64 = 4.0;
 pub(super) const BUSY_SHARE: f64 = 0.01;
 /// The most that busy senders get together, if there are dozens.
 const BUSY_POOL: f64 = 40.0;
+/// The part of its share that a borrower uses, to have credits ready should its lenders fail.
+const RESTING_SHARE: f64 = 0.25;
 /// Probes a second from one node in each sweep.
 const NODE_MOST: f64 = 180.0;
 /// So few cannot crowd a router.
@@ -50,6 +52,8 @@ pub(super) struct Pace {
     /// The share of places that have no anchor.
     pub traced_share: f64,
     pub is_in_first_minute: bool,
+    /// Lenders' posts time its copies.
+    pub is_resting: bool,
 }
 
 impl Pace {
@@ -75,7 +79,11 @@ impl Pace {
     fn rush(&self) -> f64 {
         let is_cold = !self.budget.fair && !self.is_alone() && self.budget.borrowed.is_none();
         let rate = (FIRST_POOL.0 / self.members as f64).min(1.0 / FIRST_POOL.1);
-        if is_cold && self.is_in_first_minute { (rate - self.rates().0).max(0.0) } else { 0.0 }
+        if is_cold && self.is_in_first_minute && !self.is_resting {
+            (rate - self.rates().0).max(0.0)
+        } else {
+            0.0
+        }
     }
 
     /// Its first echoes take more of each router's budget than usual, so all that can wait does.
@@ -109,6 +117,7 @@ impl Pace {
         let (equal, busy) = self.rates();
         let (at_station, at_gateway) = match self.budget.borrowed {
             Some(rate) => (rate.max(1.0 / 3600.0), rate.max(1.0 / 3600.0)),
+            None if self.is_resting => (equal * RESTING_SHARE, equal * RESTING_SHARE),
             // An owner still times every station, in case a post fails.
             None => ((equal + busy * (1.0 - self.budget.lent)), equal + busy / 16.0),
         };

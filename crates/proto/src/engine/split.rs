@@ -27,6 +27,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.datagrams.extend(self.borrower.poll_hails(host, self.context.me));
         self.check_clock(now);
         self.note_way(now.mono);
+        let has_only_loans = !self.fleet.has_posts() && !self.borrower.lacks_posts && !self.lends();
+        self.estimator.set_resting(has_only_loans && self.publisher.planner.borrowing.is_some());
     }
 
     /// A node that sends through posts names each instant as early as its clock may be ahead, and so is never early itself.

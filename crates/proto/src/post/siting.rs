@@ -2,6 +2,8 @@
 //!
 //! Neighbours' providers often meet in another city, so a post serves its own site well and its metro only by luck.
 //! The plan goes by the roster's sites and by the fleet's timings of their routers. No member's answer enters it.
+//! A member can also fill its site's link, and so delay all that a post there sends to other sites. Those are better served
+//! by a *twin*: a further post with the same city and upstreams, behind a border router that no member shares.
 //! A site that is made to seem far draws one post to itself, and a site that hides draws none.
 
 use std::collections::BTreeMap;
@@ -18,6 +20,15 @@ const LEAST_APART_US: u32 = 1000;
 const INSIDE_US: u32 = 500;
 /// With no post at all, every leg counts as this long.
 const NO_POST_US: u32 = 200_000;
+/// A post among one site's members serves another site only if every other post is this much farther.
+const EXPOSED_US: u32 = 800;
+/// When posts are given up, a twin counts as saving each of its peers this much.
+const TWINS_WORTH_US: u32 = 5000;
+
+/// The handicap of a post at the `shared` site, which has members, for a peer at `site`.
+pub(super) fn exposure_us(shared: Option<Ipv4Addr>, site: Option<Ipv4Addr>) -> u32 {
+    if shared.is_some() && site.is_some() && shared != site { EXPOSED_US } else { 0 }
+}
 
 /// A site goes by its outermost listed router. Subnets that share it are served alike from outside.
 pub fn site_name(note: &PrefixNote) -> Option<Ipv4Addr> {
@@ -50,8 +61,8 @@ pub struct SiteReport {
     pub posts: usize,
     /// In the order of each site's legs.
     pub post_names: Vec<String>,
-    /// The sites at which the roster lists those posts.
-    pub taken: Vec<Ipv4Addr>,
+    /// The site at which the roster lists each of them.
+    pub post_sites: Vec<Option<Ipv4Addr>>,
     /// The longest leg that the fleet credits once it is dense.
     pub credit_us: u32,
 }
@@ -184,9 +195,49 @@ impl<'a> Siting<'a> {
     }
 }
 
+/// The place in `sites` of each post's site, if that has members.
+fn shared_sites(sites: &[Site], post_sites: &[Option<Ipv4Addr>]) -> Vec<Option<usize>> {
+    post_sites.iter().map(|&at| sites.iter().position(|site| Some(site.router) == at)).collect()
+}
+
+/// A post that serves other sites from among the members of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exposed {
+    /// Its place in the fleet, and its site's in the list.
+    pub post: usize,
+    pub site: usize,
+    /// The members of those other sites.
+    pub members: usize,
+}
+
+/// The posts that want a twin, with the one that serves most members of other sites first.
+pub fn exposed(sites: &[Site], post_sites: &[Option<Ipv4Addr>]) -> Vec<Exposed> {
+    let (shared, mut members) = (shared_sites(sites, post_sites), vec![0; post_sites.len()]);
+    for site in sites {
+        let handicap_us = |post: usize| exposure_us(shared[post].and(post_sites[post]), Some(site.router));
+        let rank = |post: usize| Some((site.legs_us[1 + post]?.saturating_add(handicap_us(post)), post));
+        if let Some((_, post)) =
+            (0..post_sites.len()).filter_map(rank).min().filter(|it| handicap_us(it.1) > 0)
+        {
+            members[post] += site.members.len();
+        }
+    }
+    let each = members.into_iter().enumerate().filter(|it| it.1 > 0);
+    let mut all: Vec<_> =
+        each.filter_map(|(post, members)| Some(Exposed { post, site: shared[post]?, members })).collect();
+    all.sort_by_key(|it| std::cmp::Reverse(it.members));
+    all
+}
+
 /// The posts to give up so that `kept` are left, by their places in the fleet, each with how the rest would serve. Unlike a
 /// plan this needs no guess, so a fleet does best if it tries more posts than it keeps.
-pub fn surplus(sites: &[Site], kept: usize, credit_us: u32) -> Vec<(usize, Reach)> {
+pub fn surplus(
+    sites: &[Site],
+    post_sites: &[Option<Ipv4Addr>],
+    kept: usize,
+    credit_us: u32,
+) -> Vec<(usize, Reach)> {
+    let shared = shared_sites(sites, post_sites);
     let (mut sites, mut given_up) = (sites.to_vec(), Vec::new());
     let mut hosts = Vec::from_iter(1..sites.first().map_or(0, |site| site.legs_us.len()));
     while hosts.len() > kept {
@@ -195,8 +246,20 @@ pub fn surplus(sites: &[Site], kept: usize, credit_us: u32) -> Vec<(usize, Reach
             let legs =
                 hosts.iter().enumerate().filter_map(|(place, &host)| Some((site.legs_us[host]?, place)));
             let Some((best_us, best)) = legs.clone().min() else { continue };
-            let next_us = legs.filter(|it| it.1 != best).map(|it| it.0).min().unwrap_or(NO_POST_US);
+            let next_us = legs.clone().filter(|it| it.1 != best).map(|it| it.0).min().unwrap_or(NO_POST_US);
             losses[best] += square(next_us).saturating_sub(square(best_us)) * site.members.len() as u64;
+            let near: Vec<_> =
+                legs.filter(|it| it.0 < best_us.saturating_add(EXPOSED_US)).map(|it| it.1).collect();
+            let is_safe = |&&place: &&usize| {
+                let post = hosts[place] - 1;
+                exposure_us(shared[post].and(post_sites[post]), Some(site.router)) == 0
+            };
+            if let [&only] = near.iter().filter(is_safe).collect::<Vec<_>>()[..]
+                && near.len() > 1
+                && shared[hosts[only] - 1].is_none()
+            {
+                losses[only] += square(TWINS_WORTH_US) * site.members.len() as u64;
+            }
         }
         let host = hosts.remove((0..hosts.len()).min_by_key(|&place| losses[place]).expect("some are left"));
         sites.iter_mut().for_each(|site| site.legs_us[host] = site.legs_us[host].map(|_| NO_POST_US));
@@ -246,8 +309,33 @@ mod tests {
             let legs_us = [None].into_iter().chain((0..4).map(leg)).collect();
             Site { router: Ipv4Addr::from(ms), members: (0..count).map(NodeId).collect(), legs_us }
         };
-        let given_up = surplus(&Vec::from_iter(SITES.iter().enumerate().map(site)), 2, 1500);
+        let given_up = surplus(
+            &Vec::from_iter(SITES.iter().enumerate().map(site)),
+            &[0, 40, 44, 100].map(|ms| Some(Ipv4Addr::from(ms))),
+            2,
+            1500,
+        );
         assert!(given_up.iter().map(|(post, reach)| (*post, reach.late_members)).eq([(2, 4), (3, 9)]));
+    }
+
+    #[test]
+    fn a_post_that_serves_other_sites_wants_a_twin_and_that_is_kept() {
+        // The posts stand at the first two sites and the fourth. The last is a twin of the second.
+        let sites = |posts: &[u32]| {
+            let site = |&(ms, count): &(u32, u16)| {
+                let legs_us =
+                    [None].into_iter().chain(posts.iter().map(|it| Some(it.abs_diff(ms) * 100))).collect();
+                Site { router: Ipv4Addr::from(ms), members: (0..count).map(NodeId).collect(), legs_us }
+            };
+            Vec::from_iter(SITES.iter().map(site))
+        };
+        let at = [0, 40, 100, 41].map(|ms| Some(Ipv4Addr::from(ms)));
+        let [second, first] =
+            [Exposed { post: 1, site: 1, members: 3 }, Exposed { post: 0, site: 0, members: 1 }];
+        assert_eq!(exposed(&sites(&[0, 40, 100]), &at[..3]), [second, first]);
+        let with_twin = sites(&[0, 40, 100, 40]);
+        assert_eq!(exposed(&with_twin, &at), [first]);
+        assert!(surplus(&with_twin, &at, 3, 1500).iter().all(|it| it.0 != 3));
     }
 
     #[test]

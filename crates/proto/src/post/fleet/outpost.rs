@@ -1,5 +1,6 @@
 //! One post, as its owner sees it: the channel to it, and whether it may serve.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, PrefixNote};
@@ -58,6 +59,8 @@ pub(super) struct Outpost<S: Suite> {
     pub joins_at: Instant,
     /// What the roster says of its subnet, as of the last lap.
     pub site: Option<PrefixNote>,
+    /// The name of that site, if it has members.
+    pub shared_site: Option<Ipv4Addr>,
     /// A member behind its last router, by its latest pulse.
     pub neighbour: Option<NodeId>,
     /// How many peers it serves.
@@ -109,6 +112,7 @@ impl<S: Suite> Outpost<S> {
             is_replacement: false,
             joins_at: Instant::NEVER,
             site: None,
+            shared_site: None,
             neighbour: None,
             peers: 0,
             pulse: None,
@@ -149,6 +153,7 @@ impl<S: Suite> Outpost<S> {
             distance_us,
             inside_us: self.site.as_ref().map(inside_us),
             queue_us,
+            shared_site: self.shared_site,
         }
     }
 

@@ -32,11 +32,8 @@ impl<S: Suite> Fleet<S> {
         if self.lap != 0 {
             return;
         }
-        for post in &mut self.posts {
-            post.site = context.roster.site_at(*post.delegation.address.ip()).cloned();
-        }
+        self.review_sites(context);
         self.plan_detours(now);
-        self.choose_bellwethers(context);
         let holds_for_many = |test: fn(&Search) -> bool| {
             is_many(self.wards.iter().filter(|ward| test(&ward.search)).count(), self.wards.len())
         };

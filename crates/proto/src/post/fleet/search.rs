@@ -7,6 +7,7 @@
 //! Routes change, so an old figure rules nothing out for good. A post that may be nearer than the best, by the figures of
 //! the moment, keeps taking turns to time the peer again.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, Roster};
@@ -16,6 +17,7 @@ use super::FleetPlan;
 use crate::post::PostNumber;
 use crate::post::message::{Figure, Leg};
 use crate::post::siblings::Geometry;
+use crate::post::siting::exposure_us;
 
 /// The nearest post, and one to stand by.
 const NEAREST: usize = 2;
@@ -86,6 +88,8 @@ pub(super) struct Prospect {
     pub inside_us: Option<u32>,
     /// Its peers are this late, so another post may serve them better.
     pub queue_us: u32,
+    /// The name of its site, if that has members.
+    pub shared_site: Option<Ipv4Addr>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -125,6 +129,8 @@ pub(super) struct Search {
     nearest: Nearest,
     /// Even the posts that cannot be nearest time this peer, so that the next posts can be planned.
     pub is_bellwether: bool,
+    /// The name of the peer's site.
+    pub site: Option<Ipv4Addr>,
     /// Only such posts are left to try.
     is_at_leisure: bool,
     /// The fleet has been shown to be, and was at the last look.
@@ -280,7 +286,8 @@ impl Search {
             None => LOYALTY_US,
         };
         let rank = |post: &Prospect| {
-            let handicap_us = loyalty_us(post.number).saturating_add(post.queue_us);
+            let handicap_us = (loyalty_us(post.number) + exposure_us(post.shared_site, self.site))
+                .saturating_add(post.queue_us);
             Some((
                 self.sighting(post.number).seeming_us(self.is_dense)?.saturating_add(handicap_us),
                 post.number,
@@ -414,6 +421,7 @@ mod tests {
         let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
         let roster = Roster::new("test".into(), [7; 32], Rules::default(), vec![member], Vec::new()).unwrap();
         let posts = [0, 1, 2].map(|number| Prospect {
+            shared_site: None,
             number: PostNumber(number),
             is_linked: true,
             is_fit: true,
