@@ -22,6 +22,8 @@ pub enum Note {
     Runner { round: u8, port: Option<u16> },
     /// This one of yours came first.
     Winner { round: u8, port: Option<u16> },
+    /// To the senders that may check the same router for a queue: I take a part of its checks too.
+    Checks,
 }
 
 impl Note {

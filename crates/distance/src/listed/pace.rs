@@ -1,29 +1,15 @@
 //! How often one sender may probe one router.
-//!
-//! A router should get at most 100 probes a second from the whole venue. Senders do not coordinate, so their
-//! probes arrive at random, and the mean is kept near 55.
 
 use std::time::Duration;
 
 use evencast_types::Instant;
 
+use super::pools;
 use crate::probe::{Budget, Sweep};
 
-/// Probes a second at one router, shared equally by all senders.
-const EQUAL_POOL: f64 = 40.0;
-/// While most of a venue starts at once, its pool grows as far as this, if a sweep would otherwise take longer than that.
-const COLD_POOL: (f64, f64) = (62.0, 64.0);
-/// The same for anchors and gateways, in the first minute.
-const FIRST_POOL: (f64, f64) = (120.0, 20.0);
 pub(super) const FIRST_MINUTE: Duration = Duration::from_secs(60);
-/// Shared by senders that start while most others run.
-const NEWCOMER_POOL: f64 = 12.0;
-/// Shared by senders in proportion to their orders, for probes that an alarm brings forward.
-const URGENT_POOL: f64 = 4.0;
 /// A sender with this share of the flow is busy. It times each anchor as often as a sweep allows.
 pub(super) const BUSY_SHARE: f64 = 0.01;
-/// The most that busy senders get together, if there are dozens.
-const BUSY_POOL: f64 = 40.0;
 /// The part of its share that a borrower uses, to have credits ready should its lenders fail.
 const RESTING_SHARE: f64 = 0.25;
 /// Probes a second from one node in each sweep.
@@ -78,7 +64,7 @@ impl Pace {
     /// The probes a second at one router that it has for its first echoes, beyond its usual share.
     fn rush(&self) -> f64 {
         let is_cold = !self.budget.fair && !self.is_alone() && self.budget.borrowed.is_none();
-        let rate = (FIRST_POOL.0 / self.members as f64).min(1.0 / FIRST_POOL.1);
+        let rate = (pools::FIRST.0 / self.members as f64).min(1.0 / pools::FIRST.1);
         if is_cold && self.is_in_first_minute && !self.is_resting {
             (rate - self.rates().0).max(0.0)
         } else {
@@ -95,22 +81,25 @@ impl Pace {
     fn rates(&self) -> (f64, f64) {
         let is_alone = self.is_alone();
         let newcomer =
-            if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
-        let busy =
-            if self.is_busy() { (BUSY_POOL * self.budget.flow_share()).min(1.0 / SHORTEST_GAP) } else { 0.0 };
+            if self.budget.fair || !is_alone { 0.0 } else { pools::NEWCOMERS / self.budget.newcomers() };
+        let busy = if self.is_busy() {
+            (pools::BUSY * self.budget.flow_share()).min(1.0 / SHORTEST_GAP)
+        } else {
+            0.0
+        };
         let cold = if self.budget.fair || is_alone {
             0.0
         } else {
-            COLD_POOL.0.min(self.members as f64 / COLD_POOL.1)
+            pools::COLD.0.min(self.members as f64 / pools::COLD.1)
         };
-        (EQUAL_POOL.max(cold) / self.members as f64 + newcomer, busy)
+        (pools::EQUAL.max(cold) / self.members as f64 + newcomer, busy)
     }
 
     /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
     pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
         self.budget.lend(share, is_new);
         let (equal, busy) = self.rates();
-        (equal + busy) * self.budget.lent + if is_new { NEWCOMER_POOL / 8.0 } else { 0.0 }
+        (equal + busy) * self.budget.lent + if is_new { pools::NEWCOMERS / 8.0 } else { 0.0 }
     }
 
     pub fn set(&self, now: Instant, sweeps: &mut Sweeps, stations: usize, places: usize) {
@@ -143,7 +132,7 @@ impl Pace {
     /// The time over which a probe that an alarm asks for is spread.
     pub fn urgent_spread(&self) -> Duration {
         let share = self.budget.flow_share().max(0.25 / self.members as f64);
-        Duration::from_secs_f64(2.0 / (URGENT_POOL * share))
+        Duration::from_secs_f64(2.0 / (pools::URGENT * share))
     }
 
     /// The same for the first probes of a new member's site, which every sender makes at once.
@@ -154,5 +143,5 @@ impl Pace {
 
 /// The time over which `senders` must spread a probe each, if all ask one router for one reason.
 pub(super) fn crowd_spread(senders: usize) -> Duration {
-    Duration::from_secs_f64(senders as f64 / 40.0)
+    Duration::from_secs_f64(senders as f64 / pools::EQUAL)
 }

@@ -124,8 +124,8 @@ pub struct Uplink {
     excess: [Micros; FAINT.0],
     /// This host is busy, and has neighbours.
     pub is_vigilant: bool,
-    /// The other busy senders that may check the same router.
-    fellows: u32,
+    /// The other senders that may check the same router: those that are busy, and all that publish.
+    fellows: (u32, usize),
     /// Every member's site is listed, so none can hold a queue between the exit and the anchor.
     pub may_leave_anchor: bool,
 }

@@ -5,25 +5,25 @@ use std::time::Duration;
 use evencast_types::Instant;
 
 use super::{MOST_MISSES, MOST_SPARE, Uplink};
+use crate::listed::pools;
 use crate::listed::queue::{QUEUE_LASTS, SHORTEST_GAP, Stake};
 
 /// Between two checks of a busy sender that has neighbours.
 const VIGILANT_GAP: Duration = Duration::from_millis(40);
-/// So many can check one router at that pace. More share as many checks.
-const MOST_VIGILANT: u32 = 8;
 /// Linux makes one error a second for each prober, and traces need some of them.
 pub(super) const EXPIRY_GAP: Duration = Duration::from_secs(2);
-/// The checks a second that the senders behind one router share.
-const POOL: f64 = 6.0;
-/// They share this many while they publish and have neighbours, and each then rests at least this long.
-const SHARED_POOL: (f64, Duration) = (16.0, Duration::from_millis(80));
-/// And this many times as many, while they look whether a burst recurs.
+/// A sender that publishes and has neighbours rests at least this long.
+const SHORTEST_SHARED_REST: Duration = Duration::from_millis(80);
+/// Such senders check this many times as often, while they look whether a burst recurs.
 const ALERT_HASTE: u32 = 4;
 
 /// Between two unprompted checks by one of a `crowd`: usually, and while it publishes beside a neighbour.
 pub(super) fn rests(crowd: usize) -> (Duration, Duration) {
     let share_of = |pool| Duration::from_secs_f64(crowd as f64 / pool);
-    (share_of(POOL).max(Duration::from_secs(1)), share_of(SHARED_POOL.0).max(SHARED_POOL.1))
+    (
+        share_of(pools::IDLE_CHECKS).max(Duration::from_secs(1)),
+        share_of(pools::SHARED_CHECKS).max(SHORTEST_SHARED_REST),
+    )
 }
 
 impl Uplink {
@@ -50,7 +50,12 @@ impl Uplink {
 
     /// So many other senders that may check the same router are `busy`, and so many publish at all.
     pub fn set_fellows(&mut self, busy: u32, publishing: usize) {
-        (self.fellows, self.shared_rest) = (busy, rests(publishing + 1).1);
+        (self.fellows, self.shared_rest) = ((busy, publishing), rests(publishing + 1).1);
+    }
+
+    /// One more has begun to publish.
+    pub fn add_fellow(&mut self) {
+        self.set_fellows(self.fellows.0, self.fellows.1 + 1);
     }
 
     fn stake(&self, now: Instant) -> Stake {
@@ -98,7 +103,8 @@ impl Uplink {
             self.stake(now) == Stake::Shared && self.is_wary(now) && self.queue.has_losses(now);
         let gap = match (self.misses < MOST_MISSES || may_overflow, self.follow_ups, self.is_vigilant) {
             (true, 1.., _) => SHORTEST_GAP,
-            (true, _, true) => VIGILANT_GAP * MOST_VIGILANT.max(self.fellows + 1) / MOST_VIGILANT,
+            (true, _, true) => VIGILANT_GAP
+                .max(Duration::from_secs_f64(f64::from(self.fellows.0 + 1) / pools::VIGILANT_CHECKS)),
             (true, ..) => self.publishers_rest(now).unwrap_or(self.rest),
             _ => self.rest,
         };

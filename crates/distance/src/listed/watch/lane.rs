@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-/// Probes a second from all of them together. The second is for a tiny venue, whose senders leave more room.
-const CALM_POOLS: [f64; 2] = [30.0, 60.0];
-/// The same once replies have leaked through a flood, which gives the router hundreds of times as much to do.
-const FLOOD_POOLS: [f64; 2] = [190.0, 270.0];
+use crate::listed::pools::{WATCH, WATCH_IN_A_FLOOD};
+
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
 const CALM_LEASE: f64 = 1000.0;
 /// It stops the second number of one watcher's once in 20 times. One that cannot hear the others needs the first.
@@ -82,7 +80,7 @@ impl Lane {
     /// cannot raise it far for each site that they own. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
         let told = leaks.iter().filter(|it| now < it.1).count() as f64 / (crew.seats / 3 + 1) as f64;
-        let (calm, flood) = (CALM_POOLS[usize::from(crew.is_tiny)], FLOOD_POOLS[usize::from(crew.is_tiny)]);
+        let (calm, flood) = (WATCH[usize::from(crew.is_tiny)], WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)]);
         let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
         calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
     }
@@ -99,7 +97,7 @@ impl Lane {
         self.take(
             now,
             crew,
-            jitter * self.pool(now, crew, &self.nearby) / FLOOD_POOLS[usize::from(crew.is_tiny)],
+            jitter * self.pool(now, crew, &self.nearby) / WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)],
         );
     }
 
@@ -138,7 +136,7 @@ impl Lane {
             return f64::from(self.silences.all.wrapping_sub(before.all)) / CALM_LEASE;
         }
         // A lease takes as long at any pace, so false word of a leak does not stretch it.
-        let pace = self.pool(now, crew, &self.leaks) / FLOOD_POOLS[usize::from(crew.is_tiny)];
+        let pace = self.pool(now, crew, &self.leaks) / WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)];
         f64::from(own) / FLOOD_LEASES[usize::from(crew.has_quorum)] / pace
     }
 }
