@@ -245,7 +245,7 @@ impl Listed {
         }
     }
 
-    pub(in crate::listed) fn handle_page(&mut self, from: NodeId, mut page: Page) {
+    pub(in crate::listed) fn handle_page(&mut self, from: NodeId, page: Page) {
         let Some(lot) = self.watch.lots.get_mut(&page.lot).filter(|_| page.first <= page.last) else {
             return;
         };
@@ -257,50 +257,53 @@ impl Listed {
         let is_in_lot = |id| {
             place_of(id).map_or_else(|| home.as_ref().is_some_and(|it| it.members.contains(&id)), is_its)
         };
-        if !lot.tally.is_repeat(seat, &page) {
-            page.words.retain(|&(id, word)| {
-                (page.first..=page.last).contains(&id) && is_in_lot(id) && is_sound(word)
-            });
+        let (changed, affects_all) = lot.tally.file(seat, &page, |id, word| is_in_lot(id) && is_sound(word));
+        let is_news = affects_all || !changed.is_empty();
+        if let Some(home) = home.filter(|_| is_news) {
+            home.delay = lot.tally.on(&home.members).delay();
         }
-        let changed = lot.tally.file(seat, &page);
-        home.into_iter().for_each(|home| home.delay = lot.tally.delay(&home.members));
-        let mut places = changed
-            .as_ref()
-            .map_or_else(|| lot.places.clone(), |ids| ids.iter().filter_map(|&id| place_of(id)).collect());
+        let mut places = match affects_all {
+            true => lot.places.clone(),
+            false => changed.iter().filter_map(|it| place_of(it.0)).collect(),
+        };
         places.dedup();
-        // Loads in a row wait for memory together.
-        let members = places.iter().flat_map(|key| &self.places[key].members);
-        std::hint::black_box(members.filter(|id| self.peers[id.index()].astray.is_some()).count());
-        places.into_iter().for_each(|key| self.count_words(key));
-        if let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) {
-            page.words
-                .iter()
-                .filter(|it| matches!(it.1, Word::Astray(_) | Word::Split(_)))
-                .for_each(|it| self.heed_accusers(it.0));
-            if changed.is_none_or(|it| !it.is_empty()) {
-                self.count_accusations(nth);
-            }
-            self.review_news(nth);
-            self.plan_watch();
+        for key in places {
+            self.count_words(key);
         }
+        let Some(nth) = self.watch.duties.iter().position(|duty| duty.lot == page.lot) else { return };
+        let is_accusation = |it: &&(NodeId, Word)| matches!(it.1, Word::Astray(_) | Word::Split(_));
+        for &(id, _) in page.words.iter().filter(is_accusation) {
+            self.heed_accusers(id);
+        }
+        if changed.iter().any(|it| is_accusation(&it)) {
+            self.count_accusations(nth);
+        }
+        if is_news {
+            self.review_news(nth);
+        }
+        self.plan_watch();
     }
 
     /// Brings the place's finding into line with what its watchers say.
     pub(super) fn count_words(&mut self, key: Key) {
         let place = &self.places[&key];
         let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
-        let members = SmallVec::<[NodeId; 32]>::from_slice(&place.members);
-        let is_seen = tally.is_seen(&members, place.finding.wardens).unwrap_or(place.finding.is_seen);
-        let (told, delay) = (tally.shortfall(&members), tally.delay(&members));
+        let voices = tally.on(&place.members);
+        let is_seen = voices.is_seen(place.finding.wardens).unwrap_or(place.finding.is_seen);
+        let (told, delay) = (voices.shortfall(), voices.delay());
         let is_whole = place.finding.unseen_part == Some(Micros::ZERO);
-        let unseen_part = if is_whole { None } else { tally.unseen_part(&members, place.finding.wardens) };
+        let unseen_part = if is_whole { None } else { voices.unseen_part(place.finding.wardens) };
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
         let is_counted = place.finding.is_counted || told.is_some();
         let is_first = !is_counted && (place.finding.wardens.is_some() || !place.finding.has_been_confirmed);
-        let first = || tally.shortfall_by_a_third(&members).filter(|_| is_first);
+        let first = || voices.shortfall_by_a_third().filter(|_| is_first);
         let told = told.unwrap_or_else(|| first().or_else(|| place.finding.told().cloned()));
+        let is_in_doubt = |id: &NodeId| voices.accuse() || self.watch.once_astray.contains(id);
+        let accused: SmallVec<[NodeId; 8]> = place.members.iter().copied().filter(is_in_doubt).collect();
         self.place(key).finding.is_counted = is_counted;
-        members.into_iter().for_each(|id| self.count_accusers(id));
+        for id in accused {
+            self.count_accusers(id);
+        }
         self.take_count(key, told, delay);
         self.take_sight(key, unseen_part);
         self.set_sight(key, |finding| finding.is_seen = is_seen);
@@ -312,6 +315,7 @@ impl Listed {
         let told = lot.and_then(|lot| self.watch.lots[&lot].tally.parting(id)).unwrap_or(peer.told_astray);
         let astray = told.max(self.proven_parting(id));
         if astray != peer.astray {
+            self.watch.once_astray.insert(id);
             (self.revision, self.watch.is_news_until) = (self.revision + 1, self.now + NEWS_TRAVELS);
         }
         (self.peers[id.index()].told_astray, self.peers[id.index()].astray) = (told, astray);

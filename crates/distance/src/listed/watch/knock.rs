@@ -89,10 +89,8 @@ impl Listed {
     fn place_in_line(&self, (nth, index): (usize, usize)) -> Option<usize> {
         let duty = &self.watch.duties[nth];
         let (place, tally) = (&self.places[&duty.sites[index].key], &self.watch.lots[&duty.lot].tally);
-        Some(place.finding.wardens?.ahead_of(
-            tally.seat_of(self.me?)?,
-            !(tally.clear(&place.members) | tally.leavers(&place.members)),
-        ))
+        let voices = tally.on(&place.members);
+        Some(place.finding.wardens?.ahead_of(tally.seat_of(self.me?)?, !(voices.clear() | voices.leavers)))
     }
 
     pub(super) fn take_knock_turn(&mut self) {

@@ -12,7 +12,7 @@ pub const WORDS_ON_A_PAGE: usize = 60;
 
 /// All that the watcher has against the lot's members from `first` to `last`. It replaces what it said before, so a
 /// page may be lost or repeated. A member with no word is where the roster says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Page {
     pub lot: Ipv4Addr,
     pub first: NodeId,
@@ -40,7 +40,7 @@ impl Page {
 }
 
 /// All but the last two are about every member behind the same last router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Word {
     /// I have not seen the route to its gateway yet, or have lost sight of it.
     Unseen,
@@ -55,11 +55,11 @@ pub enum Word {
 
 /// A bit for each of the first controls that met the member's router. ECMP hashes the prober's address too, so it splits
 /// them differently for each watcher. Controls that have moved along with the member are the same for all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Split(pub u8);
 
 /// The route to a gateway cannot be shown to reach the router that is timed for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Left {
     pub station: Ipv4Addr,
     /// How much of the round trip that is credited by that router the route does not show.
@@ -71,7 +71,7 @@ pub struct Left {
 /// site may then be right beside some sender, however far it is from the watchers.
 pub const ANY_DISTANCE: Micros = Micros(1_000_000);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Shown {
     /// This router now stands right before the gateway.
     Hop(Ipv4Addr),
