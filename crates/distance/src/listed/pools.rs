@@ -27,5 +27,3 @@ pub const VIGILANT_CHECKS: f64 = 200.0;
 pub const WATCH: [f64; 2] = [30.0, 60.0];
 /// The same once replies have leaked through a flood, which gives the router hundreds of times as much to do.
 pub const WATCH_IN_A_FLOOD: [f64; 2] = [190.0, 270.0];
-/// Pressing on at routers that the roster does not name. They may all be one, so the whole venue has this once.
-pub const STRAYS: f64 = 120.0;

@@ -13,7 +13,6 @@ use rand::seq::IndexedRandom;
 use super::lane::{Crew, LEAK_AFTER};
 use super::{Errand, Job, Level, Site, control_addresses};
 use crate::Ttl;
-use crate::listed::pace::FIRST_MINUTE;
 use crate::listed::places::Key;
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
@@ -23,8 +22,6 @@ const AFTER_THE_LOOK: Duration = Duration::from_secs(2);
 /// A host does see a probe that takes an ECMP branch with fewer routers than the gateway's did. So many flows all do that
 /// for at most one watcher in nine.
 const FLOWS: usize = 3;
-/// A site has left its inlets if the first flows, so many of them, all come in by other links.
-const MISSES: usize = 2;
 /// A flood that lets one probe in a hundred through leaves a knock short of answers after so many once in 100 times.
 const MOST_SILENCES: u32 = 1000;
 /// Between two of one watcher's knocks, at all of its sites together.
@@ -33,25 +30,13 @@ const SPACING: Duration = Duration::from_millis(4);
 const ABREAST: usize = 9;
 
 pub(super) struct Knock {
-    /// The flows that have yet to be answered. None is ever replaced, since a host that silences its router
+    /// The flows that have yet to come in by an inlet. None is ever replaced, since a host that silences its router
     /// would then only have to wait for one that it can see.
     flows: Vec<Query>,
     /// The gateway's, by its quote of a probe.
     depth: Option<Ttl>,
-    /// The greatest TTL of a flow that has been answered.
-    deepest: Ttl,
-    /// How many flows have come in by another link.
-    misses: usize,
     silences: u32,
-    began: Instant,
     due: Instant,
-}
-
-impl Knock {
-    /// Until then the look leaves the pressing to it.
-    pub fn is_young(&self, now: Instant) -> bool {
-        now < self.began + FIRST_MINUTE
-    }
 }
 
 impl Site {
@@ -74,23 +59,14 @@ impl Listed {
         let chosen: Vec<_> = addresses.choose_multiple(&mut self.rng, FLOWS).collect();
         let flows =
             chosen.into_iter().cycle().take(FLOWS).map(|&to| Query::closed_port(to, self.rng.random()));
-        Some(Knock {
-            flows: flows.collect(),
-            depth: None,
-            deepest: Ttl::ZERO,
-            misses: 0,
-            silences: 0,
-            began: look_at,
-            due: look_at + AFTER_THE_LOOK,
-        })
+        Some(Knock { flows: flows.collect(), depth: None, silences: 0, due: look_at + AFTER_THE_LOOK })
     }
 
     /// How many of the site's wardens rank above this node and have yet to see it.
     fn place_in_line(&self, (nth, index): (usize, usize)) -> Option<usize> {
         let duty = &self.watch.duties[nth];
         let (place, tally) = (&self.places[&duty.sites[index].key], &self.watch.lots[&duty.lot].tally);
-        let voices = tally.on(&place.members);
-        Some(place.finding.wardens?.ahead_of(tally.seat_of(self.me?)?, !(voices.clear() | voices.leavers)))
+        Some(place.finding.wardens?.ahead_of(tally.seat_of(self.me?)?, !tally.on(&place.members).clear()))
     }
 
     pub(super) fn take_knock_turn(&mut self) {
@@ -107,8 +83,7 @@ impl Listed {
 
     fn knock(&mut self, at: (usize, usize), in_line: Option<usize>) {
         let (now, crew) = (self.now, self.crew(&self.watch.duties[at.0], Level::Last));
-        let Site { key, knock: Some(knock), desk, look, .. } = &mut self.watch.duties[at.0].sites[at.1]
-        else {
+        let Site { key, knock: Some(knock), desk, .. } = &mut self.watch.duties[at.0].sites[at.1] else {
             unreachable!("only a knock can be due")
         };
         let (key, jitter) = (*key, self.rng.random_range(0.8..1.2));
@@ -127,16 +102,12 @@ impl Listed {
             }
         }
         self.watch.knock_at = now + SPACING;
-        // Echoes find the depth at once despite a flood. But a host can have them lost, so a quote must bear that out.
-        let depth = knock.depth.or(look.last().filter(|_| look.has_reached_gateway()));
-        let query =
-            depth.zip(knock.flows.first()).map_or(Query::closed_port(key, 0), |(depth, flow)| flow.at(depth));
+        let query = knock.depth.map_or(Query::closed_port(key, 0), |depth| knock.flows[0].at(depth));
         self.send(query, Task::Watch(Errand { site: key, job: Job::Knock }));
     }
 
     pub(super) fn handle_knock(&mut self, at: (usize, usize), query: Query, heard: Option<Heard>) {
-        let Site { key, knock: slot, desk, look, has_missed_inlets, .. } =
-            &mut self.watch.duties[at.0].sites[at.1];
+        let Site { key, knock: slot, desk, look, .. } = &mut self.watch.duties[at.0].sites[at.1];
         let Some(knock) = slot else { return };
         let Some(heard) = heard else {
             knock.silences += 1;
@@ -147,23 +118,13 @@ impl Listed {
         let site = self.roster.site(self.places[key].members[0]);
         if query.ttl == Ttl::FULL && heard.arrived() {
             knock.depth = knock.depth.or(heard.depth);
-        } else if !heard.expired() {
-            return *slot = None;
-        } else if let Some(nth) = knock.flows.iter().position(|it| it.at(query.ttl) == query) {
-            knock.flows.remove(nth);
-            knock.deepest = knock.deepest.max(query.ttl);
-            knock.misses += usize::from(!site.is_some_and(|it| it.inlets.contains(&heard.from)));
-        }
-        let (answers, is_whole) =
-            (FLOWS - knock.flows.len(), knock.flows.is_empty() && knock.depth.is_some());
-        let is_through = is_whole && knock.misses == 0 && knock.depth >= Some(knock.deepest);
-        // The inlet may only have been renumbered, so this counts only if the look meets silence.
-        *has_missed_inlets = knock.misses == MISSES;
-        // Flows that disagree have taken branches with unequal numbers of routers.
-        if is_whole || *has_missed_inlets || (1..answers).contains(&knock.misses) {
+        } else if heard.expired() && site.is_some_and(|it| it.inlets.contains(&heard.from)) {
+            knock.flows.retain(|it| it.at(query.ttl) != query);
+        } else {
+            // The inlet may only have been renumbered, so the look decides.
             *slot = None;
         }
-        if is_through && !look.is_seen() {
+        if slot.take_if(|it| it.flows.is_empty()).is_some() {
             look.take_inlet(self.now);
             self.review_site(at);
         }
