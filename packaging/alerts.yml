@@ -51,6 +51,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The delegation of {{ $labels.post }} ends within a week; run `evencast posts renew`"
+      - alert: EvencastCertificateExpires
+        expr: evencast_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "The API's certificate runs out within three days; renew it, and reload the daemon"
       - alert: EvencastCutOff
         expr: evencast_cut_off == 1
         for: 15s

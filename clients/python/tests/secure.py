@@ -48,7 +48,7 @@ class Secure(Venue):
         command = (
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node "
             f"-addext subjectAltName=IP:{host or self.tcp(0).split(':')[0]} "
-            f"-keyout {name}.key -out {name}.crt"
+            f"-days 10 -keyout {name}.key -out {name}.crt"
         )
         subprocess.run(command.split(), cwd=self.directory, check=True, capture_output=True)
 

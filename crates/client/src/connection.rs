@@ -1,17 +1,19 @@
 //! One binary stream to a node.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpStream, ToSocketAddrs, UnixStream};
+use tokio::net::UnixStream;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::binary::{self, DecodeError};
 use crate::endpoints::{Endpoints, Fitness, Need};
+use crate::reach::{connect, connect_to_any, look_up};
 use crate::spinning::Spinning;
 use crate::{
     CloseReason, Conditions, Endpoint, Event, Health, Message, NodeId, Refusal, Request, Target, Trust,
@@ -123,7 +125,8 @@ impl Connection {
     /// Reaches the target's first endpoint, and learns its health.
     pub(crate) async fn greet(target: &Target) -> Result<(Self, Welcome), Error> {
         let limit = target.silence_limit;
-        let dialled = timeout(limit, reach(&target.endpoint, &target.trust, target.spins))
+        let addresses = addresses_of(&target.endpoint).await?;
+        let dialled = timeout(limit, reach(&target.endpoint, &addresses, &target.trust, target.spins))
             .await
             .map_err(|_| Error::Silent(limit))?;
         let (reader, writer) =
@@ -236,19 +239,29 @@ type Halves = (Box<dyn AsyncRead + Send + Unpin>, Box<dyn AsyncWrite + Send + Un
 
 /// The bare bytes to and from a node, as for a WebSocket.
 pub async fn dial(endpoint: &Endpoint, trust: &Trust) -> io::Result<Halves> {
-    reach(endpoint, trust, false).await
+    reach(endpoint, &addresses_of(endpoint).await?, trust, false).await
 }
 
-async fn reach(endpoint: &Endpoint, trust: &Trust, spins: bool) -> io::Result<Halves> {
+/// A slow name server is no silence of the node's, so this has a limit of its own.
+async fn addresses_of(endpoint: &Endpoint) -> io::Result<Vec<SocketAddr>> {
+    if let Endpoint::Tls { host, port } = endpoint { look_up(host, *port).await } else { Ok(Vec::new()) }
+}
+
+async fn reach(
+    endpoint: &Endpoint,
+    addresses: &[SocketAddr],
+    trust: &Trust,
+    spins: bool,
+) -> io::Result<Halves> {
     Ok(match endpoint {
-        Endpoint::Tcp(address) if spins => halves(Spinning(connect(address).await?.into_std()?)),
+        Endpoint::Tcp(address) if spins => halves(Spinning(connect(*address).await?.into_std()?)),
         Endpoint::Tcp(address) => {
-            let (reader, writer) = connect(address).await?.into_split();
+            let (reader, writer) = connect(*address).await?.into_split();
             (Box::new(reader), Box::new(writer))
         }
-        Endpoint::Tls { host, port } => {
+        Endpoint::Tls { host, .. } => {
             let (config, name) = trust.terms_for(host)?;
-            let (tls, stream) = (TlsConnector::from(config), connect((host.as_str(), *port)).await?);
+            let (tls, stream) = (TlsConnector::from(config), connect_to_any(addresses).await?);
             if spins {
                 halves(tls.connect(name, Spinning(stream.into_std()?)).await?)
             } else {
@@ -266,16 +279,4 @@ async fn reach(endpoint: &Endpoint, trust: &Trust, spins: bool) -> io::Result<Ha
 fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Halves {
     let (reader, writer) = tokio::io::split(stream);
     (Box::new(reader), Box::new(writer))
-}
-
-async fn connect(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    // While the node is down the kernel may give its port to this end, and TCP then joins the socket to itself.
-    if stream.local_addr()? == stream.peer_addr()? {
-        // Lingering would keep the node from its port.
-        stream.set_zero_linger()?;
-        return Err(io::ErrorKind::ConnectionRefused.into());
-    }
-    stream.set_nodelay(true)?;
-    Ok(stream)
 }

@@ -33,6 +33,7 @@ pub mod json;
 mod message;
 mod node_clock;
 mod publisher;
+mod reach;
 mod snapshot;
 mod spelling;
 mod spinning;

@@ -1,7 +1,7 @@
 //! Whose certificates a client believes.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -12,16 +12,13 @@ use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootC
 
 /// Who may vouch for the node at a `tls:` endpoint. By default, the authorities that this host trusts.
 #[derive(Clone, Default)]
-pub struct Trust(Option<Arc<ClientConfig>>);
+pub struct Trust(Option<(PathBuf, Arc<ClientConfig>)>);
 
 impl Trust {
-    /// Only the certificates in a PEM file: an authority's, or one that the node has signed itself.
+    /// Only the certificates in a PEM file: an authority's, or one that the node has signed itself. Each connection reads
+    /// it again, so it can be renewed. While it cannot be read, what it first held counts.
     pub fn from_file(path: impl AsRef<Path>) -> io::Result<Self> {
-        let text = std::fs::read_to_string(path)?;
-        let certificates = CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
-        let config = certificates.collect::<Result<_, _>>().ok().and_then(config);
-        let unusable = || io::Error::new(io::ErrorKind::InvalidData, "expected certificates in PEM form");
-        Ok(Self(Some(config.ok_or_else(unusable)?)))
+        Ok(Self(Some((std::path::absolute(&path)?, read(path.as_ref())?))))
     }
 
     pub(crate) fn terms_for(&self, host: &str) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
@@ -30,8 +27,19 @@ impl Trust {
             || OF_THIS_HOST.get_or_init(|| config(rustls_native_certs::load_native_certs().certs)).clone();
         let nobody = || io::Error::other(Error::from(CertificateError::UnknownIssuer));
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok((self.0.clone().or_else(of_this_host).ok_or_else(nobody)?, name))
+        let named = self.0.as_ref().map(|(path, first)| {
+            // A pipe can be read only once.
+            path.is_file().then(|| read(path).ok()).flatten().unwrap_or_else(|| Arc::clone(first))
+        });
+        Ok((named.or_else(of_this_host).ok_or_else(nobody)?, name))
     }
+}
+
+fn read(path: &Path) -> io::Result<Arc<ClientConfig>> {
+    let text = std::fs::read_to_string(path)?;
+    let certificates = CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
+    let config = certificates.collect::<Result<_, _>>().ok().and_then(config);
+    config.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "expected certificates in PEM form"))
 }
 
 /// Why a handshake failed, if TLS is the cause and not the network.

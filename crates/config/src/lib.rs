@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod archive;
 mod edit;
+mod expiry;
 mod file;
 mod fleet;
 mod in_force;
@@ -26,6 +27,7 @@ mod written;
 pub use api::{ApiConfig, read_credential, write_new_credential};
 pub use archive::{ArchiveConfig, SourceConfig};
 pub use edit::VenueEdit;
+pub use expiry::CertificateExpiry;
 pub use file::{FileError, beside, replace};
 pub use fleet::{NewPosts, read_fleet, write_fleet_entry};
 pub use in_force::{

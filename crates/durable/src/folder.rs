@@ -12,9 +12,13 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 /// Makes the folder unless it is there. It and the one above it may both be new, so the names of both are synced.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
+    let device = fs::metadata(folder)?.dev();
     for above in fs::canonicalize(folder)?.ancestors().skip(1).take(2) {
-        // A folder that this user may not open has no name of its making.
-        if let Ok(above) = File::open(above) {
+        // A folder that this user may not open has no name of its making. Nor has one that the volume is mounted in,
+        // whose file system may know no sync.
+        if let Ok(above) = File::open(above)
+            && above.metadata()?.dev() == device
+        {
             above.sync_all()?;
         }
     }

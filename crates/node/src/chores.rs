@@ -55,6 +55,7 @@ impl Chores {
         self.look_up_routes();
         self.count_uplinks();
         self.list_keys();
+        self.shared.certificate_expiry_s.store(self.config.expiry.map(|it| it.0.as_second().into()));
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
             let deadline = self.venue.succession.as_ref().map_or(deadline, |it| it.timeout().min(deadline));
@@ -82,6 +83,8 @@ impl Chores {
                 }
                 self.follow_chain();
                 self.save_estimates();
+                self.config.warn_of_expiry();
+                self.shared.certificate_expiry_s.store(self.config.expiry.map(|it| it.0.as_second().into()));
                 if let Some(node) = &mut self.node {
                     node.fleet.look(&self.shared);
                     self.shared.oldest.store(Arc::new(node.horizon.oldest(clock::mono())));

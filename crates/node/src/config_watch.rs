@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use evencast_api::Access;
-use evencast_config::{ApiConfig, ArchiveConfig, FileError, NodeConfig, PostConfig, Token, read_key};
+use evencast_config::{
+    ApiConfig, ArchiveConfig, CertificateExpiry, FileError, NodeConfig, PostConfig, Token, read_key,
+};
 use rustls::sign::CertifiedKey;
 use serde_json::Value;
+
+const WARN_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 /// A config, and the secrets that it names, as they are on disk.
 pub struct Reading {
@@ -69,6 +74,10 @@ pub struct ConfigWatch {
     settings: BTreeMap<String, Value>,
     has_credential: bool,
     pub access: Access,
+    /// Of the certificate in use.
+    pub expiry: Option<CertificateExpiry>,
+    /// The last warning of it, and when that was logged.
+    warned: Option<(String, Instant)>,
 }
 
 impl ConfigWatch {
@@ -78,8 +87,27 @@ impl ConfigWatch {
         if let Some(credential) = &credential {
             access.admit_only(credential, &tokens);
         }
-        certificate?.into_iter().for_each(|it| access.show(it));
-        Ok(Self { path: path.into(), read, settings, has_credential: credential.is_some(), access })
+        let has_credential = credential.is_some();
+        let mut watch =
+            Self { path: path.into(), read, settings, has_credential, access, expiry: None, warned: None };
+        watch.show(certificate?);
+        Ok(watch)
+    }
+
+    fn show(&mut self, certificate: Option<CertifiedKey>) {
+        if let Some(certificate) = certificate {
+            self.expiry = CertificateExpiry::of(&certificate);
+            self.access.show(certificate);
+        }
+    }
+
+    /// Call it now and then. It logs each new warning at once, and repeats it daily.
+    pub fn warn_of_expiry(&mut self) {
+        let Some(warning) = self.expiry.and_then(CertificateExpiry::warning) else { return };
+        if self.warned.as_ref().is_none_or(|(last, at)| *last != warning || at.elapsed() > WARN_EVERY) {
+            tracing::warn!("{warning}");
+            self.warned = Some((warning, Instant::now()));
+        }
     }
 
     /// Returns why the config as it stands is not wholly in use.
@@ -107,11 +135,13 @@ impl ConfigWatch {
             None if self.has_credential => changed.push("the removal of the credential"),
             _ => {}
         }
+        let needs_restart =
+            (!changed.is_empty()).then(|| format!("restart it to take up {}", changed.join(", ")));
         // After the tokens, so that a bad certificate cannot keep a withdrawn one alive.
         match certificate {
-            Ok(certificate) => certificate.into_iter().for_each(|it| self.access.show(it)),
+            Ok(certificate) => self.show(certificate),
             Err(error) => return Some(format!("the old certificate stays, because {error}")),
         }
-        (!changed.is_empty()).then(|| format!("restart it to take up {}", changed.join(", ")))
+        needs_restart
     }
 }

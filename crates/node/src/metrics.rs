@@ -60,6 +60,7 @@ pub fn render(status: &Status) -> String {
         page.gauge(name, help, u8::from(is_set));
     }
     page.build(status.uptime_s);
+    page.certificate(status.certificate_expiry_s);
     page.gauge("roster_number", "Of the roster in force", status.roster_number.unwrap_or(0));
     page.tape(tape.first..tape.next, tape.lag_ms, status.oldest.tape_ns);
     page.timestamp("log_oldest", "When the oldest batch of orders in the log arrived", status.oldest.log_ns);
@@ -212,6 +213,15 @@ impl Page {
         self.gauge("tape_first_block", "The number of the oldest block that is held", blocks.start);
         self.gauge("tape_blocks", "The number of the tape's next block", blocks.end);
         self.timestamp("tape_oldest", "When the oldest block that is held ended", oldest);
+    }
+
+    pub(crate) fn certificate(&mut self, expiry_s: Option<i64>) {
+        let expiry = expiry_s.map_or(f64::NAN, |it| it as f64);
+        self.gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When the API's certificate runs out, or NaN",
+            expiry,
+        );
     }
 
     fn timestamp(&mut self, name: &str, help: &str, time: Option<WallTime>) {

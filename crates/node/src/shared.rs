@@ -28,6 +28,7 @@ pub struct Shared {
     pub roster_error: ArcSwapOption<String>,
     /// Why the config, as the last reload found it, is not wholly in use.
     pub config_error: ArcSwapOption<String>,
+    pub certificate_expiry_s: ArcSwapOption<i64>,
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
     pub roster_passed_on: ArcSwapOption<u32>,
@@ -68,6 +69,7 @@ impl Shared {
             roster,
             roster_error,
             config_error: Default::default(),
+            certificate_expiry_s: Default::default(),
             roster_number: Default::default(),
             roster_passed_on: Default::default(),
             signed_roster: Default::default(),

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use evencast_client::{Endpoint, Target};
 use evencast_config::{
-    ArchiveConfig, NodeConfig, Venue, generate_key, read_key, read_newest_venue, read_venue_file, write_key,
+    ArchiveConfig, CertificateExpiry, NodeConfig, Venue, generate_key, read_key, read_newest_venue,
+    read_venue_file, write_key,
 };
 use evencast_node::status::Status;
 use evencast_roster::Chain;
@@ -174,6 +175,10 @@ impl NodeFiles {
         Ok(Self { config, roster, chain, member })
     }
 
+    pub fn certificate_expiry(&self) -> Option<CertificateExpiry> {
+        CertificateExpiry::of(&self.config.api.certificate().ok()??)
+    }
+
     /// The status of the node that these files describe, if it is running.
     pub fn status(&self) -> Option<Status> {
         running_status(&self.config, self.roster.name(), self.member.id)
@@ -258,6 +263,10 @@ impl Validate {
             }
             None => {
                 let files = NodeFiles::read(&self.node.config)?;
+                // It is no failure, or the unit would not start a node that can still trade.
+                if let Some(warning) = files.certificate_expiry().and_then(CertificateExpiry::warning) {
+                    eprintln!("warning: {warning}");
+                }
                 // The fingerprint must not be of an older roster than the node runs on.
                 VenueFiles::of(files.config.clone()).newest().map(|_| files.summary())?
             }

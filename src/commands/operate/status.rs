@@ -113,6 +113,7 @@ fn render_archive(status: &ArchiveStatus) -> String {
             .iter()
             .map(|it| format!("MISSING: blocks {} to {}, until a source has them", it.start, it.end - 1)),
     );
+    lines.extend(expiry_warning(status.certificate_expiry_s));
     lines.extend(status.config_error.iter().map(|why| format!("config: {}", plain(why))));
     lines.join("\n")
 }
@@ -275,6 +276,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         )
     }));
     rows.extend(status.roster_alarm.as_ref().map(|alarm| ("signers", format!("ALARM: {alarm}"))));
+    rows.extend(expiry_warning(status.certificate_expiry_s).map(|it| ("TLS", it)));
     rows.extend(status.config_error.as_ref().map(|error| ("config", format!("NOT IN USE: {error}"))));
     rows.extend(status.roster_error.as_ref().map(|error| ("venue file", format!("NOT IN USE: {error}"))));
 
@@ -356,4 +358,8 @@ fn log(log: &evencast_store::Stats, recent: &Recent) -> String {
         (None, Some(mean_us)) => format!("{size}, {} for a commit", millis(mean_us)),
         (None, None) => size.to_string(),
     }
+}
+
+fn expiry_warning(expiry_s: Option<i64>) -> Option<String> {
+    evencast_config::CertificateExpiry(jiff::Timestamp::from_second(expiry_s?).ok()?).warning()
 }

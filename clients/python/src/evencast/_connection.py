@@ -14,7 +14,7 @@ from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from typing import TypeAlias, TypeGuard
 
-from . import _tls, _wire
+from . import _sigpipe, _tls, _wire
 from ._errors import Rejected
 from ._events import Health, Refusal
 from ._poll import READ, WRITE, new_poll
@@ -104,9 +104,9 @@ def get_page(
     connection = http.client.HTTPConnection(*place)
     connection.sock = target.dial()
     try:
-        connection.request(
-            "GET", path, headers={"Authorization": f"Bearer {credential.strip()}"} if credential else {}
-        )
+        headers = {"Authorization": f"Bearer {credential.strip()}"} if credential else {}
+        with _sigpipe.held():
+            connection.request("GET", path, headers=headers)
         response = connection.getresponse()
         return response.status, response.read().decode().strip()
     finally:
@@ -176,7 +176,7 @@ class Connection:
         self._is_in_transit = True
         try:
             while self.output:
-                del self.output[: self._socket.send(self.output)]
+                del self.output[: _sigpipe.send(self._socket, self.output)]
         except _tls.WOULD_BLOCK:
             pass
         except (ConnectionError, ssl.SSLError):

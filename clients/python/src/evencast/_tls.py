@@ -5,6 +5,7 @@ import socket
 import ssl
 from typing import TypeAlias
 
+from . import _sigpipe
 from ._errors import Rejected
 
 # The certificates to trust, in PEM form. By default those of `EVENCAST_CA_FILE`, or else this host's.
@@ -23,7 +24,8 @@ def secure(stream: socket.socket, host: str, ca_file: CaFile) -> ssl.SSLSocket:
         except OSError as error:
             raise ValueError(f"cannot read certificates in PEM form from {ca_file}: {error}") from None
         try:
-            return context.wrap_socket(stream, server_hostname=host)
+            with _sigpipe.held():
+                return context.wrap_socket(stream, server_hostname=host)
         except ssl.SSLCertVerificationError as error:
             raise Rejected(f"the node's certificate is not trusted: {error.verify_message}") from None
         except ssl.SSLError as error:

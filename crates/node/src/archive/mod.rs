@@ -50,6 +50,7 @@ pub fn run(config_file: &Path) -> anyhow::Result<()> {
     let _scrubber = Scrubber::new(archive.tape.clone()).spawn()?;
     crate::notify_systemd("READY=1");
     loop {
+        archive.config.warn_of_expiry();
         archive.serve(clock::mono());
         wait_readable([signals.as_fd(), archive.bell.as_fd()], clock::mono() + ROUND)?;
         match signals.take() {
@@ -170,6 +171,7 @@ impl Archive {
             source,
             behind_because: is_behind.then(|| trouble.unwrap_or_else(|| "it is catching up".into())),
             config_error: self.config_error.clone().or(venue_error),
+            certificate_expiry_s: self.config.expiry.map(|it| it.0.as_second()),
             connections: self.link.connections(),
             api: self.link.counters(),
         }

@@ -31,6 +31,9 @@ pub struct ArchiveStatus {
     pub behind_because: Option<String>,
     /// Why the config, as the last reload found it, is not wholly in use.
     pub config_error: Option<String>,
+    /// When the API's certificate runs out, in seconds since 1970.
+    #[serde(default)]
+    pub certificate_expiry_s: Option<i64>,
     pub connections: usize,
     pub api: evencast_api::Counters,
 }
@@ -39,6 +42,7 @@ impl ArchiveStatus {
     pub(super) fn metrics(&self, disk_ok: bool) -> String {
         let mut page = Page::default();
         page.build(self.uptime_s);
+        page.certificate(self.certificate_expiry_s);
         page.gauge("roster_number", "Of the newest roster that it has", self.roster_number);
         page.tape(self.first..self.next, self.lag_ms, self.oldest_ns);
         let missing: u64 = self.missing.iter().map(|it| it.end - it.start).sum();

@@ -57,6 +57,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         Grounds {
             host: self.fairness.host,
             is_placed_late: false,
+            usual_sync: self.publisher.usual_sync,
             estimates: (!self.fleet.serves_most)
                 .then(|| (self.estimator.readiness(), self.estimator.trouble())),
             shortfall: Some(&self.fairness.shortfall),

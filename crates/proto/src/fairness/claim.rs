@@ -3,12 +3,16 @@
 //! Any evidence that peers are served late makes it `degraded`. With none, it is `fair` only if nothing is in doubt.
 
 use std::fmt;
+use std::time::Duration;
 
 use evencast_distance::Readiness;
 use serde::{Deserialize, Serialize};
 
 use super::Spread;
 use super::shortfall::{Shortfall, is_too_wide};
+
+/// A receipt must reach the clerks about this long before its instant, and the hold allows for a sync of only 2 ms.
+const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 pub const SEVERAL_UPLINKS: &str = "a multipath route or a firewall's mark picks this host's uplink, so its copies \
     may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
@@ -67,6 +71,8 @@ pub(crate) struct Grounds<'a> {
     pub posts_fall_short: bool,
     pub times_through_a_queue: bool,
     pub is_placed_late: bool,
+    /// How long its own batches have lately waited to be on its disk.
+    pub usual_sync: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +89,7 @@ pub enum Reason {
     Spread { us: u32, uses_posts: bool },
     SendsLate,
     QueuesForLink,
-    PlacedLate,
+    PlacedLate { usual_sync: Duration },
 }
 
 impl Grounds<'_> {
@@ -105,7 +111,7 @@ impl Grounds<'_> {
             host.has_several_uplinks.then_some(Reason::SeveralUplinks),
             host.sends_late.then_some(Reason::SendsLate),
             host.queues_for_link.then_some(Reason::QueuesForLink),
-            self.is_placed_late.then_some(Reason::PlacedLate),
+            self.is_placed_late.then_some(Reason::PlacedLate { usual_sync: self.usual_sync }),
         ];
         reasons.into_iter().flatten()
     }
@@ -167,7 +173,15 @@ impl fmt::Display for Reason {
                 );
             }
             Self::SendsLate => "this host sends a tenth of its copies over 1 ms late; give it cores of its own",
-            Self::PlacedLate => {
+            Self::PlacedLate { usual_sync } if usual_sync > SLOW_SYNC => {
+                return write!(
+                    out,
+                    "the tape places over a tenth of its orders late, so answers can pass them; its batches wait over \
+                     {} ms for its disk to sync, so it needs a quicker disk, or cores of its own",
+                    SLOW_SYNC.as_millis()
+                );
+            }
+            Self::PlacedLate { .. } => {
                 "the tape places over a tenth of its orders late, so answers can pass them; look for loss or overload \
                  on the way to the clerks"
             }

@@ -22,6 +22,8 @@ impl Signals {
     pub fn catch() -> io::Result<Self> {
         let caught = SigSet::from_iter([Signal::SIGHUP, Signal::SIGTERM, Signal::SIGINT]);
         caught.thread_block()?;
+        // A write past `ulimit -f` then fails as one to a full disk does.
+        SigSet::from_iter([Signal::SIGXFSZ]).thread_block()?;
         Ok(Self(SignalFd::with_flags(&caught, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?))
     }
 

@@ -81,6 +81,12 @@ impl Args {
             Ok(_) if let Some(error) = running.and_then(|status| status.config_error.as_ref()) => {
                 Grade::Warning.seen(format!("the node does not wholly use this config: {error}"))
             }
+            Ok(files)
+                if let Some((expiry, warning)) =
+                    files.certificate_expiry().and_then(|it| Some((it, it.warning()?))) =>
+            {
+                if expiry.has_passed() { Grade::Failure } else { Grade::Warning }.seen(warning)
+            }
             Ok(files) => Grade::Good.seen(files.summary()),
             Err(error) => Grade::Failure.seen(format!("{error:#}")).fix(
                 "mend the file; `evencast keygen`, `evencast venue` and `evencast config` write new ones",
