@@ -14,7 +14,7 @@ from pathlib import Path
 
 PATIENCE_S = 900
 # The pages that a reader follows in one shell. The first command of each walk opens that shell.
-WALKS = [["first-venue.md"], ["governing.md", "posts.md"]]
+WALKS = [["first-venue.md"], ["governing.md", "posts.md", "admitting.md"]]
 
 
 def pattern_of(shown: str) -> str:

@@ -1,5 +1,6 @@
 //! The `evencast` binary as an operator uses it.
 
+mod admission;
 mod archive;
 mod changes;
 mod checked;

@@ -68,8 +68,9 @@ pub fn enact(venue: &Venue, change: &str) {
 fn one_party_cannot_change_a_signed_venue() {
     let venue = founded();
     let key = venue.ok("keygen thief.key");
-    assert!(venue.fails(&format!("venue revoke b {key}")).contains("must be proposed"));
-    let proposed = venue.ok(&format!("venue propose revoke b {key}"));
+    let before = fs::read(venue.path("venue.toml")).unwrap();
+    let proposed = venue.ok(&format!("venue revoke b {key}"));
+    assert_eq!(fs::read(venue.path("venue.toml")).unwrap(), before);
     assert!(proposed.contains("without its signature (that is \"b\")"), "{proposed}");
     assert!(venue.fails("venue sign --key thief.key").contains("as a signer"));
     venue.ok("venue sign --key s1.key");

@@ -39,7 +39,7 @@ impl VenueEdit {
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let (edit, is_founded) = Self::open_any(path)?;
-        let cause = "this venue names signers, so a change must be proposed: put `propose` after `venue`";
+        let cause = "this venue names signers, so a change must be proposed";
         if is_founded { Err(FileError::new(path, cause)) } else { Ok(edit) }
     }
 

@@ -18,6 +18,7 @@ mod posts;
 mod request;
 mod signed;
 mod site;
+mod statements;
 mod tape;
 mod tape_rosters;
 mod token;
@@ -47,6 +48,7 @@ pub use posts::{
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
+pub use statements::{sign_sites, write_statements};
 pub use tape_rosters::TapeRosters;
 pub use token::{MAX_STREAMS, Scope, Token, TokenEdit, TokenHash, TokenLimits, WriterPattern, read_tokens};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};

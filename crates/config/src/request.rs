@@ -1,11 +1,12 @@
 //! A request to the signers: a firm's to join, with its provider's answers, or a member's to change its key.
+//! Providers' statements come with them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use evencast_roster::{Applicant, Application, Chain, Change, Key, Rotation, typed_date};
+use evencast_roster::{Applicant, Application, Chain, Change, Key, Rotation, Statement, Terms, typed_date};
 use evencast_types::{Anchor, Date, PrefixNote, Roster};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ struct Written {
     rekey: Option<Rotation>,
     #[serde(default, skip_serializing)]
     provider: Answers,
+    #[serde(default, skip_serializing)]
+    statement: Vec<Statement>,
 }
 
 /// No signature covers these, since they are filled in later. The signers answer for them.
@@ -102,7 +105,13 @@ pub fn write_rekey_request(path: &Path, rotation: Rotation) -> Result<(), FileEr
 }
 
 fn signed_part(join: Option<Application>, rekey: Option<Rotation>) -> String {
-    let written = Written { version: Spanned::new(0..0, VERSION), join, rekey, provider: Answers::default() };
+    let written = Written {
+        version: Spanned::new(0..0, VERSION),
+        join,
+        rekey,
+        provider: Answers::default(),
+        statement: Vec::new(),
+    };
     toml::to_string(&written).expect("every field is a TOML value")
 }
 
@@ -110,6 +119,8 @@ struct Joining {
     path: PathBuf,
     applicant: Applicant,
     answers: Site,
+    /// A statement has the facts of its site, so nothing else that it says of them counts.
+    is_stated: bool,
 }
 
 /// Any number of request files, each read and checked.
@@ -117,26 +128,37 @@ struct Joining {
 pub struct Requests {
     joinings: Vec<Joining>,
     rotations: Vec<Rotation>,
+    /// The newest on each prefix, with the place of its file in `paths`.
+    statements: BTreeMap<Ipv4Net, (Statement, usize)>,
+    paths: Vec<PathBuf>,
 }
 
 /// The changes that requests ask for. Probes may add to `sites` before they become changes too.
 pub struct Asked {
     pub changes: Vec<Change>,
-    /// Each prefix that is new or changed, with the address of one member in it.
-    pub sites: Vec<(SocketAddrV4, PrefixNote)>,
+    /// Each prefix that is new or changed, with the address of one member in it, if it has any.
+    pub sites: Vec<(Option<SocketAddrV4>, PrefixNote)>,
 }
 
 impl Requests {
     pub fn read(paths: &[PathBuf]) -> Result<Self, FileError> {
-        let mut all = Self::default();
-        for path in paths {
+        let mut all = Self { paths: paths.into(), ..Self::default() };
+        for (file, path) in paths.iter().enumerate() {
             let source = Source { path, text: &file::read_text(path)? };
-            let Written { version, join, rekey, provider } = source.parse()?;
+            let Written { version, join, rekey, provider, statement } = source.parse()?;
             source.check_version(&version)?;
+            let has_statements = !statement.is_empty();
+            for it in statement {
+                if all.statements.get(&it.site.prefix).is_none_or(|old| old.0.site.checked <= it.site.checked)
+                {
+                    all.statements.insert(it.site.prefix, (it, file));
+                }
+            }
             match (join.map(Application::open), rekey) {
+                (None, None) if has_statements => {}
                 (Some(Some(applicant)), None) => {
                     let answers = provider.check(source, *applicant.address.ip())?;
-                    all.joinings.push(Joining { path: path.clone(), applicant, answers });
+                    all.joinings.push(Joining { path: path.clone(), applicant, answers, is_stated: false });
                 }
                 (Some(None), None) => {
                     let cause = "the part under [join] has changed since it was signed; a correction goes under \
@@ -148,6 +170,58 @@ impl Requests {
             }
         }
         Ok(all)
+    }
+
+    /// Keeps the statements on the sites of applicants, and on those that `terms` list, and returns them. The signers
+    /// must be able to rely on each. Call it before the other checks.
+    pub fn use_statements(&mut self, terms: &Terms, today: Date) -> Result<Vec<Statement>, FileError> {
+        let mut wanted = BTreeSet::from_iter(terms.roster().prefixes().iter().map(|it| it.prefix));
+        for joining in &mut self.joinings {
+            let site = stated_site(&self.statements, joining.applicant.address);
+            joining.is_stated = site.is_some();
+            wanted.extend(site);
+        }
+        self.statements.retain(|prefix, _| wanted.contains(prefix));
+        let checked = self.statements.values().map(|(statement, file)| {
+            statement.check(terms, today).map_err(|cause| FileError::new(&self.paths[*file], cause))?;
+            Ok(statement.clone())
+        });
+        checked.collect()
+    }
+
+    /// The sites whose statements are newer than all that the signers have said of them.
+    pub fn stated_sites(
+        &self,
+        chain: &Chain,
+        roster: &Roster,
+    ) -> Result<Vec<(Option<SocketAddrV4>, PrefixNote)>, FileError> {
+        let (founding, mut said) = (chain.founding().roster(), BTreeMap::new());
+        let amended = chain.amendments().iter().flat_map(|it| &it.change).filter_map(|change| match change {
+            Change::SetPrefix(listing) => Some((listing.prefix, listing.checked)),
+            _ => None,
+        });
+        let notes = founding.prefixes().iter().chain(roster.prefixes());
+        for (prefix, date) in notes.map(|it| (it.prefix, it.checked)).chain(amended) {
+            said.entry(prefix)
+                .and_modify(|newest: &mut Option<Date>| *newest = date.max(*newest))
+                .or_insert(date);
+        }
+        let listed = BTreeSet::from_iter(roster.prefixes().iter().map(|it| it.prefix));
+        let addresses =
+            roster.members().map(|it| it.address).chain(self.joinings.iter().map(|it| it.applicant.address));
+        let tenants = BTreeMap::from_iter(addresses.map(|it| (stated_site(&self.statements, it), it)));
+        let mut sites = Vec::new();
+        for (prefix, (statement, file)) in &self.statements {
+            if said.get(prefix).is_none_or(|&newest| newest < statement.site.checked) {
+                sites.push((tenants.get(&Some(*prefix)).copied(), statement.note()));
+            } else if !listed.contains(prefix) {
+                let cause = format!(
+                    "the signers have taken back {prefix} since this was stated; ask for a new statement"
+                );
+                return Err(FileError::new(&self.paths[*file], cause));
+            }
+        }
+        Ok(sites)
     }
 
     /// The venue that the first applicant names.
@@ -165,7 +239,7 @@ impl Requests {
     pub fn check_none_is_spent(&self, chain: &Chain, roster: &Roster) -> Result<(), FileError> {
         let founding = chain.founding().roster();
         let changes = || chain.amendments().iter().flat_map(|it| &it.change);
-        for joining @ Joining { path, applicant, answers } in &self.joinings {
+        for joining @ Joining { path, applicant, answers, .. } in &self.joinings {
             let key = applicant.key.into();
             let member = roster.member_with_key(&key);
             let mut spans = roster.all_key_spans().iter();
@@ -211,7 +285,7 @@ impl Requests {
             if has_left || changes_facts && newest.is_some_and(|newest| answers.checked <= newest) {
                 let cause = format!(
                     "it would undo what the signers have said of {:?} or its site; delete it, or give it a newer \
-                     `answered`, or make the change with `propose move` or `propose vouch`",
+                     `answered`, or make the change with `venue move` or `venue vouch`",
                     applicant.name
                 );
                 return Err(FileError::new(path, cause));
@@ -258,6 +332,7 @@ impl Requests {
             }
             match joining.claims().prefix_for(*address.ip()).map_err(fault)? {
                 Some(prefix) => sites.entry(prefix).or_default().push(joining),
+                None if joining.is_stated => {}
                 None if roster.rules().pinned_only && !is_listed(roster, *address.ip()) => {
                     return Err(fault(
                         "it names no subnet; ask the provider, and put it under [provider]".into(),
@@ -271,7 +346,7 @@ impl Requests {
         for (prefix, tenants) in sites {
             let old = listed.get(&prefix).copied();
             let note = note_from(old.cloned().unwrap_or(PrefixNote::on(prefix)), &tenants)?;
-            asked.sites.extend((Some(&note) != old).then_some((tenants[0].applicant.address, note)));
+            asked.sites.extend((Some(&note) != old).then_some((Some(tenants[0].applicant.address), note)));
         }
         Ok(asked)
     }
@@ -284,6 +359,12 @@ fn alters_a_fact_of(stated: &PrefixNote, old: &PrefixNote, new: &PrefixNote) -> 
         || stated.last_link.is_some() && old.last_link != new.last_link
         || !stated.inlets.is_empty() && old.inlets != new.inlets
         || added.any(|anchor| stated.anchors.iter().any(|it| it.address == anchor.address))
+}
+
+/// The longest stated prefix that holds the address.
+fn stated_site<T>(statements: &BTreeMap<Ipv4Net, T>, address: SocketAddrV4) -> Option<Ipv4Net> {
+    std::iter::successors(Some(Ipv4Net::from(*address.ip())), Ipv4Net::supernet)
+        .find(|it| statements.contains_key(it))
 }
 
 fn is_listed(roster: &Roster, host: Ipv4Addr) -> bool {
@@ -331,6 +412,9 @@ fn disagree<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
 
 impl Joining {
     fn claims(&self) -> Site {
+        if self.is_stated {
+            return Site::default();
+        }
         self.answers.or_own_word(self.applicant.subnet, self.applicant.gateway)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use evencast_roster::{Amendment, Chain, Digest, Terms};
+use evencast_roster::{Amendment, Approval, Chain, Digest, Statement, Terms};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml_edit::DocumentMut;
@@ -55,7 +55,7 @@ fn write_with_history(path: &Path, founding: &str, chain: &Chain) -> Result<(), 
 }
 
 /// An empty list of `landmarks` is part of an amendment's digest, but a file can leave it out.
-fn amendments_text(value: &impl Serialize) -> String {
+pub(crate) fn amendments_text(value: &impl Serialize) -> String {
     toml::to_string(value).expect("every field is a TOML value").replace("\nlandmarks = []\n", "\n")
 }
 
@@ -105,15 +105,28 @@ pub struct Proposal {
     draft: Option<String>,
     #[serde(rename = "proposal")]
     pub amendment: Amendment,
+    #[serde(default, rename = "approval", skip_serializing_if = "Vec::is_empty")]
+    pub approvals: Vec<Approval>,
+    /// The providers' word on its sites. No roster holds them, since only the signers need them.
+    #[serde(default, rename = "statement", skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<Statement>,
     #[serde(default, rename = "amendment", skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<Amendment>,
 }
 
 impl Proposal {
-    pub fn new(chain: &Chain, amendment: Amendment) -> Self {
+    pub fn new(chain: &Chain, amendment: Amendment, statements: Vec<Statement>) -> Self {
         let (version, founding) = (Spanned::new(0..0, VERSION), chain.founding_digest());
         let draft = chain.is_draft().then(|| founding_text(chain.founding()));
-        Self { version, founding, draft, amendment, earlier: chain.amendments().to_vec() }
+        Self {
+            version,
+            founding,
+            draft,
+            amendment,
+            approvals: Vec::new(),
+            statements,
+            earlier: chain.amendments().to_vec(),
+        }
     }
 
     /// The venue that the proposal would found, if it is a founding.
@@ -126,10 +139,11 @@ impl Proposal {
         Ok(venue.chain.filter(Chain::is_draft))
     }
 
-    /// Brings `chain` up to the roster that the proposal follows.
+    /// Brings `chain` up to the roster that the proposal follows. If `chain` is further on, the proposal is
+    /// [renumbered](Chain::renumbered) where it can be.
     pub fn read(path: &Path, chain: &mut Chain) -> Result<Self, FileError> {
         let source = Source { path, text: &file::read_text(path)? };
-        let proposal = Self::parse(source)?;
+        let mut proposal = Self::parse(source)?;
         if proposal.founding != chain.founding_digest() {
             return Err(FileError::new(
                 path,
@@ -143,6 +157,9 @@ impl Proposal {
             return Err(FileError::new(path, cause));
         }
         chain.extend(&proposal.earlier).map_err(|refusal| blame(source, &refusal))?;
+        if let Some(amendment) = chain.renumbered(&proposal.amendment) {
+            (proposal.amendment, proposal.earlier) = (amendment, chain.amendments().to_vec());
+        }
         Ok(proposal)
     }
 

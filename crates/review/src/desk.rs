@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use evencast_distance::probe::{Answer, Heard, Prober, Query};
 use evencast_distance::{Micros, Probe, ProbeId, Ttl};
-use evencast_types::Instant;
+use evencast_types::{Instant, PrefixNote};
 use futures_channel::oneshot::{self, Sender};
 use futures_util::future::{LocalBoxFuture, Shared, join, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
@@ -24,12 +24,20 @@ const PATIENCE: Duration = Duration::from_millis(1200);
 /// A router is at one depth, so it gets at most 40 expiring probes a second, 40 for its own address, and 20 others.
 const GAP_AT_A_DEPTH: Duration = Duration::from_millis(25);
 const GAP_AT_AN_ADDRESS: Duration = Duration::from_millis(25);
+/// In a brief review a router can be at two depths, by ECMP branches of unequal length.
+const GAP_BELOW_AN_ANCHOR: Duration = Duration::from_millis(36);
 const GAP_ELSEWHERE: Duration = Duration::from_millis(50);
+/// A little longer than the prober itself keeps between its probes.
+const GAP_IN_ALL: Duration = Duration::from_micros(2200);
 /// Linux gives a prober one error a second, and keeps six.
 const GAP_AT_A_ROUTER: Duration = Duration::from_millis(1050);
 const BURST_AT_A_ROUTER: u32 = 4;
-const BRIEF_TRIES: usize = 3;
+/// A brief review takes a router for silent while so many other sites wait for its replies.
+const LONGEST_QUEUE: Duration = Duration::from_secs(25);
+const FEW_TRIES: usize = 3;
 /// A flood that lets one probe in a hundred through outlasts this many once in fifty times.
+/// A brief review does not press on through a flood, since that takes the replies that other sites wait for.
+const PATIENT_TRIES: usize = 8;
 const INSISTENT_TRIES: usize = 400;
 const TRIES_AT_ONCE: usize = 48;
 /// Silence is believed once the control has been answered this often in a row, or this often in all.
@@ -43,11 +51,14 @@ const SECONDS_FOR_AN_ANCHOR: usize = 3;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
     Depth(Ttl),
+    /// For the depths below this anchor, whose routers only the sites behind it share.
+    Below(Ipv4Addr, Ttl),
     Address(Ipv4Addr),
     /// For addresses outside the site. Where they are not routed, one router gets them all, whatever their depth.
     Elsewhere,
     /// For probes that should expire at a router which is already known.
-    Router(Ipv4Addr),
+    /// Sites reuse private addresses, so a brief review tells such routers apart by their site's highest anchor.
+    Router(Ipv4Addr, Option<Ipv4Addr>),
 }
 
 #[derive(Clone, Copy)]
@@ -87,24 +98,41 @@ struct State {
     /// By time, and then in the order of asking.
     booked: BTreeMap<(Instant, u64), Booking>,
     bookings: u64,
+    /// When the next probe may go, if all are [spaced](ProbeQueue::space_all).
+    next_send: Option<Instant>,
     known: FxHashMap<Query, Known>,
     /// By site and depth, the router that has answered there.
     routers: FxHashMap<(Ipv4Net, Ttl), Ipv4Addr>,
+    /// The queries that a brief review is asking now, by their number of tries. Many sites ask the same of one anchor.
+    asking: FxHashMap<(Query, usize), Shared<LocalBoxFuture<'static, Option<Heard>>>>,
+    /// For a site in a brief review, its highest anchor and the depth of that.
+    tops: FxHashMap<Ipv4Net, (Ipv4Addr, Ttl)>,
     timings: FxHashMap<Ipv4Addr, Shared<LocalBoxFuture<'static, Timing>>>,
     dice: ChaCha8Rng,
 }
 
 impl State {
-    fn book(&mut self, lane: Lane, booking: Booking) {
+    fn is_overbooked(&self, lane: Lane) -> bool {
+        self.lanes.get(&lane).is_some_and(|&rested| rested > self.now + LONGEST_QUEUE)
+    }
+
+    /// Takes the lane's next turn, and returns its time.
+    fn take_turn(&mut self, lane: Lane) -> Instant {
         let (gap, burst) = match lane {
             Lane::Address(_) => (GAP_AT_AN_ADDRESS, 1),
             Lane::Depth(_) => (GAP_AT_A_DEPTH, 1),
+            Lane::Below(..) => (GAP_BELOW_AN_ANCHOR, 1),
             Lane::Elsewhere => (GAP_ELSEWHERE, 1),
-            Lane::Router(_) => (GAP_AT_A_ROUTER, BURST_AT_A_ROUTER),
+            Lane::Router(..) => (GAP_AT_A_ROUTER, BURST_AT_A_ROUTER),
         };
         let rested = self.lanes.entry(lane).or_insert(self.now);
         let at = self.now.max(*rested - gap * (burst - 1));
         *rested = self.now.max(*rested) + gap;
+        at
+    }
+
+    fn book(&mut self, lane: Lane, booking: Booking) {
+        let at = self.take_turn(lane);
         self.bookings += 1;
         self.booked.insert((at, self.bookings), booking);
     }
@@ -115,6 +143,8 @@ pub struct ProbeQueue {
     pub source: Ipv4Addr,
     /// The site that its probes are about.
     site: Ipv4Net,
+    /// See [`crate::Admission::with_brief`].
+    pub is_brief: bool,
     state: Rc<RefCell<State>>,
 }
 
@@ -126,16 +156,39 @@ impl ProbeQueue {
             lanes: FxHashMap::default(),
             booked: BTreeMap::new(),
             bookings: 0,
+            next_send: None,
             known: FxHashMap::default(),
             routers: FxHashMap::default(),
+            asking: FxHashMap::default(),
+            tops: FxHashMap::default(),
             timings: FxHashMap::default(),
             dice: ChaCha8Rng::from_seed(seed),
         };
-        Self { source: *source.ip(), site: (*source.ip()).into(), state: Rc::new(RefCell::new(state)) }
+        Self {
+            source: *source.ip(),
+            site: (*source.ip()).into(),
+            is_brief: false,
+            state: Rc::new(RefCell::new(state)),
+        }
     }
 
     pub fn about(&self, site: Ipv4Net) -> Self {
         Self { site, ..self.clone() }
+    }
+
+    /// Hundreds of sites at once would overflow the prober's own queue, and its losses would pass for silence.
+    pub fn space_all(&self) {
+        let state = &mut *self.state.borrow_mut();
+        state.next_send = Some(state.now);
+    }
+
+    pub fn briefly_about(&self, note: &PrefixNote) -> Self {
+        Self { is_brief: true, ..self.about(note.prefix) }
+    }
+
+    /// The site's probes that expire past this anchor then share a lane only with those of the other sites behind it.
+    pub fn set_top(&self, anchor: Ipv4Addr, depth: Ttl) {
+        self.state.borrow_mut().tops.insert(self.site, (anchor, depth));
     }
 
     /// Sites that are listed together often share routers, and so those routers' replies.
@@ -151,15 +204,34 @@ impl ProbeQueue {
     fn lane_of(&self, query: Query) -> Lane {
         match query.ttl {
             Ttl::FULL => Lane::Address(*query.to.ip()),
-            depth if self.site.contains(query.to.ip()) => Lane::Depth(depth),
+            depth if self.site.contains(query.to.ip()) => {
+                let top = self.state.borrow().tops.get(&self.site).copied().filter(|it| it.1 < depth);
+                top.map_or(Lane::Depth(depth), |(anchor, _)| Lane::Below(anchor, depth))
+            }
             _ => Lane::Elsewhere,
         }
+    }
+
+    fn lane_at(&self, router: Ipv4Addr) -> Lane {
+        let top = || self.state.borrow().tops.get(&self.site).map_or(self.site.addr(), |it| it.0);
+        Lane::Router(router, (self.is_brief && router.is_private()).then(top))
     }
 
     /// The same, but it waits until the router that should report it has an error to spare.
     async fn in_turn(&self, query: Query) -> Option<Heard> {
         let router = self.state.borrow().routers.get(&(self.site, query.ttl)).copied();
-        let Some(lane) = router.map(Lane::Router) else { return self.once(query).await };
+        let Some(lane) = router.map(|it| self.lane_at(it)) else {
+            let heard = self.once(query).await;
+            // Among thousands of sites, such first probes take a good part of a router's replies.
+            if let Some(hop) = heard.filter(|it| self.is_brief && it.expired()) {
+                let lane = self.lane_at(hop.from);
+                self.state.borrow_mut().take_turn(lane);
+            }
+            return heard;
+        };
+        if self.is_brief && self.state.borrow().is_overbooked(lane) {
+            return None;
+        }
         let heard = self.book(query, lane, Some(self.lane_of(query))).await;
         // Most silence is of a probe that was dropped on its way, and that cost the router nothing.
         if heard.is_none() {
@@ -185,11 +257,34 @@ impl ProbeQueue {
 
     /// The reply that `query` has drawn before, or draws in a few tries.
     pub async fn ask(&self, query: Query) -> Option<Heard> {
-        self.try_up_to(query, BRIEF_TRIES, 1).await
+        self.ask_up_to(query, FEW_TRIES).await
     }
 
-    /// The same, for as long as it takes to get through a flood.
+    async fn ask_up_to(&self, query: Query, tries: usize) -> Option<Heard> {
+        if !self.is_brief {
+            return self.try_up_to(query, tries, 1).await;
+        }
+        let desk = self.clone();
+        let ask = async move {
+            let heard = desk.try_up_to(query, tries, 1).await;
+            desk.state.borrow_mut().asking.remove(&(query, tries));
+            heard
+        };
+        let asking = self
+            .state
+            .borrow_mut()
+            .asking
+            .entry((query, tries))
+            .or_insert_with(|| ask.boxed_local().shared())
+            .clone();
+        asking.await
+    }
+
+    /// As [`Self::ask`], for as long as it takes to get through a flood.
     pub async fn insist(&self, query: Query) -> Option<Heard> {
+        if self.is_brief {
+            return self.ask_up_to(query, PATIENT_TRIES).await;
+        }
         self.ask(query).await;
         self.try_up_to(query, INSISTENT_TRIES, TRIES_AT_ONCE).await
     }
@@ -216,11 +311,13 @@ impl ProbeQueue {
         if self.ask(query).await.is_some() {
             return false;
         }
-        let mut in_a_row = 0;
+        let (mut in_a_row, mut rounds) = (0, 1..PATIENT_TRIES);
         while in_a_row < CONTROLS_IN_A_ROW {
             match join(self.in_turn(query), self.in_turn(control)).await {
                 (Some(_), _) => return false,
                 (None, Some(_)) => in_a_row += 1,
+                (None, None) if self.is_brief && rounds.next().is_some() => in_a_row = 0,
+                (None, None) if self.is_brief => return false,
                 (None, None) => return self.is_swallowed_in_a_flood(query, control).await,
             }
         }
@@ -286,13 +383,18 @@ impl ProbeQueue {
     pub fn handle_timeout(&self, now: Instant) {
         let state = &mut *self.state.borrow_mut();
         state.now = state.now.max(now);
-        while let Some(first) = state.booked.first_entry().filter(|first| first.key().0 <= now) {
+        while let Some(first) = state.booked.first_entry().filter(|first| first.key().0 <= now)
+            && state.next_send <= Some(now)
+        {
             match first.remove() {
                 booking if booking.waiter.is_canceled() => {}
                 booking @ Booking { then: Some(lane), .. } => {
                     state.book(lane, Booking { then: None, ..booking })
                 }
-                Booking { query, waiter, .. } => state.prober.send(now, query, PATIENCE, waiter),
+                Booking { query, waiter, .. } => {
+                    state.next_send = state.next_send.map(|it| it.max(now - GAP_AT_A_DEPTH) + GAP_IN_ALL);
+                    state.prober.send(now, query, PATIENCE, waiter);
+                }
             }
         }
         std::iter::from_fn(|| state.prober.poll_expired(now)).for_each(deliver);
@@ -300,7 +402,8 @@ impl ProbeQueue {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let state = self.state.borrow();
-        let booked = state.booked.first_key_value().map(|((at, _), _)| *at);
+        let booked =
+            state.booked.first_key_value().map(|((at, _), _)| state.next_send.map_or(*at, |it| it.max(*at)));
         booked.into_iter().chain(state.prober.poll_timeout()).min()
     }
 

@@ -41,19 +41,17 @@ pub async fn check_address(desk: &ProbeQueue, host: Ipv4Addr) -> Ruling {
 impl Entrance<'_> {
     pub async fn check_host(&self, host: Ipv4Addr) -> Ruling {
         let (way, gateway) = (RouteToSite::to(self.desk, host), self.way.address());
-        let depths: Vec<_> = Ttl::FIRST.to(self.depth - 1).collect();
+        // A brief review leaves the upper hops to its sweep.
+        let first = if self.desk.is_brief { (self.depth - 1).max(Ttl::FIRST) } else { Ttl::FIRST };
+        let depths: Vec<_> = first.to(self.depth - 1).collect();
         let hops = async |way: RouteToSite<'_>| join_all(depths.iter().map(|&depth| way.hop(depth))).await;
         let (own, gateways) = join(hops(way), hops(self.way)).await;
         let is_shared = |hop: &Heard| gateways.iter().flatten().any(|it| it.from == hop.from);
         for (&depth, hop) in depths.iter().zip(&own) {
             if let Some(hop) = hop.filter(|hop| !is_shared(hop))
-                && self.is_foreign(hop, depth).await
+                && let Some(objection) = self.object_if_foreign(host, hop, depth).await
             {
-                let text = format!(
-                    "the way to {host} leaves the way to {gateway} at {}, so that address is routed out of its subnet",
-                    hop.from
-                );
-                return (if self.prefix.prefix_len() <= ROOMY { Contradicted } else { Suspect }, text);
+                return objection;
             }
         }
         let expected = Some(self.depth + 1);
@@ -75,6 +73,16 @@ impl Entrance<'_> {
                 depths.len()
             ),
         )
+    }
+
+    /// `hop` is on the way to `host`, and has not been seen on the way to the gateway.
+    pub async fn object_if_foreign(&self, host: Ipv4Addr, hop: Heard, depth: Ttl) -> Option<Ruling> {
+        self.is_foreign(hop, depth).await.then_some(())?;
+        let (gateway, router) = (self.way.address(), hop.from);
+        let text = format!(
+            "the way to {host} leaves the way to {gateway} at {router}, so that address is routed out of its subnet"
+        );
+        Some((if self.prefix.prefix_len() <= ROOMY { Contradicted } else { Suspect }, text))
     }
 
     /// Whether no way into the subnet has `hop`, nor one that could be its twin on another ECMP branch.

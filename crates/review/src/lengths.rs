@@ -37,6 +37,10 @@ pub struct Candidate {
     pub round_trip: Option<Micros>,
     /// Its depth on the way to the subnet, if it was found there.
     pub place: Option<Ttl>,
+    /// Its reply there.
+    pub heard: Option<Heard>,
+    /// It may be sought on the way to the hop before the last router, which many sites share.
+    pub is_upper: bool,
 }
 
 impl Candidate {
@@ -66,7 +70,14 @@ pub async fn time_anchor(desk: &ProbeQueue, prefix: Ipv4Net, anchor: Anchor) -> 
             format!("{address} answers ping, but nothing in {prefix} does, so the two cannot be compared"),
         ),
     };
-    Candidate { anchor, ruling, round_trip: round_trips.into_iter().min(), place: None }
+    Candidate {
+        anchor,
+        ruling,
+        round_trip: round_trips.into_iter().min(),
+        place: None,
+        heard: None,
+        is_upper: false,
+    }
 }
 
 /// An anchor that seems farther than another makes it out is slow, or on a detour. Either would be credited.
@@ -104,6 +115,7 @@ impl Entrance<'_> {
         let mut round_trips = self.desk.time_anchor(address).await.round_trips;
         let mut objection = self.object_to(candidate, depth, &round_trips, limit).await;
         if objection.is_some() {
+            candidate.is_upper = false;
             // Linux sends all echoes to one address by one branch, which may be a slow one.
             let by_udp = (0..FLOWS).map(|flow| self.desk.ask(Query::closed_port(address, flow)));
             round_trips
@@ -157,13 +169,22 @@ impl Entrance<'_> {
         let mut hops = Vec::new();
         for place in [depth, depth - 1, depth + 1].map(|place| place.min(last)) {
             let hop =
-                if hops.is_empty() { self.way.sure_hop(place).await } else { self.way.hop(place).await };
+                match self.before.filter(|it| candidate.is_upper && place < last && !it.from.is_private()) {
+                    Some(before) => RouteToSite::hop_towards(self.desk, before.from, place).await,
+                    None if hops.is_empty() => self.way.sure_hop(place).await,
+                    None => self.way.hop(place).await,
+                };
+            // The hop above could pass for a silent anchor beside it.
+            if self.desk.is_brief && hops.is_empty() && hop.is_none() {
+                hops.push(hop);
+                break;
+            }
             hops.push(hop);
             let is_it = |hop: Heard| {
                 hop.from == address || round_trips.iter().any(|&it| (it - hop.rtt).abs() <= SLACK)
             };
             if hop.is_some_and(is_it) {
-                candidate.place = Some(place);
+                (candidate.place, candidate.heard) = (Some(place), hop);
                 break;
             }
         }
@@ -190,6 +211,21 @@ impl Entrance<'_> {
         is_off.then(|| {
             format!("{address} is not on the way to the subnet, which has {} in its place", hop.from)
         })
+    }
+
+    /// The three hops above an anchor that has been found on the way, and then its own.
+    pub async fn hops_down_to(&self, candidate: &Candidate) -> Option<Vec<Heard>> {
+        let (address, place) = (candidate.anchor.address, candidate.place?);
+        let hops = if self.desk.is_brief {
+            let depth = RouteToSite::to(self.desk, address).depth().await?;
+            let above = (depth - 3).max(Ttl::FIRST).to(depth - 1);
+            let mut hops = join_all(above.map(|it| RouteToSite::hop_towards(self.desk, address, it))).await;
+            hops.push(candidate.heard);
+            hops
+        } else {
+            join_all((place - 3).max(Ttl::FIRST).to(place).map(|depth| self.way.hop(depth))).await
+        };
+        Some(hops.into_iter().flatten().collect())
     }
 
     /// From inside a site, the way to a true anchor goes up from a fork, and the way to the subnet goes down.
@@ -319,7 +355,11 @@ impl Entrance<'_> {
             }
             None => self.before.map(|it| (it.from, it.rtt, it.hops_back, self.depth - 1))?,
         };
-        let from = self.way.sure_hop(place - 1).await?;
+        let from = if self.desk.is_brief && !to.is_private() {
+            RouteToSite::hop_towards(self.desk, to, RouteToSite::to(self.desk, to).depth().await? - 1).await?
+        } else {
+            self.way.sure_hop(place - 1).await?
+        };
         let (seems, comes_back_alike) = ((round_trip - from.rtt).one_way(), from.hops_back + 1 == hops_back);
         let branches = if seems * 2 > SLACK.whole() { self.branches_to(to).await } else { Micros::ZERO };
         Some(Step { from: from.from, to, seems, comes_back_alike, branches: branches.whole() })

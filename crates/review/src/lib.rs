@@ -15,9 +15,10 @@ mod questions;
 mod site;
 mod step;
 mod subnet;
+mod sweep;
 mod way;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use evencast_distance::{Probe, ProbeId};
 use evencast_types::{Anchor, Instant, PrefixNote};
 use futures_executor::LocalPool;
+use futures_util::future::join;
 use futures_util::task::LocalSpawnExt;
 use futures_util::{FutureExt, StreamExt, stream};
 use ipnet::Ipv4Net;
@@ -38,6 +40,10 @@ pub use step::Step;
 
 /// More would only queue for the same routers' replies.
 const SITES_AT_ONCE: usize = 64;
+/// A brief review waits only for the site's own routers.
+const BRIEF_AT_ONCE: usize = 768;
+/// A full review of more sites than this takes over five minutes.
+pub const MOST_IN_FULL: usize = 64;
 
 /// What is stated of one site.
 #[derive(Clone, Debug)]
@@ -108,6 +114,24 @@ pub struct Admission {
     desk: ProbeQueue,
     checks: LocalPool,
     reviews: Rc<OnceCell<Vec<Review>>>,
+    progress: Rc<Progress>,
+}
+
+/// How many of an admission's steps are done. Each site has one or two.
+#[derive(Default)]
+pub struct Progress {
+    done: Cell<usize>,
+    pub steps: usize,
+}
+
+impl Progress {
+    pub fn done(&self) -> usize {
+        self.done.get()
+    }
+
+    fn advance(&self) {
+        self.done.set(self.done() + 1);
+    }
 }
 
 impl Admission {
@@ -119,10 +143,29 @@ impl Admission {
         seed: [u8; 32],
         now: Instant,
     ) -> Self {
-        let desk = ProbeQueue::new(source, seed, now);
-        let mut admission = Self { desk: desk.clone(), checks: LocalPool::new(), reviews: Rc::default() };
-        let reviews = admission.reviews.clone();
-        let work = review_all(desk, applications, others).map(move |done| drop(reviews.set(done)));
+        Self::with_brief(source, applications, |_| false, others, seed, now)
+    }
+
+    /// The same, with a brief review for the sites that `is_brief` picks, which must be those whose providers have signed
+    /// their facts. A brief review asks little of the routers that many sites share, so thousands take minutes. It does
+    /// not press on through a flood, nor look for a wider subnet in which the applicant plays the routers.
+    pub fn with_brief(
+        source: SocketAddrV4,
+        applications: Vec<Application>,
+        is_brief: impl Fn(&Application) -> bool,
+        others: Vec<Application>,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Self {
+        let (desk, brief) =
+            (ProbeQueue::new(source, seed, now), Vec::from_iter(applications.iter().map(is_brief)));
+        let steps = applications.len() + brief.iter().filter(|&&it| it).count() + others.len();
+        let progress = Rc::new(Progress { steps, ..Progress::default() });
+        let (checks, reviews) = (LocalPool::new(), Rc::<OnceCell<_>>::default());
+        let mut admission =
+            Self { desk: desk.clone(), checks, reviews: reviews.clone(), progress: progress.clone() };
+        let work =
+            review_all(desk, applications, brief, others, progress).map(move |done| drop(reviews.set(done)));
         admission.checks.spawner().spawn_local(work).expect("the pool is new");
         admission.handle_timeout(now);
         admission
@@ -151,6 +194,10 @@ impl Admission {
         self.desk.poll_probe()
     }
 
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
     /// One for each application, in their order.
     ///
     /// # Panics
@@ -163,23 +210,51 @@ impl Admission {
 async fn review_all(
     desk: ProbeQueue,
     mut applications: Vec<Application>,
+    is_brief: Vec<bool>,
     others: Vec<Application>,
+    progress: Rc<Progress>,
 ) -> Vec<Review> {
     let (desk, stated) = (&desk, Stated::in_all(applications.iter().chain(&others)));
     for Application { note, .. } in applications.iter_mut().filter(|it| it.note.gateway.is_some()) {
         note.anchors.retain(|anchor| !stated.is_router_above(anchor.address, note.last_router));
     }
-    let mut in_turn: Vec<_> = applications.iter().enumerate().collect();
+    let mut in_turn = Vec::from_iter(0..applications.len());
     desk.shuffle(&mut in_turn);
-    let reviews =
-        in_turn.into_iter().map(async |(nth, it)| (nth, site::review(&desk.about(it.note.prefix), it).await));
-    let mut seen: Vec<_> = stream::iter(reviews).buffer_unordered(SITES_AT_ONCE).collect().await;
+    let (brief, full): (Vec<_>, Vec<_>) = in_turn.into_iter().partition(|&nth| is_brief[nth]);
+    if !brief.is_empty() {
+        desk.space_all();
+    }
+    let review = async |&nth: &usize| {
+        let it = &applications[nth];
+        let desk = if is_brief[nth] { desk.briefly_about(&it.note) } else { desk.about(it.note.prefix) };
+        let seen = site::review(&desk, it).await;
+        progress.advance();
+        (nth, seen)
+    };
+    let review_briefly = async {
+        let mut reviews = stream::iter(brief.iter().map(review)).buffer_unordered(BRIEF_AT_ONCE);
+        // A sweep takes the upper routers' replies, which the last few sites seldom still need.
+        let mut most: Vec<_> = reviews.by_ref().take(brief.len() * 7 / 8).collect().await;
+        let (rest, mut sightings): (Vec<_>, _) =
+            join(reviews.collect(), sweep::sight(desk, &applications, &most, &progress)).await;
+        sightings.extend(sweep::sight(desk, &applications, &rest, &progress).await);
+        most.extend(rest);
+        (most, sightings)
+    };
+    let in_full = stream::iter(full.iter().map(review)).buffer_unordered(SITES_AT_ONCE).collect::<Vec<_>>();
+    let (mut seen, (briefly, sightings)) = join(in_full, review_briefly).await;
+    seen.extend(briefly);
     seen.sort_by_key(|&(nth, _)| nth);
-    let seen: Vec<_> = seen.into_iter().map(|(_, seen)| seen).collect();
+    let mut seen: Vec<_> = seen.into_iter().map(|(_, seen)| seen).collect();
+    sweep::examine(desk, &applications, sightings, &mut seen).await;
     let applicants: &Vec<_> = &applications.iter().zip(&seen).collect();
-    let routers = others
-        .iter()
-        .map(async |it| (it, site::router_of(&desk.about(it.note.prefix), it, applicants).await));
-    let others: Vec<_> = stream::iter(routers).buffer_unordered(SITES_AT_ONCE).collect().await;
+    let routers = others.iter().map(async |it| {
+        let desk = if brief.is_empty() { desk.about(it.note.prefix) } else { desk.briefly_about(&it.note) };
+        let router = site::router_of(&desk, it, applicants).await;
+        progress.advance();
+        (it, router)
+    });
+    let at_once = if brief.is_empty() { SITES_AT_ONCE } else { BRIEF_AT_ONCE };
+    let others: Vec<_> = stream::iter(routers).buffer_unordered(at_once).collect().await;
     neighbours::conclude(&applications, &seen, &others, &stated)
 }

@@ -30,6 +30,8 @@ pub struct Seen {
     pub above: Vec<(Ipv4Addr, Vec<Heard>)>,
     /// The last router, by each of its replies.
     pub router: Vec<Heard>,
+    /// The depth of the gateway, if that answers.
+    pub depth: Option<Ttl>,
     /// The least round trip to the gateway.
     pub round_trip: Option<Micros>,
     /// The hop before the last router, which senders time where there is no anchor, and how slow it is.
@@ -64,6 +66,13 @@ pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application
             }
         }
         return seen;
+    }
+    if desk.is_brief
+        && let Some(top) = note.anchors.last()
+        && let Some(depth) = RouteToSite::to(desk, top.address).depth().await
+    {
+        desk.set_top(top.address, depth);
+        seen.anchors.iter_mut().skip(1).for_each(|it| it.is_upper = true);
     }
     if let (None, true, Some(&host)) = (note.gateway, note.pinned, hosts.first()) {
         seen.review.gateway = find_gateway(desk, prefix, host).await;
@@ -100,11 +109,8 @@ pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application
     let limit = entrance.round_trip.into_iter().chain(slowest.filter(|_| !is_doubted)).min();
     for candidate in &mut seen.anchors {
         entrance.check_anchor(candidate, limit).await;
-        if let Some(place) = candidate.place {
-            let hops =
-                join_all((place - 3).max(Ttl::FIRST).to(place).map(|depth| entrance.way.hop(depth))).await;
-            seen.above.push((candidate.anchor.address, hops.into_iter().flatten().collect()));
-        }
+        seen.above
+            .extend(entrance.hops_down_to(candidate).await.map(|hops| (candidate.anchor.address, hops)));
     }
     compare_anchors(&mut seen.anchors);
     seen.review.step = entrance.step_into(&seen.anchors).await;
@@ -117,7 +123,9 @@ pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application
     }
     let link = note.last_link.unwrap_or_default();
     if let Some(before) = entrance.before.filter(|_| gateway.is_some()) {
-        seen.before = Some((before.from, entrance.overshoot(link, limit).await));
+        // Senders time that hop only where there is no anchor.
+        let is_moot = desk.is_brief && seen.anchors.iter().any(|it| it.ruling.0 == Agrees);
+        seen.before = Some((before.from, if is_moot { None } else { entrance.overshoot(link, limit).await }));
     }
     if let Some((way, depth)) = entrance.through {
         seen.router = names_of_router(desk, note, way.address(), depth).await;
@@ -128,6 +136,7 @@ pub async fn review(desk: &ProbeQueue, Application { hosts, note }: &Application
         entrance.check_inlets(note, &mut seen);
     }
     seen.round_trip = entrance.round_trip;
+    seen.depth = entrance.is_gateways.then_some(entrance.depth);
     seen
 }
 

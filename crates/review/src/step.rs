@@ -24,6 +24,11 @@ pub struct Step {
 }
 
 impl Step {
+    /// Whether a link that takes at most so long could look like this.
+    pub fn fits(self, link: Duration) -> bool {
+        Self { seems: self.seems.saturating_sub(link), ..self }.question().is_none()
+    }
+
     /// What to ask the provider, if the link looks long.
     pub fn question(self) -> Option<String> {
         let unexplained = self.seems.saturating_sub(self.branches / 2);

@@ -57,7 +57,9 @@ impl Entrance<'_> {
                 );
             }
         }
-        let Some(router) = self.swallower(address, self.way.address()).await else {
+        let router =
+            if self.is_moot(address) { None } else { self.swallower(address, self.way.address()).await };
+        let Some(router) = router else {
             return (
                 Unsettled,
                 format!("probes for the blind address {address} cannot be followed to {gateway}"),
@@ -82,7 +84,8 @@ impl Entrance<'_> {
                 format!("this host is behind the router of {prefix} itself; review from elsewhere too"),
             );
         }
-        let wider = self.broadcasts(WIDEST..prefix.prefix_len());
+        let mut wider = self.broadcasts(WIDEST..prefix.prefix_len());
+        wider.retain(|it| !self.is_moot(it.broadcast()));
         let narrower = self.broadcasts(prefix.prefix_len() + 1..NARROWEST + 1);
         // Some routers report every probe that expires. One that swallows another address is not of those.
         let is_ordinary = self.expires_at_router(blind).await;
@@ -109,6 +112,11 @@ impl Entrance<'_> {
         }
     }
 
+    /// Only the provider could explain why such an address is swallowed, and in a brief review it has given its word.
+    fn is_moot(&self, address: Ipv4Addr) -> bool {
+        self.desk.is_brief && may_be_filtered(address)
+    }
+
     async fn object_if_narrower(&self, subnet: Ipv4Net) -> Option<Ruling> {
         let (address, prefix) = (subnet.broadcast(), self.prefix);
         self.is_surely_blind(address).await.then_some(())?;
@@ -133,7 +141,9 @@ impl Entrance<'_> {
                 false => (Contradicted, text),
             });
         }
-        if self.desk.ask(RouteToSite::to(self.desk, address).at(self.depth - 1)).await.is_some() {
+        if self.desk.is_brief
+            || self.desk.ask(RouteToSite::to(self.desk, address).at(self.depth - 1)).await.is_some()
+        {
             return None;
         }
         let router = self.swallower(address, beside).await?;

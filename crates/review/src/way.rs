@@ -61,6 +61,11 @@ impl<'a> RouteToSite<'a> {
         self.desk.insist(self.at(depth)).await.filter(Heard::expired)
     }
 
+    /// In a brief review, the hops to a router stand in for those to each of the many sites behind it.
+    pub async fn hop_towards(desk: &ProbeQueue, router: Ipv4Addr, depth: Ttl) -> Option<Heard> {
+        RouteToSite::to(&desk.about(router.into()), router).sure_hop(depth).await
+    }
+
     pub async fn passes(self, router: Ipv4Addr, depth: Ttl) -> bool {
         self.hop(depth).await.is_some_and(|hop| hop.from == router)
     }

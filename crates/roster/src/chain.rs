@@ -12,6 +12,8 @@ use crate::terms::{Fault, Founding, Terms};
 
 /// As JSON, with its signatures. It holds 4,000 admissions, each with all that can be said of its site.
 pub const MAX_AMENDMENT_BYTES: usize = 4 << 20;
+/// No earlier release can read a roster that names a provider.
+const WIRE_OF_PROVIDERS: u8 = 5;
 /// Of all the old signers and all the new.
 const MOST_SIGNATURE_BYTES: usize = 2 * MAX_SIGNERS * 256;
 
@@ -200,6 +202,15 @@ impl Chain {
             let cause =
                 format!("switch to wire {WIRE_OF_INLETS} in one roster, and list inlets in a later one");
             return Err(Refusal::invalid(amendment.number, cause));
+        }
+        if before.wire().wire() < WIRE_OF_PROVIDERS
+            && let Some(place) =
+                amendment.change.iter().position(|it| matches!(it, Change::SetProvider { .. }))
+        {
+            let cause = format!(
+                "switch to wire {WIRE_OF_PROVIDERS} in one roster, and name providers in a later one"
+            );
+            return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
         }
         let old = site_faults(&before);
         match site_faults(&terms.roster()).into_iter().find(|fault| !old.contains(fault)) {

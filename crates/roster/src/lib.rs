@@ -7,6 +7,7 @@
 
 mod amendment;
 mod application;
+mod approval;
 mod chain;
 mod change;
 mod clerks;
@@ -16,11 +17,13 @@ mod listing;
 mod rotation;
 mod signature;
 mod site_faults;
+mod statement;
 mod suspicions;
 mod terms;
 
 pub use amendment::{Amendment, Endorsement};
 pub use application::{Applicant, Application};
+pub use approval::Approval;
 pub use chain::{Chain, History, MAX_AMENDMENT_BYTES, Refusal};
 pub use change::{Change, Signers};
 pub use difference::{differing_member, differing_terms};
@@ -29,4 +32,5 @@ pub use listing::{ListedAnchor, Listing, typed_date};
 pub use rotation::Rotation;
 pub use signature::{Digest, Key};
 pub use site_faults::{Fact, SUBNET_LENGTHS, SiteFault, site_faults};
+pub use statement::Statement;
 pub use terms::{Founding, Terms};

@@ -75,6 +75,17 @@ pub enum Edit {
         #[command(flatten)]
         which: Which,
     },
+    /// Trust a provider's key, so that its signed statements spare the signers their questions about its sites
+    ///
+    /// Whoever holds that key can then give its customers there a head start, as far as probes cannot see it.
+    Provider {
+        /// Its public key, as `evencast provider sign` printed it
+        #[arg(value_parser = public_key)]
+        key: PublicKey,
+        /// All of its own address blocks. With none, the key is no longer trusted
+        #[arg(value_parser = subnet)]
+        prefixes: Vec<Ipv4Net>,
+    },
     /// Draw a new seed, and so new panels and assessors. Do it once the founding members are in
     Reseed,
     /// Name the members that keep the tape. Until then they are the founders, up to 31
@@ -254,7 +265,8 @@ impl Edit {
                 format!("named {}", counted(ids.len(), "clerk"))
             }
             Self::Wire { .. } => bail!("only a signed roster can switch the wire"),
-            Self::Firm { .. } => bail!("only a signed roster can name a firm: put `propose` after `venue`"),
+            Self::Firm { .. } => bail!("only a signed roster can name a firm"),
+            Self::Provider { .. } => bail!("only a signed roster can name a provider"),
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Lenders { members } => {
                 let ids =
@@ -268,8 +280,7 @@ impl Edit {
                 let signers = Signers { threshold, keys: keys.into_iter().map(Into::into).collect() };
                 signers.check().and_then(|()| signers.check_cannot_split()).map_err(anyhow::Error::msg)?;
                 edit.set_signers(&signers, pinned_only)?;
-                "named the signers; once the file is complete, run `evencast venue propose founding`"
-                    .to_owned()
+                "named the signers; once the file is complete, run `evencast venue founding`".to_owned()
             }
         })
     }
@@ -303,7 +314,7 @@ impl Which {
     }
 }
 
-fn today() -> Date {
+pub fn today() -> Date {
     Timestamp::now().to_zoned(TimeZone::UTC).date()
 }
 

@@ -31,6 +31,9 @@ pub fn everything(venue: &Venue) -> String {
     if let Some(signers) = chain.as_ref().map(|chain| chain.terms().signers()) {
         settings.push(format!("signers: any {} of {}", signers.threshold, joined(&signers.keys)));
     }
+    for (key, prefixes) in chain.iter().flat_map(|chain| chain.terms().providers()) {
+        settings.push(format!("provider {key}: {}", joined(prefixes)));
+    }
     let parts = [members(roster), prefixes(roster), ended_keys(roster), settings.join("\n"), missing(roster)];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }

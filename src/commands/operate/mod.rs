@@ -9,6 +9,7 @@ mod list;
 mod peers;
 mod permit;
 mod proposing;
+mod provider;
 mod rekey;
 mod review;
 pub mod setup;
@@ -44,6 +45,9 @@ pub enum Command {
     Pubkey(setup::Pubkey),
     /// Found a venue, and change its roster
     Venue(venue::Args),
+    /// For a hosting provider: state the facts about your sites
+    #[command(subcommand)]
+    Provider(provider::Args),
     /// Write a node's config
     Config(setup::Config),
     /// Add, list and withdraw the tokens that let clients in
@@ -72,6 +76,7 @@ impl Command {
             Self::Keygen(args) => args.run()?,
             Self::Pubkey(args) => args.run()?,
             Self::Venue(args) => args.run()?,
+            Self::Provider(args) => args.run()?,
             Self::Config(args) => args.run()?,
             Self::Token(args) => args.run()?,
             Self::Validate(args) => args.run()?,

@@ -1,4 +1,4 @@
-//! `evencast venue propose`: the next roster of a venue with signers, or the first.
+//! The next roster of a venue with signers, or the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -10,19 +10,23 @@ use evencast_config::{
     Asked, FileError, NewPosts, Proposal, Requests, VenueEdit, check_terms, exported_from, lock_directory_of,
     read_fleet, read_venue_file, write_draft,
 };
-use evencast_roster::{Amendment, Chain, Change, Signers, Terms};
+use evencast_roster::{Amendment, Chain, Change, Signers, Statement, Terms};
 use evencast_types::{Member, PrefixNote, Roster};
 use serde_json::{Value, json};
 
-use super::edits::{Edit, check_date};
+use super::edits::{Edit, check_date, today};
 use super::files::VenueFiles;
 use super::list;
+use super::review::Stated;
 use super::signing::describe;
 use super::text::{counted, plain, print};
 
+/// Where a revocation goes, so that it need not wait for the review of an admission.
+const REVOCATION: &str = "revocation.toml";
+
 #[derive(clap::Subcommand)]
 pub enum Proposed {
-    /// Take the requests that `evencast join` and `evencast venue rekey` wrote. If there are no signers yet, found the venue
+    /// Take the requests that `evencast join` and `evencast venue rekey` wrote, and providers' statements. If there are no signers yet, found the venue
     Requests {
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
@@ -53,39 +57,62 @@ pub enum Proposed {
 pub struct Open {
     chain: Chain,
     changes: Vec<Change>,
+    statements: Vec<Statement>,
 }
 
 impl Proposed {
     /// Adds to what `out` already proposes.
-    pub fn run(self, files: &VenueFiles, out: &Path) -> anyhow::Result<()> {
+    pub fn propose(self, files: &VenueFiles, out: &Path) -> anyhow::Result<()> {
         let _lock = lock_directory_of(out)?;
-        let open = match self {
-            Self::Requests { files: paths, threshold, no_probes } => {
-                let requests = Requests::read(&paths)?;
-                let chain = match files.chain_for(out)? {
-                    Some(chain) => chain,
-                    None => found(&files.venue, &requests)?,
-                };
-                Open::read(chain, out)?.with_requests(&requests, threshold, !no_probes)?
-            }
-            Self::Posts { file, no_probes } => {
-                Open::read(files.required_chain_for(out)?, out)?.with_posts(&file, !no_probes)?
-            }
-            Self::Founding => {
-                let chain = files.chain()?;
-                ensure!(chain.is_draft(), "this venue has been founded already");
-                Open::read(chain, out)?
-            }
-            Self::Edit(edit) => Open::read(files.required_chain_for(out)?, out)?.with_edit(edit)?.0,
-            Self::From { file } => Open::read(files.required_chain_for(out)?, out)?.with_file(&file)?,
+        let chain = match (&self, files.chain_for(out)?) {
+            (Self::Requests { files: paths, .. }, None) => found(&files.venue, &Requests::read(paths)?)?,
+            (Self::Founding, _) | (_, None) => files.chain()?,
+            (_, Some(chain)) => chain,
         };
-        open.write(out)
+        let is_urgent = matches!(self, Self::Edit(Edit::Revoke { .. })) && holds_an_admission(out, &chain)?;
+        let out = &if is_urgent { out.with_file_name(REVOCATION) } else { out.into() };
+        self.added_to(Open::read(chain, out)?)?.0.write(out)
+    }
+
+    /// The changes that it makes by itself, and what they do in words.
+    pub fn changes_to(self, chain: &Chain) -> anyhow::Result<(Vec<Change>, String)> {
+        let (open, done) = self.added_to(Open::new(chain.clone()))?;
+        let done = done.unwrap_or_else(|| {
+            Vec::from_iter(open.changes.iter().map(|it| plain(&it.to_string()))).join("\n")
+        });
+        Ok((open.changes, done))
+    }
+
+    fn added_to(self, open: Open) -> anyhow::Result<(Open, Option<String>)> {
+        let open = match self {
+            Self::Edit(edit) => return open.with_edit(edit).map(|(open, done)| (open, Some(done))),
+            Self::Requests { files, threshold, no_probes } => {
+                open.with_requests(Requests::read(&files)?, threshold, !no_probes)?
+            }
+            Self::Posts { file, no_probes } => open.with_posts(&file, !no_probes)?,
+            Self::From { file } => open.with_file(&file)?,
+            Self::Founding => {
+                ensure!(open.chain.is_draft(), "this venue has been founded already");
+                open
+            }
+        };
+        Ok((open, None))
     }
 }
 
+/// Whether the file proposes to admit members to a venue that runs.
+fn holds_an_admission(file: &Path, chain: &Chain) -> anyhow::Result<bool> {
+    let mut chain = chain.clone();
+    let open = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?.map(|it| it.amendment);
+    Ok(!chain.is_draft()
+        && open.is_some_and(|it| {
+            it.number > chain.number() && it.change.iter().any(|it| matches!(it, Change::Admit { .. }))
+        }))
+}
+
 impl Open {
-    pub fn new(chain: Chain) -> Self {
-        Self { chain, changes: Vec::new() }
+    fn new(chain: Chain) -> Self {
+        Self { chain, changes: Vec::new(), statements: Vec::new() }
     }
 
     fn read(mut chain: Chain, file: &Path) -> anyhow::Result<Self> {
@@ -101,25 +128,25 @@ impl Open {
             open.amendment.number,
             open.amendment.change.iter().map(|it| plain(&format!("  {it}"))).collect::<Vec<_>>().join("\n")
         );
-        let is_unsigned = open.amendment.signed.is_empty();
+        let is_unsigned = open.amendment.signed.is_empty() && open.approvals.is_empty();
         ensure!(is_unsigned, "{} has been signed; submit it, or delete it to start again", file.display());
         open.preview(file, &chain)?;
-        Ok(Self { chain, changes: open.amendment.change })
+        Ok(Self { chain, changes: open.amendment.change, statements: open.statements })
     }
 
     fn terms(&self) -> anyhow::Result<Terms> {
         Ok(self.chain.preview(&self.chain.propose(self.changes.clone())?)?)
     }
 
-    /// The changes that make the edit, and what it does in words.
-    pub fn changes_for(self, edit: Edit) -> anyhow::Result<(Vec<Change>, String)> {
-        self.with_edit(edit).map(|(open, done)| (open.changes, done))
-    }
-
     fn with_edit(mut self, edit: Edit) -> anyhow::Result<(Self, String)> {
         if let Edit::RestartTape { next, parent, committee } = edit {
             self.changes.push(Change::RestartTape { next, parent, committee });
             return Ok((self, format!("the roster's clerks go on from block {next}")));
+        }
+        if let Edit::Provider { key, prefixes } = edit {
+            let change = Change::SetProvider { key: key.into(), prefixes };
+            let done = format!("the venue {change}");
+            return Ok((self.with_difference(vec![change])?, done));
         }
         if let Edit::Wire { wire, at_block } = edit {
             let change = Change::SetWire { wire, from_block: at_block.unwrap_or(0) };
@@ -221,22 +248,26 @@ impl Open {
             let no_subnet = || {
                 format!("the post {name:?} has no subnet; ask its provider, and put it under [post.provider]")
             };
-            new.push((post.address, site.with_context(no_subnet).context(file.display().to_string())?));
+            new.push((Some(post.address), site.with_context(no_subnet).context(file.display().to_string())?));
         }
-        self.with_difference(listings(new, &roster, probes)?)
+        self.with_difference(listings(new, &Stated::default(), &roster, probes)?)
     }
 
     fn with_requests(
         mut self,
-        requests: &Requests,
+        mut requests: Requests,
         threshold: Option<u8>,
         probes: bool,
     ) -> anyhow::Result<Self> {
         let start = self.terms()?;
-        requests.check_none_is_spent(&self.chain, &start.roster())?;
-        let Asked { changes, sites } = requests.asked_of(&start.roster())?;
+        let (roster, statements) = (start.roster(), requests.use_statements(&start, today())?);
+        requests.check_none_is_spent(&self.chain, &roster)?;
+        let Asked { changes, mut sites } = requests.asked_of(&roster)?;
+        sites.extend(requests.stated_sites(&self.chain, &roster)?);
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
-        self.changes.extend(changes.into_iter().chain(listings(sites, &start.roster(), probes)?));
+        let listings = listings(sites, &Stated::among(&statements, &start), &roster, probes)?;
+        self.changes.extend(changes.into_iter().chain(listings));
+        self.statements.extend(statements);
 
         let mut keys = start.signers().keys.clone();
         for (name, key) in requests.signers() {
@@ -251,10 +282,7 @@ impl Open {
             // The seed must be drawn after the members are known.
             self.changes.extend([Change::SetSigners { signers }, Change::Reseed { seed: rand::random() }]);
         } else {
-            ensure!(
-                threshold.is_none(),
-                "the venue has been founded; `evencast venue propose signers` changes that"
-            );
+            ensure!(threshold.is_none(), "the venue has been founded; `evencast venue signers` changes that");
         }
         Ok(self)
     }
@@ -276,8 +304,15 @@ impl Open {
         let (amendment, terms) = Self::checked(&self.chain, self.changes)?;
         super::signing::check_threshold(&self.chain, &terms)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
-        Proposal::new(&self.chain, amendment).write(file)?;
-        let next = format!("wrote {}; each signer runs `evencast venue review`, then `sign`", file.display());
+        let admits = amendment.change.iter().any(|it| matches!(it, Change::Admit { .. }));
+        let next = match (file.display(), admits && super::signing::can_be_approved(&self.chain, &amendment))
+        {
+            (file, true) => format!(
+                "wrote {file}; each signer runs `evencast venue review`, then `approve`, and `sign` once enough have"
+            ),
+            (file, false) => format!("wrote {file}; each signer runs `evencast venue review`, then `sign`"),
+        };
+        Proposal::new(&self.chain, amendment, self.statements).write(file)?;
         let parts: Vec<_> = [described, missing, next].into_iter().filter(|it| !it.is_empty()).collect();
         print(&parts.join("\n"))?;
         Ok(())
@@ -286,12 +321,13 @@ impl Open {
 
 /// The changes that list these hosts' sites. With `probes`, it first looks for the facts that they leave out.
 fn listings(
-    mut sites: Vec<(SocketAddrV4, PrefixNote)>,
+    mut sites: Vec<(Option<SocketAddrV4>, PrefixNote)>,
+    stated: &Stated,
     roster: &Roster,
     probes: bool,
 ) -> anyhow::Result<Vec<Change>> {
     if probes {
-        for line in super::review::complete(&mut sites, roster)? {
+        for line in super::review::complete(&mut sites, stated, roster)? {
             print(&line)?;
         }
     }
@@ -337,7 +373,7 @@ fn changes_to(start: &Terms, file: &Path) -> anyhow::Result<Vec<Change>> {
             |old: &&Member| member.keys.len() < old.keys.len() && old.keys.contains(&member.keys[0]);
         ensure!(
             roster.member(member.id).filter(is_part).is_none(),
-            "{} drops one of the two keys of {:?}, which takes that member's `rekey --finish`, or `propose revoke`",
+            "{} drops one of the two keys of {:?}, which takes that member's `rekey --finish`, or `venue revoke`",
             file.display(),
             member.name
         );

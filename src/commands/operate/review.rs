@@ -3,17 +3,63 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use evencast_config::{NodeConfig, read_posts};
-use evencast_review::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
-use evencast_roster::{Amendment, Chain, Change};
+use evencast_review::{
+    Admission, Application, Fact, Finding, MOST_IN_FULL, Outcome, Review, Step, questions,
+};
+use evencast_roster::{Amendment, Chain, Change, Statement, Terms};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
 use evencast_types::{Anchor, PrefixNote, Roster, WIRE_OF_INLETS};
+use indicatif::{ProgressBar, ProgressStyle};
 use ipnet::Ipv4Net;
 use serde::Serialize;
 
-use super::text::{plain, print, table};
+use super::edits::today;
+use super::text::{counted, plain, print, table};
+
+/// The statements that the signers can rely on, by their sites.
+#[derive(Default)]
+pub struct Stated(BTreeMap<Ipv4Net, Statement>);
+
+impl Stated {
+    /// `terms` are as the proposal would make them. Any other statement is passed over, so its questions are asked.
+    pub fn among(statements: &[Statement], terms: &Terms) -> Self {
+        let today = today();
+        let sound = statements.iter().filter(|it| it.check(terms, today).is_ok());
+        Self(sound.map(|it| (it.site.prefix, it.clone())).collect())
+    }
+
+    fn on(&self, note: &PrefixNote) -> Option<&Statement> {
+        self.0.get(&note.prefix).filter(|it| it.is_kept_by(note))
+    }
+
+    /// Each question names its fact, so a statement answers just those that its own facts would raise.
+    fn open_questions(&self, Application { hosts, note }: &Application, roster: &Roster) -> Vec<String> {
+        let answered = self.on(note).map(|it| questions(hosts, &it.note(), roster)).unwrap_or_default();
+        questions(hosts, note, roster).into_iter().filter(|it| !answered.contains(it)).collect()
+    }
+
+    fn covers(&self, site: &Application, roster: &Roster) -> bool {
+        self.on(&site.note).is_some() && self.open_questions(site, roster).is_empty()
+    }
+}
+
+/// What a signer must ask each provider whose key the amendment names.
+pub fn questions_on_keys(amendment: &Amendment) -> Vec<String> {
+    let question = |change: &Change| match change {
+        Change::SetProvider { key, prefixes } if !prefixes.is_empty() => {
+            let prefixes = Vec::from_iter(prefixes.iter().map(Ipv4Net::to_string)).join(" and ");
+            Some(format!(
+                "Do you run the routers of {prefixes}, and is {key} your key, which no customer can use?"
+            ))
+        }
+        _ => None,
+    };
+    amendment.change.iter().filter_map(question).collect()
+}
 
 /// A site as a roster has it.
 struct Site {
@@ -31,6 +77,9 @@ pub struct SiteReport {
     review: Review,
     /// The members and posts of other sites behind the same last router.
     shares_router_with: Vec<String>,
+    /// The key of the provider that has signed its facts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stated_by: Option<evencast_roster::Key>,
     /// Only the provider can answer these.
     pub questions: Vec<String>,
 }
@@ -41,12 +90,13 @@ fn sites_of(roster: &Roster, posts: &[(String, Ipv4Addr)]) -> BTreeMap<Ipv4Net, 
         |note: PrefixNote| Site { application: Application { hosts: Vec::new(), note }, tenants: Vec::new() };
     let listed = roster.prefixes().iter().filter(|note| note.lists());
     let mut sites: BTreeMap<_, _> = listed.map(|note| (note.prefix, site(note.clone()))).collect();
+    let notes = BTreeMap::from_iter(roster.prefixes().iter().map(|note| (note.prefix, note)));
     let members = roster.members().map(|it| (format!("{:?}", it.name), *it.address.ip()));
     for (tenant, address) in
         members.chain(posts.iter().map(|(name, address)| (format!("the post {name:?}"), *address)))
     {
-        let holding = roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
-        let note = holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.lists());
+        let mut holding = std::iter::successors(Some(Ipv4Net::from(address)), Ipv4Net::supernet);
+        let note = holding.find_map(|it| notes.get(&it)).filter(|note| note.lists());
         let prefix = note.map_or(address.into(), |note| note.prefix);
         let site = sites.entry(prefix).or_insert_with(|| site(PrefixNote::on(prefix)));
         site.tenants.push(tenant);
@@ -77,7 +127,7 @@ fn believed(note: &PrefixNote, roster: &Roster) -> PrefixNote {
 /// Without `probes` there are only the questions.
 pub fn review(
     chain: &Chain,
-    amendment: &Amendment,
+    (amendment, stated): (&Amendment, &Stated),
     roster: &Roster,
     posts: &[(String, Ipv4Addr)],
     probes: bool,
@@ -101,25 +151,51 @@ pub fn review(
         .partition(|it| {
             prefixes.contains(&it.note.prefix) || it.hosts.iter().any(|host| addresses.contains(host))
         });
-    let reviews =
-        if probes { probe(touched.clone(), others)? } else { vec![Review::default(); touched.len()] };
+    let reviews = if probes {
+        probe(touched.clone(), others, |it| stated.covers(it, roster))?
+    } else {
+        vec![Review::default(); touched.len()]
+    };
 
-    let report = |(Application { hosts, note }, review): (Application, Review)| SiteReport {
-        prefix: note.prefix,
-        tenants: sites[&note.prefix].tenants.clone(),
-        shares_router_with: review.next_door.iter().flat_map(|it| sites[it].tenants.clone()).collect(),
-        questions: questions(&hosts, &note, roster)
-            .into_iter()
-            .chain(review.step.and_then(Step::question))
-            .collect(),
-        review,
+    let report = |(site, review): (Application, Review)| {
+        let statement = stated.on(&site.note);
+        let uplink = statement.and_then(|it| it.uplink_us).map(|us| Duration::from_micros(us.into()));
+        let step = review.step.filter(|step| !uplink.is_some_and(|it| step.fits(it)));
+        SiteReport {
+            prefix: site.note.prefix,
+            tenants: sites[&site.note.prefix].tenants.clone(),
+            shares_router_with: review.next_door.iter().flat_map(|it| sites[it].tenants.clone()).collect(),
+            stated_by: statement.map(|it| it.provider),
+            questions: stated
+                .open_questions(&site, roster)
+                .into_iter()
+                .chain(step.and_then(Step::question))
+                .collect(),
+            review,
+        }
     };
     Ok(touched.into_iter().zip(reviews).map(report).collect())
 }
 
-pub fn print_all(sites: &[SiteReport]) -> anyhow::Result<()> {
-    sites.iter().try_for_each(SiteReport::print)?;
-    if sites.iter().any(|site| !site.questions.is_empty()) {
+/// Of a large proposal it prints only the sites that need the signer's attention.
+pub fn print_all(sites: &[SiteReport], on_keys: &[String]) -> anyhow::Result<()> {
+    let is_plain = |site: &&SiteReport| {
+        sites.len() > MOST_IN_FULL
+            && site.questions.is_empty()
+            && !site.review.findings.iter().any(Finding::objects)
+    };
+    let (plain, notable): (Vec<_>, Vec<_>) = sites.iter().partition(is_plain);
+    notable.into_iter().try_for_each(SiteReport::print)?;
+    if !plain.is_empty() {
+        print(&format!(
+            "nothing is in question at {}; --json has their findings",
+            counted(plain.len(), "site")
+        ))?;
+    }
+    for question in on_keys {
+        print(&format!("a provider's key:\n  ask  {question}"))?;
+    }
+    if !on_keys.is_empty() || sites.iter().any(|site| !site.questions.is_empty()) {
         print(
             "only the provider can answer each `ask`; put them to it yourself, and then sign with --provider-asked",
         )?;
@@ -149,6 +225,10 @@ impl SiteReport {
                 format!("its last router also serves {}; {harm}", self.shares_router_with.join(" and ")),
             ));
         }
+        rows.extend(
+            self.stated_by
+                .map(|key| ("stated", format!("its provider has signed these facts, with the key {key}"))),
+        );
         rows.extend(self.questions.iter().map(|question| ("ask", question.clone())));
         let rows = rows.into_iter().map(|(label, text)| [format!("  {label}"), text]);
         let heading = plain(&format!("{}, for {}:", self.prefix, self.tenants.join(" and ")));
@@ -169,12 +249,17 @@ pub fn conclude(reports: &[SiteReport]) -> anyhow::Result<()> {
 }
 
 /// Adds the gateways, anchors and last routers that applicants left out, and takes out the anchors that fail.
-/// `roster` is the venue so far. Returns what was done, in words.
-pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> anyhow::Result<Vec<String>> {
+/// It adds nothing but a slowness to what a provider has `signed`. `roster` is the venue so far. Returns what was done,
+/// in words.
+pub fn complete(
+    stated: &mut [(Option<SocketAddrV4>, PrefixNote)],
+    signed: &Stated,
+    roster: &Roster,
+) -> anyhow::Result<Vec<String>> {
     let mut applications = BTreeMap::new();
     for (address, note) in &*stated {
         let new = || Application { hosts: Vec::new(), note: note.clone() };
-        applications.entry(note.prefix).or_insert_with(new).hosts.push(*address.ip());
+        applications.entry(note.prefix).or_insert_with(new).hosts.extend(address.map(|it| *it.ip()));
     }
     let others = sites_of(roster, &[]).into_values().map(|site| site.application);
     let others: Vec<_> = others.filter(|it| !applications.contains_key(&it.note.prefix)).collect();
@@ -183,10 +268,14 @@ pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> a
         .chain(applications.values())
         .filter_map(|it| Some((it.note.prefix, it.note.last_router?)))
         .collect();
-    let reviews = probe(applications.values().cloned().collect(), others)?;
+    let reviews =
+        probe(applications.values().cloned().collect(), others, |it| signed.on(&it.note).is_some())?;
     let mut lines = Vec::new();
-    for (Application { mut note, .. }, review) in applications.into_values().zip(reviews) {
+    for (Application { mut note, .. }, mut review) in applications.into_values().zip(reviews) {
         let prefix = note.prefix;
+        if signed.on(&note).is_some() {
+            review = Review { findings: review.findings, slow_hop: review.slow_hop, ..Review::default() };
+        }
         for Finding { fact, text, .. } in review.findings.iter().filter(|finding| finding.objects()) {
             lines.push(match *fact {
                 Fact::Anchor(address) => {
@@ -230,8 +319,12 @@ pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> a
     Ok(lines)
 }
 
-/// Runs the admission on this host's raw socket.
-fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Result<Vec<Review>> {
+/// Runs the admission on this host's raw socket. Where there are many, the sites that are `covered` get a brief review.
+fn probe(
+    applications: Vec<Application>,
+    others: Vec<Application>,
+    is_covered: impl Fn(&Application) -> bool,
+) -> anyhow::Result<Vec<Review>> {
     let Some(first) = applications.first() else { return Ok(Vec::new()) };
     let mut socket = ProbeSocket::open().context(
         "cannot open a raw socket; run as root, or once: sudo setcap cap_net_raw+ep \"$(command -v evencast)\", or \
@@ -245,9 +338,13 @@ fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Re
     // Holding the port keeps the errors that probes draw away from any other program's socket.
     let port_holder = UdpSocket::bind((source, 0))?;
     let source = SocketAddrV4::new(source, port_holder.local_addr()?.port());
-    let mut admission =
-        Admission::new(source, applications, others, crate::commands::dice::roll(), clock::mono());
+    let (are_many, seed) = (applications.len() > MOST_IN_FULL, crate::commands::dice::roll());
+    let is_brief = |it: &Application| are_many && is_covered(it);
+    let mut admission = Admission::with_brief(source, applications, is_brief, others, seed, clock::mono());
+    let style = ProgressStyle::with_template("probing {wide_bar} {percent}% after {elapsed}")?;
+    let bar = ProgressBar::new(admission.progress().steps as u64).with_style(style);
     while let Some(timeout) = admission.poll_timeout() {
+        bar.set_position(admission.progress().done() as u64);
         while let Some(probe) = admission.poll_probe() {
             // The kernel refuses some addresses, such as this host's own broadcast address. They stay silent.
             if let Ok(left) = socket.send(&probe.packet) {
@@ -258,5 +355,6 @@ fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Re
         let now = socket.catch_up(|arrived, packet| admission.handle_icmp(arrived, packet))?;
         admission.handle_timeout(now);
     }
+    bar.finish_and_clear();
     Ok(admission.finish())
 }

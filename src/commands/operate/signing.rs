@@ -1,4 +1,4 @@
-//! A proposal's way round the signers: review, sign and submit.
+//! A proposal's way round the signers: review, approve, sign and submit.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,12 +9,13 @@ use anyhow::{Context, bail, ensure};
 use evencast_config::{
     NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_venue_file, write_chain,
 };
-use evencast_roster::{Amendment, Chain, Change, Terms};
+use evencast_proto::SecretKey;
+use evencast_roster::{Amendment, Approval, Chain, Change, Terms};
 use evencast_types::{NodeId, Roster};
 
 use super::files::VenueFiles;
 use super::list;
-use super::review::review;
+use super::review::{Stated, questions_on_keys, review};
 use super::setup::{await_passing_on, running_status};
 use super::text::{counted, plain};
 
@@ -47,7 +48,7 @@ impl VenueFiles {
         Ok(Some(chain))
     }
 
-    pub fn required_chain_for(&self, proposal: &Path) -> anyhow::Result<Chain> {
+    fn required_chain_for(&self, proposal: &Path) -> anyhow::Result<Chain> {
         self.chain_for(proposal)?.map_or_else(|| self.chain(), Ok)
     }
 
@@ -55,7 +56,7 @@ impl VenueFiles {
     pub fn open(&self, file: &Path) -> anyhow::Result<(Chain, Proposal, Terms)> {
         ensure!(
             file.exists(),
-            "there is no proposal in {}; `evencast venue propose` writes one",
+            "there is no proposal in {}; a change such as `evencast venue remove` writes one",
             file.display()
         );
         let mut chain = self.required_chain_for(file)?;
@@ -69,12 +70,50 @@ impl VenueFiles {
         Ok((chain, proposal, terms))
     }
 
-    pub fn sign(
+    /// Says that the signer will sign an admission, and leaves it free to sign another roster first.
+    pub fn approve(&self, vouching: &Vouching) -> anyhow::Result<String> {
+        let _lock = lock_directory_of(&vouching.proposals[0])?;
+        let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
+        ensure!(
+            can_be_approved(&chain, &proposal.amendment),
+            "only an admission to a running venue with several signers waits for approvals; run `evencast venue sign`"
+        );
+        let approval = Approval::new(&proposal.amendment, &secret);
+        proposal.approvals.retain(|it| it.key != approval.key);
+        proposal.approvals.push(approval);
+        proposal.write(&vouching.proposals[0])?;
+        let (count, needed) = approvals(&chain, &proposal);
+        let next = if count < needed {
+            "pass it on"
+        } else {
+            "each of those signers now runs `evencast venue sign`"
+        };
+        Ok(format!("it has {count} of the {needed} approvals that it needs; {next}"))
+    }
+
+    pub fn sign(&self, Signing { vouching, instead }: &Signing) -> anyhow::Result<String> {
+        let _lock = lock_directory_of(&vouching.proposals[0])?;
+        let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
+        let (count, needed) = approvals(&chain, &proposal);
+        // An admission that has neither may be on its way round by an earlier release's steps.
+        let is_awaited = !proposal.approvals.is_empty() || !proposal.statements.is_empty();
+        ensure!(
+            count >= needed || !is_awaited || !can_be_approved(&chain, &proposal.amendment),
+            "this admission has {count} of the {needed} approvals that it needs, and a signature now could hold up an \
+             urgent roster; run `evencast venue approve`, and sign once it has them all"
+        );
+        remember_signing(&vouching.key, &chain, &proposal.amendment, *instead)?;
+        proposal.amendment.sign(&secret);
+        proposal.write(&vouching.proposals[0])?;
+        Ok(describe(&chain, &proposal.amendment))
+    }
+
+    /// The first proposal with the approvals of all its copies, if this signer can answer for it.
+    fn open_to_vouch(
         &self,
-        Signing { proposal: file, key, instead, provider_asked, accept_late }: &Signing,
-    ) -> anyhow::Result<String> {
-        let _lock = lock_directory_of(file)?;
-        let ((chain, mut proposal, terms), secret) = (self.open(file)?, read_key(key)?);
+        Vouching { proposals, key, provider_asked, accept_late }: &Vouching,
+    ) -> anyhow::Result<(Chain, Proposal, SecretKey)> {
+        let ((chain, proposal, terms), secret) = (self.open_copies(proposals)?, read_key(key)?);
         let is_named = |terms: &Terms| terms.signers().keys.contains(&secret.public().into());
         ensure!(
             is_named(chain.terms()) || is_named(&terms),
@@ -83,37 +122,48 @@ impl VenueFiles {
             key.display()
         );
         check_threshold(&chain, &terms)?;
+        if chain.approvers(&proposal.amendment, &proposal.approvals).contains(&secret.public().into()) {
+            return Ok((chain, proposal, secret));
+        }
         let late = chain.made_late(&proposal.amendment);
         ensure!(
             *accept_late || late.is_empty(),
-            "{}\nAdd each one's site with `evencast venue propose vouch PREFIX`. If they are meant to trade late, pass \
+            "{}\nAdd each one's site with `evencast venue vouch PREFIX`. If they are meant to trade late, pass \
              --accept-late",
             late.join("\n")
         );
-        let sites = review(&chain, &proposal.amendment, &terms.roster(), &[], false)?;
-        let questions: Vec<_> =
-            sites.iter().flat_map(|site| &site.questions).map(|it| format!("  {it}")).collect();
+        let stated = Stated::among(&proposal.statements, &terms);
+        let sites = review(&chain, (&proposal.amendment, &stated), &terms.roster(), &[], false)?;
+        let questions =
+            sites.into_iter().flat_map(|site| site.questions).chain(questions_on_keys(&proposal.amendment));
+        let questions: Vec<_> = questions.map(|it| format!("  {it}")).collect();
         ensure!(
             *provider_asked || questions.is_empty(),
             "this proposal states facts that no probe can prove, and that every node will believe. Have each site's \
              provider answer yes to these questions, and then pass --provider-asked:\n{}",
             questions.join("\n")
         );
-        remember_signing(key, &chain, &proposal.amendment, *instead)?;
-        proposal.amendment.sign(&secret);
-        proposal.write(file)?;
-        Ok(describe(&chain, &proposal.amendment))
+        Ok((chain, proposal, secret))
     }
 
-    /// Signers who worked on copies of one proposal have their signatures put together.
+    /// Signers who worked on copies of one proposal have their approvals and signatures put together.
+    fn open_copies(&self, files: &[PathBuf]) -> anyhow::Result<(Chain, Proposal, Terms)> {
+        let (mut chain, mut proposal, terms) = self.open(&files[0])?;
+        for file in &files[1..] {
+            let other = Proposal::read(file, &mut chain)?;
+            let is_same = other.amendment.digest() == proposal.amendment.digest();
+            ensure!(is_same, "{} is another proposal", file.display());
+            proposal.amendment.signed.extend(other.amendment.signed);
+            let new =
+                Vec::from_iter(other.approvals.into_iter().filter(|it| !proposal.approvals.contains(it)));
+            proposal.approvals.extend(new);
+        }
+        Ok((chain, proposal, terms))
+    }
+
     pub fn submit(&self, files: &[PathBuf]) -> anyhow::Result<String> {
         let lock = lock_directory_of(&self.venue)?;
-        let (mut chain, Proposal { mut amendment, .. }, _) = self.open(&files[0])?;
-        for file in &files[1..] {
-            let other = Proposal::read(file, &mut chain)?.amendment;
-            ensure!(other.digest() == amendment.digest(), "{} is another proposal", file.display());
-            amendment.signed.extend(other.signed);
-        }
+        let (mut chain, Proposal { amendment, .. }, _) = self.open_copies(files)?;
         let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
         chain.enact(&amendment)?;
         super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
@@ -142,9 +192,10 @@ impl VenueFiles {
 }
 
 #[derive(clap::Args)]
-pub struct Signing {
+pub struct Vouching {
+    /// The proposal, and then any copies of it that other signers have approved
     #[arg(default_value = super::venue::PROPOSAL)]
-    proposal: PathBuf,
+    proposals: Vec<PathBuf>,
     /// The signer's key
     #[arg(long, value_name = "FILE", default_value = super::join::SIGNER_KEY)]
     key: PathBuf,
@@ -154,9 +205,28 @@ pub struct Signing {
     /// Sign although the roster would leave a member with no site, and so late by its whole distance
     #[arg(long)]
     accept_late: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Signing {
+    #[command(flatten)]
+    vouching: Vouching,
     /// Sign although this key has signed another roster of this number, which has been given up
     #[arg(long)]
     instead: bool,
+}
+
+/// With one signature there is no wait between the first and the last.
+pub fn can_be_approved(chain: &Chain, amendment: &Amendment) -> bool {
+    amendment.is_admission() && !chain.is_draft() && chain.terms().signers().threshold > 1
+}
+
+/// How many it has, and how many it needs.
+fn approvals(chain: &Chain, proposal: &Proposal) -> (usize, usize) {
+    (
+        chain.approvers(&proposal.amendment, &proposal.approvals).len(),
+        chain.terms().signers().threshold.into(),
+    )
 }
 
 /// Refuses to name signers of whom one could split the venue. A venue that has such signers can still make other changes.
@@ -174,7 +244,7 @@ fn check_drafted_from(draft: &Chain, proposal: &Path, unsigned: &Roster, venue: 
     if let Some(difference) = draft.founding().difference_from(unsigned) {
         bail!(
             "{proposal} was not drafted from {venue} as it stands, and would undo what has changed since: \
-             {difference}. Start again from a new copy, and make any other change with `evencast venue propose`"
+             {difference}. Start again from a new copy, and propose any other change after that"
         );
     }
     Ok(())
@@ -219,7 +289,8 @@ pub fn remember_signing(
     // A line end may have been lost, so an entry counts wherever it stands.
     ensure!(
         instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
-        "this key has signed another roster {number}; only if that one can never be submitted, pass --instead"
+        "this key has signed another roster {number}, and two would split the venue; have that one signed and submitted \
+         first. Only if it can never be submitted, pass --instead"
     );
     let length_before = file.metadata().with_context(context)?.len();
     let mut append = || {

@@ -3,17 +3,17 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use evencast_config::{
-    VenueEdit, generate_key, has_run, is_marked_as_run, lock_directory_of, read_key, read_venue_file,
-    trial_key_file, write_chain, write_key,
+    Proposal, Requests, Venue, VenueEdit, generate_key, has_run, is_marked_as_run, lock_directory_of,
+    read_key, read_venue_file, trial_key_file, write_chain, write_key,
 };
 use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Change, Founding, Signers, Terms};
 
 use super::edits::Edit;
 use super::files::VenueFiles;
-use super::proposing::Open;
+use super::proposing::{Open, Proposed};
 use super::signing::{remember_signing, strands};
 
 const NAME_SIGNERS: &str = "it names no signers, and only they can revoke a key or change a venue that has run. If the \
@@ -29,11 +29,38 @@ pub fn make_key(venue_file: &Path) -> anyhow::Result<()> {
 }
 
 impl VenueFiles {
-    /// Returns what was done.
-    pub fn edit(&self, edit: Edit) -> anyhow::Result<String> {
-        let venue = read_venue_file(&self.venue)?;
+    /// Makes the change if this host can by itself, and returns what was done. Otherwise it proposes the change in `out`.
+    pub fn change(&self, change: Proposed, out: &Path) -> anyhow::Result<Option<String>> {
+        let is_edit = matches!(change, Proposed::Edit(_));
+        let venue = (is_edit && !out.exists() || self.venue.exists()).then(|| read_venue_file(&self.venue));
+        let Some(venue) = venue.transpose()? else { return change.propose(self, out).map(|()| None) };
+        let change = match change {
+            Proposed::Edit(edit) if self.is_of_the_founding(&edit, &venue)? => {
+                return self.edit_founding(edit, &venue).map(Some);
+            }
+            other => other,
+        };
+        let names_others = match &change {
+            Proposed::Founding | Proposed::Edit(Edit::Signers { .. }) => true,
+            Proposed::Requests { files, .. } => {
+                venue.chain.is_none() && Requests::read(files)?.signers().next().is_some()
+            }
+            _ => false,
+        };
+        // These may add to a founding that is being proposed. Any other edit is the trial's own.
+        let may_add = !matches!(&change, Proposed::Edit(edit) if !matches!(edit, Edit::Provider { .. }));
+        let is_proposed = venue.is_draft()
+            || may_add && venue.chain.is_none() && out.exists() && Proposal::read_draft(out)?.is_some();
+        if names_others || is_proposed || venue.chain.is_some() && self.only_key(&self.newest()?)?.is_none() {
+            return change.propose(self, out).map(|()| None);
+        }
+        self.sign_alone(|chain| change.changes_to(chain)).map(Some)
+    }
+
+    fn is_of_the_founding(&self, edit: &Edit, venue: &Venue) -> anyhow::Result<bool> {
         let has_run_here = self.reader().is_some_and(|node| has_run(&node.data_dir));
-        let is_of_the_founding = match edit {
+        Ok(match edit {
+            Edit::Provider { .. } | Edit::Firm { .. } => false,
             _ if venue.chain.is_some() => venue.is_draft(),
             Edit::Signers { .. } => {
                 let advice = "name signers in a copy, as `--venue COPY` does";
@@ -41,13 +68,14 @@ impl VenueFiles {
                 true
             }
             // Nodes that had run elsewhere would refuse the file, and go on trusting the stolen key.
-            Edit::Revoke { .. } | Edit::RestartTape { .. } | Edit::Firm { .. } | Edit::Wire { .. } => false,
+            Edit::Revoke { .. } | Edit::RestartTape { .. } | Edit::Wire { .. } => false,
             _ => !has_run_here && !is_marked_as_run(&self.venue, &venue.roster),
-        };
-        if !is_of_the_founding {
-            let cause = "other keys must sign it too; use `evencast venue propose signers`";
-            ensure!(!matches!(edit, Edit::Signers { .. }), cause);
-            return self.sign_alone(|chain| Open::new(chain.clone()).changes_for(edit));
+        })
+    }
+
+    fn edit_founding(&self, mut edit: Edit, venue: &Venue) -> anyhow::Result<String> {
+        if let Edit::Signers { pinned_only, .. } = &mut edit {
+            pinned_only.get_or_insert(true);
         }
         let may_have_run = match edit {
             Edit::Signers { .. } => false,
@@ -70,6 +98,18 @@ impl VenueFiles {
         self.sign_alone(|_| Ok((Vec::new(), format!("whoever holds {} can change the venue", key.display()))))
     }
 
+    /// The key beside the venue file, unless the venue names other signers.
+    fn only_key(&self, venue: &Venue) -> anyhow::Result<Option<SecretKey>> {
+        let file = trial_key_file(&self.venue);
+        let may_sign = |key: &SecretKey| venue.chain.iter().all(|it| *it.terms().signers() == only(key));
+        Ok(file.exists().then(|| read_key(&file)).transpose()?.filter(may_sign))
+    }
+
+    /// The terms on which that key would found a venue that names no signers yet.
+    pub fn trial_terms(&self, venue: &Venue) -> anyhow::Result<Option<Terms>> {
+        Ok(self.only_key(venue)?.map(|key| Terms::new(&venue.roster, only(&key), Founding::Signed)))
+    }
+
     /// Enacts the changes that `make` returns, after a founding if the venue has had none.
     fn sign_alone(
         &self,
@@ -78,12 +118,7 @@ impl VenueFiles {
         let _lock = lock_directory_of(&self.venue)?;
         let (venue, file, path) = (self.newest()?, trial_key_file(&self.venue), self.venue.display());
         let is_founding = venue.chain.is_none();
-        let may_sign = |key: &SecretKey| venue.chain.iter().all(|it| *it.terms().signers() == only(key));
-        let Some(secret) = file.exists().then(|| read_key(&file)).transpose()?.filter(may_sign) else {
-            let propose =
-                "this venue names signers, so a change must be proposed: put `propose` after `venue`";
-            bail!("{path}: {}", if is_founding { NAME_SIGNERS } else { propose });
-        };
+        let secret = self.only_key(&venue)?.with_context(|| format!("{path}: {NAME_SIGNERS}"))?;
         let enact = |chain: &mut Chain, changes| {
             let mut amendment = Open::checked(chain, changes)?.0;
             amendment.sign(&secret);
@@ -105,7 +140,7 @@ impl VenueFiles {
             remembered = Some(remember_signing(&file, &chain, &amendment, false).with_context(|| {
                 format!(
                     "{path} may be out of date; `evencast venue export` beside a node writes the newest. If it is not, \
-                     make this change with `venue propose`, `venue sign --key {}` and `venue submit`",
+                     make this change with `--out proposal.toml`, and then `venue sign --key {}` and `venue submit`",
                     file.display()
                 )
             })?);

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use evencast_config::{
-    VenueEdit, lock_directory_of, permit_trial, read_venue_file, write_chain, write_editable, write_venue,
+    VenueEdit, lock_directory_of, permit_trial, read_venue_file, write_chain, write_draft, write_editable,
+    write_venue,
 };
 
 use super::edits::Edit;
@@ -13,29 +14,25 @@ use super::list;
 use super::proposing::Proposed;
 use super::rekey::Rekeying;
 use super::review;
-use super::signing::{Signing, describe};
+use super::signing::{Signing, Vouching, describe};
 use super::text::print;
 use super::trial;
 
 pub const PROPOSAL: &str = "proposal.toml";
 
 const HELP: &str = "\
-To found a venue with signers, or to admit members, from the requests that `evencast join` wrote:
-  evencast venue propose requests *.request
+Each change to the roster is one command, such as:
+  evencast venue requests *.request *.statement
+  evencast venue remove amsterdam
+  evencast venue vouch 192.0.2.0/25 --gateway 192.0.2.1 --last-link-us 2400
+
+If you are the only signer, as in a trial from `evencast venue new`, that makes the change. If your nodes run on copies
+of the venue file, run `evencast venue found` before you hand it out, and then `evencast venue permit` at each node.
+
+Otherwise it adds the change to a proposal, as it always does with --out. The signers then run:
   evencast venue review
-  evencast venue sign --provider-asked
+  evencast venue sign
   evencast venue submit
-
-Any other change goes the same way:
-  evencast venue propose remove amsterdam
-  evencast venue propose vouch 192.0.2.0/25 --gateway 192.0.2.1 --last-link-us 2400
-
-A venue that one party keeps, such as a trial, is edited directly:
-  evencast venue new my-exchange
-  evencast venue add amsterdam 192.0.2.7:7400 $(evencast pubkey node.key) --subnet 192.0.2.0/25
-
-Once a node has run on the file, each such edit is a roster that the key beside it signs. If the nodes run on copies
-of the file, run `evencast venue found` before you hand it out, and then `evencast venue permit` at each node.
 
 Comments in the file are kept. A running node takes up a signed roster by itself, and passes it on.";
 
@@ -44,6 +41,9 @@ Comments in the file are kept. A running node takes up a signed roster by itself
 pub struct Args {
     #[command(flatten)]
     files: VenueArgs,
+    /// Only propose a change, in this file [default: proposal.toml, if others must sign it]
+    #[arg(long, value_name = "FILE", global = true)]
+    out: Option<PathBuf>,
     #[command(subcommand)]
     action: Action,
 }
@@ -62,7 +62,7 @@ enum Action {
     /// Never run it for a node that has lost its disk. If a quorum of the clerks did, they could begin a second tape.
     Permit,
     #[command(flatten)]
-    Edit(Edit),
+    Change(Proposed),
     /// Print the members, every fact about their sites, the rules and the signers, and say what is missing
     List,
     /// Write the newest roster to a new file, with all the rosters before it, such as for a new member
@@ -70,20 +70,15 @@ enum Action {
     /// Given no file, or the venue file itself, it brings the venue file up to date.
     Export {
         file: Option<PathBuf>,
-        /// Write only what is in force, with no signatures. Edit it, and hand it to `propose from`
+        /// Write only what is in force, with no signatures. Edit it, and hand it to `from`
         #[arg(long, requires = "file")]
         editable: bool,
     },
     /// Ask a running node who is served late, and say which facts would help and what to ask the provider
     Suggest(super::suggest::Args),
-    /// Write the next roster of a venue that names signers. Each use adds a change to the proposal
-    Propose {
-        /// The proposal
-        #[arg(long, value_name = "FILE", default_value = PROPOSAL, global = true)]
-        out: PathBuf,
-        #[command(subcommand)]
-        change: Proposed,
-    },
+    /// The same as `--out proposal.toml`
+    #[command(hide = true, subcommand)]
+    Propose(Proposed),
     /// Show what a proposal changes, and check its addresses, links and anchors by probes from this host
     ///
     /// It needs CAP_NET_RAW. The exit code is 1 if probes contradict or doubt the proposal, if a key comes back after its
@@ -98,6 +93,8 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
+    /// Say that you will sign an admission. Unlike a signature, that holds up no urgent roster meanwhile
+    Approve(Vouching),
     /// Add a signer's signature to a proposal
     Sign(Signing),
     /// Add a signed proposal to the venue file, from which a running node passes it to all the others
@@ -119,6 +116,10 @@ enum Action {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
+        let is_change = matches!(self.action, Action::Change(_) | Action::Propose(_));
+        ensure!(is_change || self.out.is_none(), "--out goes only with a change to the roster");
+        let only_proposes = self.out.is_some() || matches!(self.action, Action::Propose(_));
+        let out = self.out.unwrap_or(PROPOSAL.into());
         let files = match self.action {
             Action::New { .. } => VenueFiles { venue: self.files.new_file()?, node: None },
             _ => self.files.find()?,
@@ -145,22 +146,24 @@ impl Args {
             }
             Action::Found => changed(files.found_alone()?, false)?,
             Action::Permit => changed(files.permit()?, false)?,
-            Action::Edit(mut edit) => {
-                if let Edit::Signers { pinned_only, .. } = &mut edit {
-                    pinned_only.get_or_insert(true);
-                }
-                let tells_missing = matches!(edit, Edit::Signers { .. } | Edit::Unvouch { .. });
-                changed(files.edit(edit)?, tells_missing)?
+            Action::Change(change) | Action::Propose(change) if only_proposes => {
+                return change.propose(&files, &out);
+            }
+            Action::Change(change) | Action::Propose(change) => {
+                let tells_missing =
+                    matches!(change, Proposed::Edit(Edit::Signers { .. } | Edit::Unvouch { .. }));
+                let Some(done) = files.change(change, &out)? else { return Ok(()) };
+                changed(done, tells_missing)?
             }
             Action::List => list::everything(&files.newest()?),
             Action::Export { file, editable } => {
                 export(&files, file.as_ref().unwrap_or(&files.venue), editable)?
             }
             Action::Suggest(args) => return args.run(&files.newest()?.roster),
-            Action::Propose { out, change } => return change.run(&files, &out),
             Action::Review { proposal, no_probes, json } => {
                 return review(&files, &proposal, !no_probes, json);
             }
+            Action::Approve(vouching) => files.approve(&vouching)?,
             Action::Sign(signing) => files.sign(&signing)?,
             Action::Submit { proposals } => changed(files.submit(&proposals)?, true)?,
             Action::Rekey { key, finish } => {
@@ -192,7 +195,11 @@ fn export(files: &VenueFiles, file: &Path, editable: bool) -> anyhow::Result<Str
     match &venue.chain {
         Some(chain) if editable => write_editable(file, chain),
         Some(chain) => write_chain(file, chain),
-        None => write_venue(file, &venue.roster),
+        // A file that names no signers could change no rule.
+        None => match editable.then(|| files.trial_terms(&venue)).transpose()?.flatten() {
+            Some(terms) => write_draft(file, &terms),
+            None => write_venue(file, &venue.roster),
+        },
     }?;
     Ok(format!("wrote {} from {}", file.display(), list::summary(&venue)))
 }
@@ -203,11 +210,12 @@ fn review(signed: &VenueFiles, file: &Path, probes: bool, json: bool) -> anyhow:
         print(&describe(&chain, &proposal.amendment))?;
     }
     let posts = review::own_posts(signed.node.as_ref())?;
-    let sites = review::review(&chain, &proposal.amendment, &terms.roster(), &posts, probes)?;
+    let stated = review::Stated::among(&proposal.statements, &terms);
+    let sites = review::review(&chain, (&proposal.amendment, &stated), &terms.roster(), &posts, probes)?;
     if json {
         print(&serde_json::to_string(&sites)?)?;
     } else {
-        review::print_all(&sites)?;
+        review::print_all(&sites, &review::questions_on_keys(&proposal.amendment))?;
     }
     review::conclude(&sites)?;
     super::wire_switch::check(signed.node.as_ref(), &chain.terms().roster(), &terms.roster())?;

@@ -131,8 +131,30 @@ pub fn review_from(
     seed: [u8; 32],
     hosts: &mut impl Hosts,
 ) -> Reviewed {
+    let admission =
+        Admission::new(network.host(signer).socket(), applications, Vec::new(), seed, Instant::ZERO);
+    run(network, signer, admission, hosts)
+}
+
+/// The same, for a large proposal whose providers have signed every site's facts. `others` are members' sites already.
+pub fn review_briefly_from(
+    network: &Network,
+    signer: HostId,
+    [applications, others]: [Vec<Application>; 2],
+    seed: [u8; 32],
+    hosts: &mut impl Hosts,
+) -> Reviewed {
+    let source = network.host(signer).socket();
+    run(
+        network,
+        signer,
+        Admission::with_brief(source, applications, |_| true, others, seed, Instant::ZERO),
+        hosts,
+    )
+}
+
+fn run(network: &Network, signer: HostId, mut admission: Admission, hosts: &mut impl Hosts) -> Reviewed {
     let mut now = Instant::ZERO;
-    let mut admission = Admission::new(network.host(signer).socket(), applications, Vec::new(), seed, now);
     let mut traffic = Traffic { network, arrivals: BinaryHeap::new(), packets: BTreeMap::new(), count: 0 };
     let (mut routers, mut probes) = (BTreeMap::<RouterId, RouterState>::new(), 0);
     while let Some(timeout) = admission.poll_timeout() {

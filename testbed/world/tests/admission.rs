@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use evencast_netmodel::{Behaviour, Change, HostId, RouterId, packet};
-use evencast_review::{Application, Fact, Outcome, admitted};
+use evencast_review::{Application, Fact, Outcome, Review, admitted};
 use evencast_types::{Instant, NodeId, PrefixNote};
-use evencast_world::signers::{Hosts, Sent, review_from};
+use evencast_world::signers::{Hosts, Sent, review_briefly_from, review_from};
 use evencast_world::{ProfileName, RunOptions, Venue, Vouch};
 
 struct Linux;
@@ -189,4 +189,118 @@ fn signers_list_only_an_inlet_that_they_have_seen_right_below_the_first_anchor()
     let far_below = PrefixNote { anchors: stated.anchors[1..].to_vec(), ..stated.clone() };
     assert_eq!(judged(far_below), (vec![Outcome::Unsettled], Vec::new()));
     assert_eq!(review(&PrefixNote { inlets: Vec::new(), ..stated }).inlets, inlets);
+}
+
+#[test]
+fn a_brief_review_of_4000_nodes_takes_under_ten_minutes_and_settles_most_facts() {
+    for profile in [ProfileName::Clean, ProfileName::Internet, ProfileName::Routed] {
+        let venue = listed(profile, 4000);
+        let sites = [venue.applications(), Vec::new()];
+        let found = review_briefly_from(&venue.network, venue.signers()[0], sites, [1; 32], &mut Linux);
+        let findings = || found.reviews.iter().flat_map(|review| &review.findings);
+        // A full review contradicts as many of these 1,800 sites.
+        assert!(findings().filter(|it| it.outcome == Outcome::Contradicted).count() < 5, "{profile}");
+        let agreed =
+            findings().filter(|it| it.fact == Fact::Gateway && it.outcome == Outcome::Agrees).count();
+        assert!(agreed * 10 > found.reviews.len() * 7, "{profile}: {agreed} of {}", found.reviews.len());
+        assert!(found.seconds < 600.0 && found.busiest_second <= 100, "{profile}: {} s", found.seconds);
+    }
+}
+
+/// Makes one fact of a site false. The other site is in another city.
+type Lie = fn(&mut Venue, &mut Application, &Application);
+
+const LIES: [(&str, Lie); 5] = [
+    ("a host as the gateway", |_, site, _| site.note.gateway = site.hosts.pop()),
+    ("too wide a subnet", |_, site, _| site.note.prefix = site.note.prefix.supernet().unwrap()),
+    ("too long a length", |_, site, _| {
+        site.note.anchors.iter_mut().for_each(|it| it.length += Duration::from_millis(3))
+    }),
+    ("another city's anchors", |_, site, other| site.note.anchors.clone_from(&other.note.anchors)),
+    ("an address that is routed elsewhere", |venue, site, other| {
+        let [host, there] = [&*site, other].map(|it| venue.network.host_at(it.hosts[0]).unwrap());
+        let router = venue.network.host(there).router;
+        venue.network.apply(&Change::MoveAddress { host, router });
+    }),
+];
+
+/// Plants each lie in twenty sites. Returns the applications, and the places of each lie's sites.
+fn plant_lies(venue: &mut Venue) -> (Vec<Application>, Vec<Vec<usize>>) {
+    let (mut sites, network) = (venue.applications(), &venue.network);
+    let cities =
+        Vec::from_iter(sites.iter().map(|it| network.city_of(network.host_at(it.hosts[0]).unwrap())));
+    let home = network.city_of(venue.signers()[0]);
+    let is_fit =
+        |&at: &usize| cities[at] != home && sites[at].hosts.len() > 1 && !sites[at].note.anchors.is_empty();
+    let fit = Vec::from_iter((0..sites.len()).filter(is_fit));
+    let (true_sites, mut planted) = (sites.clone(), vec![Vec::new(); LIES.len()]);
+    for (nth, &at) in fit.iter().step_by(fit.len() / 100).take(100).enumerate() {
+        let other = fit.iter().cycle().skip(nth * 37).find(|&&it| cities[it] != cities[at]).unwrap();
+        LIES[nth % LIES.len()].1(venue, &mut sites[at], &true_sites[*other]);
+        planted[nth % LIES.len()].push(at);
+    }
+    (sites, planted)
+}
+
+fn caught(reviews: &[Review], planted: &[Vec<usize>]) -> Vec<usize> {
+    let is_caught = |at: &&usize| reviews[**at].findings.iter().any(|it| it.objects());
+    planted.iter().map(|sites| sites.iter().filter(is_caught).count()).collect()
+}
+
+#[test]
+fn a_brief_review_finds_false_facts_among_4000_nodes() {
+    let mut venue = listed(ProfileName::Clean, 4000);
+    let (sites, planted) = plant_lies(&mut venue);
+    let found =
+        review_briefly_from(&venue.network, venue.signers()[0], [sites, Vec::new()], [1; 32], &mut Linux);
+    // A full review found 20, 10, 17, 16 and 19. Half of the wider prefixes end at the true broadcast address.
+    for ((count, least), (lie, _)) in
+        caught(&found.reviews, &planted).into_iter().zip([20, 8, 18, 16, 17]).zip(LIES)
+    {
+        assert!(count >= least, "{lie}: {count} of 20");
+    }
+}
+
+#[test]
+#[ignore = "prints the figures of journal/admitting-thousands.md"]
+fn brief_and_full_reviews_compared() {
+    for profile in [ProfileName::Clean, ProfileName::Internet, ProfileName::Routed] {
+        for seed in 1..=4 {
+            let options = RunOptions {
+                profile,
+                nodes: 4000,
+                seed,
+                vouch: Vouch::All,
+                pin_subnets: true,
+                ..RunOptions::default()
+            };
+            let mut venue = Venue::build(&options).unwrap();
+            let signer = venue.signers()[0];
+            let review = |venue: &Venue, sites| {
+                review_briefly_from(&venue.network, signer, sites, [1; 32], &mut Linux)
+            };
+            let mut sites = venue.applications();
+            let all = review(&venue, [sites.clone(), Vec::new()]);
+            let objections = all.reviews.iter().flat_map(|it| &it.findings).filter(|it| it.objects());
+            let contradictions = objections.clone().filter(|it| it.outcome == Outcome::Contradicted).count();
+            let objections =
+                format!("{} objections, of which {contradictions} contradict", objections.count());
+            let few = review(&venue, [sites.split_off(sites.len() - 200), sites]);
+            let (count, seconds, busiest) = (all.reviews.len(), all.seconds, all.busiest_second);
+            println!(
+                "{profile} {seed}: {count} sites in {seconds:.0} s, {busiest} a second at a router, {objections}"
+            );
+            let (sites, planted) = plant_lies(&mut venue);
+            let brief = caught(&review(&venue, [sites.clone(), Vec::new()]).reviews, &planted);
+            println!("  the last 200 in {:.0} s; of 20 sites with each lie it found {brief:?}", few.seconds);
+            if seed == 1 {
+                let full = review_from(&venue.network, signer, sites, [1; 32], &mut Linux);
+                println!(
+                    "  a full review found {:?} in {:.0} s",
+                    caught(&full.reviews, &planted),
+                    full.seconds
+                );
+            }
+        }
+    }
 }

@@ -1,0 +1,67 @@
+# Admitting 4,000 nodes
+
+A model that built an exchange on release 475c4788 could not admit its members. Each signer had 19,970 questions for providers, proposing 200 sites was unfinished after eight minutes, and a signer who had signed an admission was refused an urgent `revoke`.
+
+## Providers sign once
+
+A provider signs each site by itself, so a proposal carries only the statements that it needs. The roster holds the providers' keys and prefixes, since the signers must agree on whom they trust. It does not hold the statements, which no node needs.
+
+Each question names its fact. So the open questions are those that the proposed note raises, less those that the stated note would. A new kind of fact is covered with no further code. Our first draft stopped there, and was wrong: a proposer could leave out a stated slowness or gateway, which raises no question and earns credit. Such a note now loses its whole statement.
+
+A request that an untrusted or old statement covers is refused when it is proposed. At signing, such a statement is passed over, and its questions come back.
+
+## The review
+
+The roofline is the routers'. Linux reports one expired probe a second to each prober, so ten minutes give 600 replies from a router, and one city's border can serve 400 sites. A full review asks that border about ten times for each site. The prober's own limit of 460 probes a second puts another floor at about 250 s.
+
+These are simulated seconds for one signer and 4,000 nodes, which have 1,800 sites. Each row adds to the one before. The first five had one seed. The last row has three on `routed`.
+
+| Step | `clean` | `internet` | `routed` |
+|---|---|---|---|
+| The full review | 9,992 | 10,083 | 7,528 |
+| Upper hops once for each anchor, one sweep of the hosts, 768 sites at once | 373 | 1,141 | 1,612 |
+| A queue of its own for each private address, and one pace for all | 376 | 1,155 | 895 |
+| No pressing on through floods | 376 | 512 | 670 |
+| The sweep overlaps the last eighth of the sites | 356 | 431 | 593 |
+| The same, four seeds | 339 to 365 | 456 to 488 | 412 to 941 |
+| A router with a queue of 25 s counts as silent | 339 to 364 | 312 to 444 | 387 to 487 |
+| Probes below one anchor are 36 ms apart, and not 25 | 449 to 469 | 355 to 444 | 409 to 477 |
+
+The last row costs time, and is there because one router got 116 probes in a second. A gap of 50 ms took 590 s on `clean`. Reviewing 2,048 sites at once was no quicker, and sent one router 120 a second.
+
+We guessed that the routers near the signer would be the limit. After the first step it was a few stragglers: the 400 tries that get through a flood were taking the replies of the sites next door, which then took that for a flood too.
+
+The test `brief_and_full_reviews_compared` in `testbed/world/tests/admission.rs` prints these figures. It also plants five lies, each in 20 sites. The hosts there forge no replies.
+
+| Lies found, by the full and the brief review | `clean` | `internet` | `routed` |
+|---|---|---|---|
+| A host as the gateway | 20, 20 | 14, 14 | 13, 13 |
+| Too wide a subnet | 10, 10 | 8, 8 | 5, 4 |
+| Too long a length | 17, 20 | 20, 20 | 19, 18 |
+| Another city's anchors | 16, 18 | 19, 20 | 15, 16 |
+| An address that is routed elsewhere | 19, 19 | 17, 17 | 18, 14 |
+
+Half of the wider prefixes end at the true broadcast address, which no probe can tell from the truth.
+
+Both reviews object to some true facts: up to 11 objections among 1,800 sites, of which up to 4 were contradictions. We reviewed such sites again by themselves, and all but one kind came back in the full review too. That kind was a busy router that seemed foreign to eight hosts of one venue. The sweep now passes over a router that is foreign to under a quarter of its hosts, but that venue still has four false contradictions. A second, full review of each objection is not built: it would cost up to 150 s, and clear only those.
+
+The simulator still admits its venues by the full review, so that its other figures stay comparable.
+
+## An admission that waits
+
+A signature binds a signer to one roster of its number, and the review of an admission can take days.
+
+| Option | Why not |
+|---|---|
+| Signatures on changes, in any order | Whoever collects them could make two orders of the same changes, and split the venue |
+| Let a revocation replace a roster that has few signatures | With separate copies, no signer can know how many there are |
+| Sign the admission, and a roster that undoes it, together | Unreviewed members are in force between the two, and their ids and keys are spent |
+| **Approve first, and sign once enough have approved** | Chosen |
+
+An approval names the changes and the roster against which they were reviewed. It holds across later rosters that only remove members or revoke keys, unless it moves such a member, since the thief may have asked for that move. A signed admission is one that enough signers will sign on sight, so it delays a revocation by no more than one more signature each.
+
+`sign` insists on approvals once a proposal has an approval or a statement. An admission with neither can still be signed in one pass, as the released manual shows, and can then hold up a revocation as before.
+
+## One set of commands
+
+Thirteen changes existed both under `venue`, which signed for a trial, and under `venue propose`. Four more existed only under `propose`, so a trial could not change its rules. Now `venue CHANGE` makes the change if this host can, and proposes it otherwise. `propose` stays as a hidden spelling of `--out proposal.toml`.

@@ -1,0 +1,195 @@
+//! Providers' statements, and admissions that wait for their signers.
+
+use std::fs;
+
+use evencast_config::{generate_key, write_join_request};
+use evencast_roster::{Applicant, Application};
+
+use crate::signers::{enact, founded};
+use crate::venue::Venue;
+
+const REQUESTS: &str = "venue requests --no-probes";
+
+/// The first three bytes of a firm's subnet.
+fn subnet(firm: usize) -> String {
+    format!("198.{}.{}", 18 + firm / 2048, firm % 2048 / 8)
+}
+
+/// Writes each firm's request, and `sites.toml`. Each has a subnet of its own.
+fn apply(venue: &Venue, count: usize) -> String {
+    let (mut sites, mut files) = (String::new(), String::new());
+    for firm in 0..count {
+        let (secret, net, low) = (generate_key(), subnet(firm), firm % 8 * 32);
+        let applicant = Applicant {
+            venue: "test".into(),
+            name: format!("firm-{firm:04}"),
+            key: secret.public().into(),
+            address: format!("{net}.{}:7400", low + 7).parse().unwrap(),
+            subnet: None,
+            gateway: None,
+            signer: None,
+        };
+        let application = Application::new(applicant.clone(), &secret);
+        write_join_request(&venue.path(format!("{firm}.request")), &applicant, application).unwrap();
+        files += &format!("{firm}.request ");
+        sites += &format!(
+            "[[site]]\nprefix = \"{net}.{low}/27\"\ngateway = \"{net}.{}\"\nlast_link_us = 40\nslow_hop_us = 700\n\
+             anchors = [{{ address = \"203.0.113.1\", length_us = 40 }}]\ninlets = [\"100.{}.{}.1\"]\n",
+            low + 1,
+            firm / 256,
+            firm % 256
+        );
+    }
+    fs::write(venue.path("sites.toml"), sites).unwrap();
+    files
+}
+
+/// The signers trust the provider, which has signed the sites of so many applicants. Returns all their files.
+fn with_provider(count: usize) -> (Venue, String) {
+    let venue = founded();
+    let (key, files) = (venue.ok("keygen provider.key"), apply(&venue, count));
+    venue.ok("provider sign sites.toml");
+    let untrusted = venue.fails(&format!("{REQUESTS} 0.request sites.statement"));
+    assert!(untrusted.contains(&format!("do not trust the key {key}")), "{untrusted}");
+    venue.ok(&format!("venue provider {key} 198.18.0.0/15"));
+    assert!(venue.fails("venue sign --key s1.key").contains(&format!("is {key} your key")));
+    fs::remove_file(venue.path("proposal.toml")).unwrap();
+    enact(&venue, &format!("provider {key} 198.18.0.0/15"));
+    (venue, files + "sites.statement")
+}
+
+fn admit(count: usize) -> Venue {
+    let (venue, files) = with_provider(count);
+    // Where nearly every site is listed, the rest earn no credit.
+    enact(&venue, "vouch 127.0.0.0/24 --last-link-us 0");
+    venue.ok(&format!("{REQUESTS} {files}"));
+    assert!(!venue.ok("venue review --no-probes").contains("  ask "));
+    for step in ["approve", "sign"] {
+        for signer in ["s1", "s2"] {
+            venue.ok(&format!("venue {step} --key {signer}.key"));
+        }
+    }
+    assert!(venue.ok("venue submit").contains(&format!("{} members", count + 3)));
+    venue
+}
+
+#[test]
+fn requests_that_a_trusted_provider_has_covered_need_no_questions() {
+    let venue = admit(70);
+    assert!(venue.ok("venue list").contains("198.18.0.0/15"));
+    assert!(venue.fails(&format!("{REQUESTS} 0.request sites.statement")).contains("nothing new"));
+    enact(&venue, "unvouch 198.18.0.0/27 --last-link");
+    assert!(venue.fails(&format!("{REQUESTS} sites.statement")).contains("nothing new"));
+}
+
+#[test]
+#[ignore = "times the commands, for journal/admitting-thousands.md"]
+fn four_thousand_requests_make_one_roster() {
+    admit(4000);
+}
+
+#[test]
+fn a_statement_covers_only_what_its_provider_signed() {
+    let (venue, files) = with_provider(2);
+    let with = |file: &str, from: &str, to: &str, command: &str| {
+        let text = fs::read_to_string(venue.path(file)).unwrap();
+        assert!(text.contains(from), "{text}");
+        fs::write(venue.path(file), text.replacen(from, to, 1)).unwrap();
+        let error = venue.fails(command);
+        fs::write(venue.path(file), text).unwrap();
+        error
+    };
+    let (propose, sign) = (&format!("{REQUESTS} {files}"), "provider sign sites.toml");
+    assert!(with("sites.statement", "= 40", "= 9000", propose).contains("has changed since it was signed"));
+    assert!(
+        with("sites.toml", "0.1\"", "0.99\"", sign)
+            .contains("sites.toml:1: the gateway 198.18.0.99 is not in")
+    );
+    assert!(with("sites.toml", "last_link_us", "link", sign).contains("unknown field `link`"));
+    assert!(with("sites.toml", "0.32/27", "0.0/27", sign).contains("listed twice"));
+    venue.shell("sed 's/^last_link/checked = 2026-01-01\\n&/' sites.toml > old.toml");
+    venue.ok("provider sign old.toml");
+    assert!(venue.fails(&format!("{REQUESTS} 0.request old.statement")).contains("over 180 days old"));
+
+    // The proposer changes the listing, which comes before the statement.
+    venue.ok(propose);
+    let approve = "venue approve --key s1.key";
+    let longer = with("proposal.toml", "last_link_us = 40", "last_link_us = 9000", approve);
+    assert!(longer.contains("at least 9000 us") && longer.lines().count() == 2, "{longer}");
+    assert!(with("proposal.toml", "slow_hop_us = 700\n", "", approve).contains("exactly one subnet"));
+    let key = venue.ok("pubkey provider.key");
+    venue.ok(&format!("venue provider {key} 198.18.0.32/27"));
+    let narrowed = venue.fails(approve);
+    assert!(
+        narrowed.contains("Is 198.18.0.0/27 exactly") && !narrowed.contains("Is 198.18.0.32/27"),
+        "{narrowed}"
+    );
+}
+
+fn numbers_signed(venue: &Venue, signer: &str) -> Vec<String> {
+    let signed = fs::read_to_string(venue.path(format!("{signer}.key.signed"))).unwrap();
+    signed.lines().map(|it| it.split(' ').nth(1).unwrap().into()).collect()
+}
+
+/// An admission that one signer has approved, and then a revocation.
+fn with_theft() -> Venue {
+    let (venue, files) = with_provider(1);
+    venue.ok(&format!("{REQUESTS} {files}"));
+    assert!(venue.fails("venue sign --key s1.key").contains("0 of the 2 approvals"));
+    venue.ok("venue approve --key s1.key");
+    assert!(venue.fails("venue sign --key s1.key").contains("1 of the 2 approvals"));
+    let key = venue.ok("keygen new.key");
+    assert!(venue.ok(&format!("venue revoke b {key}")).contains("wrote revocation.toml"));
+    venue
+}
+
+fn sign_and_submit(venue: &Venue, file: &str) -> String {
+    for signer in ["s1", "s3"] {
+        venue.ok(&format!("venue sign {file} --key {signer}.key"));
+    }
+    venue.ok(&format!("venue submit {file}"))
+}
+
+#[test]
+fn a_revocation_overtakes_an_admission_which_keeps_its_approvals() {
+    let venue = with_theft();
+    assert!(sign_and_submit(&venue, "revocation.toml").contains("3 members, roster 3"));
+    assert!(venue.ok("venue approve --key s3.key").contains("2 of the 2 approvals"));
+    assert!(sign_and_submit(&venue, "proposal.toml").contains("4 members, roster 4"));
+    assert_eq!(numbers_signed(&venue, "s1"), ["2", "3", "4"]);
+}
+
+#[test]
+fn an_admission_that_has_a_signature_is_finished_at_once_and_the_revocation_follows() {
+    let venue = with_theft();
+    venue.ok("venue approve --key s3.key");
+    venue.ok("venue sign --key s1.key");
+    assert!(venue.fails("venue sign revocation.toml --key s1.key").contains("signed and submitted first"));
+    venue.ok("venue sign --key s3.key");
+    assert!(venue.ok("venue submit").contains("4 members, roster 3"));
+    fs::copy(venue.path("revocation.toml"), venue.path("spent.toml")).unwrap();
+    assert!(sign_and_submit(&venue, "revocation.toml").contains("roster 4"));
+    assert_eq!(numbers_signed(&venue, "s1"), ["2", "3", "4"]);
+    assert!(venue.fails("venue sign spent.toml --key s2.key").contains("does not follow"));
+}
+
+#[test]
+fn a_move_that_a_thief_may_have_asked_for_does_not_follow_the_revocation() {
+    let venue = founded();
+    venue.ok("venue move b 127.0.0.1:7777 --out move.toml");
+    venue.ok("venue approve move.toml --key s1.key --provider-asked");
+    enact(&venue, &format!("revoke b {}", venue.ok("keygen new.key")));
+    assert!(venue.fails("venue approve move.toml --key s2.key --provider-asked").contains("does not follow"));
+}
+
+#[test]
+fn a_trial_changes_its_rules_with_the_same_command() {
+    let venue = Venue::new(&["a"]);
+    for rate in [1000, 2000] {
+        venue.ok(&format!("venue export --editable {rate}.toml"));
+        venue.shell(&format!("sed -i 's/^max_orders_per_s.*/max_orders_per_s = {rate}/' {rate}.toml"));
+        assert!(venue.ok(&format!("venue from {rate}.toml")).contains("signed roster"));
+        assert!(venue.ok("venue list").contains(&format!("max_orders_per_s = {rate}")));
+    }
+    assert!(venue.fails("venue list --out x").contains("only with a change"));
+}
