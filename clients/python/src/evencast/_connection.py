@@ -164,6 +164,12 @@ class Connection:
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
         self._socket.close()
 
+    def duplicate(self) -> socket.socket | None:
+        """Another handle on the socket, only to wait on. `None` if it is closed."""
+        with suppress(OSError):
+            return socket.socket(fileno=os.dup(self._socket.fileno()))
+        return None
+
     def wake_on(self, descriptor: int) -> None:
         """From now on `read` also returns when `descriptor` can be read."""
         self._poll.register(descriptor, READ)

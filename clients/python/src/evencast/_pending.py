@@ -3,8 +3,9 @@
 import math
 import os
 import threading
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable
 from enum import Enum, auto
+from typing import Any, Protocol
 
 from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused
 from ._events import Refusal
@@ -45,6 +46,10 @@ def shut_gate() -> threading.Lock:
     gate = threading.Lock()
     gate.acquire()
     return gate
+
+
+class Gate(Protocol):
+    def release(self) -> None: ...
 
 
 class Pending:
@@ -113,7 +118,7 @@ class Pending:
         # Later submissions of its id and bytes, which share its fate.
         self._twins: tuple[Pending, ...] = ()
         # One for each caller that waits for its state to change.
-        self._gates: list[threading.Lock] = []
+        self._gates: list[Gate] = []
 
     def done(self) -> bool:
         """Whether `confirmed` would return or raise at once."""
@@ -140,6 +145,14 @@ class Pending:
             raise self._error
         assert self._sequence is not None
         return self._sequence
+
+    def __await__(self) -> Generator[Any, None, int]:
+        """As `confirmed`. Cancelling the wait does not take the order back."""
+        # Importing asyncio takes long, and a program that comes here has done so.
+        from ._asyncio import until
+
+        yield from until(self.done, self._gates).__await__()
+        return self.confirmed()
 
     def _is_unsent(self) -> bool:
         return self._state is WAITING and not self._is_in_doubt

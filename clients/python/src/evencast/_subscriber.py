@@ -82,6 +82,16 @@ class Subscriber:
         """
         return self._cursor.save(brief)
 
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Event:
+        from ._asyncio import next_event
+
+        if event := await next_event(self.receive, lambda: self._link, lambda: self._is_closed):
+            return event
+        raise StopAsyncIteration
+
     def orders(self) -> Iterator[Order]:
         """The orders alone, each once. This hides abandonments, gaps and all other news."""
         while event := self.receive():

@@ -81,6 +81,17 @@ class Tape:
             if event.__class__ is Block:
                 yield event
 
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Block:
+        from ._asyncio import next_event
+
+        while event := await next_event(self.receive, lambda: self._link, lambda: self._is_closed):
+            if isinstance(event, Block):
+                return event
+        raise StopAsyncIteration
+
     def columns(self) -> Iterator[Columns]:
         """The same blocks with no object for each order, for a fast replay."""
         while event := self._receive(None, lambda columns: columns):
