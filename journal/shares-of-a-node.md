@@ -26,3 +26,11 @@ A cap for each token would need a number from the operator. So the node keeps up
 The core holds the node to the venue's rate with one bucket of 250 ms. The server mirrors that bucket. Any token may draw on the first 190 ms, and the next 50 only a token that is within an equal part of the rate. So a lone flood still gets the whole rate. In the unit test a flood at ten times the rate costs a token within its part none of 30,000 orders.
 
 That covers the refusal `over_rate`. A node that is `overloaded` below the venue's rate, as by its disk, still refuses every token alike, unless the flooding token has a `--rate`.
+
+# What one firm may take of the venue
+
+The ration already cut the busiest publishers to one level, and took nothing from those below it. It now ranks each flow by its rate for each share, so the level is in proportion to the shares that the signers set. With every share at 1 it gives what it gave before.
+
+A share is a member's, and a firm has the sum of its members'. We did not pool them: an assessor judges only some publishers, so it cannot divide one allowance among a firm's nodes, and a firm that got one share for all its nodes would gain by hiding that it is one.
+
+`evencast usage` counts on the API's thread, which reads the log's tail anyway, so it costs the live path nothing. Its figures go through the same embargo as the other totals.

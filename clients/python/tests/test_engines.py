@@ -12,6 +12,7 @@ from venue import Venue
 
 import evencast
 from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape
+from evencast._connection import get_page
 
 BOOK = Path(__file__).parents[3] / "examples/book/book.py"
 
@@ -171,3 +172,26 @@ def test_the_example_book_starts_from_the_clerks_snapshot_and_makes_the_same_tra
         wait_until(lambda: all(any(it["trades"] for it in printed(name)) for name in ("first", "late")))
         trades = [[it for it in printed(name) if it["trades"]] for name in ("first", "late")]
         assert trades[0] == trades[1] and printed("late")[0]["block"] != 0
+
+
+def test_usage_names_the_heavy_firm_and_its_share() -> None:
+    venue = Venue(3)
+    venue.name_firm(0, 1)
+    venue.run("venue share node-1 4")
+    venue.run(f"venue provider {venue.run('keygen provider.key')} 192.0.2.0/24")
+    with venue, Publisher(venue.unix(1)) as heavy, Publisher(venue.unix(2)) as light:
+
+        def are_ranked() -> bool:
+            for publisher in *[heavy] * 9, light:
+                publisher.submit(b"x" * 1000)
+            firms = json.loads(venue.run(f"usage --json --api {venue.unix(2)}"))
+            named = [(it["name"], it["share"]) for it in firms]
+            return named == [("node-0", 5), ("node-2", 1)] and 0.8 < firms[0]["part"] < 0.97
+
+        wait_until(are_ranked)
+        assert " node-0 " in venue.run(f"usage --api {venue.unix(0)}").splitlines()[1]
+        metrics = get_page("/metrics", venue.unix(2), None)[1]
+        assert f'evencast_firm_orders_per_second{{firm="{venue.ids[0]}",name="node-0"}}' in metrics
+        sequence = heavy.publish(b"evidence")
+        batch = evencast.fetch_batch(venue.ids[1], sequence, venue.unix(1))
+        evencast.verify_batch(batch, venue.directory / "venue.toml")

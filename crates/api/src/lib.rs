@@ -44,6 +44,7 @@ mod steps;
 mod subscription;
 mod tape;
 mod tls;
+mod usage;
 mod wire;
 mod withheld;
 mod writer_facts;
@@ -62,6 +63,7 @@ pub use members::name_firms;
 pub use pages::serve_pages;
 pub use settings::{Settings, StartError};
 pub use tape::{TapeView, client_block};
+pub use usage::Usage;
 
 /// Binds every endpoint and starts the server's thread. It calls `wake_core` when submissions or
 /// queries wait in the link.

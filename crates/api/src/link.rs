@@ -127,6 +127,11 @@ impl Link {
         self.shared.tally.read()
     }
 
+    /// The firms that send the most.
+    pub fn usage(&self) -> Vec<crate::Usage> {
+        Vec::clone(&self.shared.usage.load())
+    }
+
     pub fn connections(&self) -> usize {
         self.shared.connections.load(SeqCst)
     }

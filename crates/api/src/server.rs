@@ -199,6 +199,9 @@ impl Server {
         if is_tick {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
+            if let Some(usage) = context.silences.meter.poll(context.now, &context.roster.load()) {
+                self.shared.usage.store(Arc::new(usage));
+            }
             context.writer_facts.handle_tick(context.clocks.wall, context.health.cut_off);
             context.old_orders.handle_tick(context.now);
             let restart =

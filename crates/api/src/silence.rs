@@ -27,6 +27,7 @@ pub struct Listener {
     records: Vec<Record>,
     last_turn: Instant,
     pub habits: Habits,
+    pub meter: crate::usage::Meter,
 }
 
 impl Listener {
@@ -36,7 +37,15 @@ impl Listener {
             log.last(*publisher).is_some_and(|it| it.header().count > 0)
         };
         ends.into_iter().filter(has_orders).for_each(|(publisher, end)| habits.skip_to(publisher, end, now));
-        Self { log, clock, tail, records: Vec::new(), last_turn: now, habits }
+        Self {
+            log,
+            clock,
+            tail,
+            records: Vec::new(),
+            last_turn: now,
+            habits,
+            meter: crate::usage::Meter::new(now),
+        }
     }
 
     pub fn listen(&mut self, now: Instant, is_tick: bool) {
@@ -58,6 +67,7 @@ impl Listener {
                 let Record::Batch { batch, arrived, .. } = record else { continue };
                 let header = batch.header();
                 if header.count > 0 {
+                    self.meter.count(&batch);
                     // It was appended since the last tick, whatever the clock has done.
                     let heard = now.checked_sub((wall - arrived).min(crate::server::TICK)).unwrap_or(now);
                     self.habits.hear(header.publisher, header.end(), header.instant, heard);

@@ -126,6 +126,15 @@ pub fn render(status: &Status) -> String {
     page.gauge("log_retained_bytes", "The log's size on disk", totals.log.retained_bytes);
     page.gauge("log_pending_bytes", "Appended, and not yet on disk", totals.log.pending_bytes);
 
+    let mut by_firm = |name, help, value: fn(&evencast_api::Usage) -> f64| {
+        let firms = totals.usage.iter().flatten();
+        // A sum over an idle venue is then zero, and not missing.
+        let idle = firms.clone().next().is_none().then(|| sample(&[], 0.0));
+        let samples = firms.map(|it| sample(&[("firm", &it.firm), ("name", &it.name)], value(it)));
+        page.table(name, help, samples.chain(idle));
+    };
+    by_firm("firm_orders_per_second", "Of each of the heaviest firms", |it| it.orders_per_s);
+    by_firm("firm_bytes_per_second", "Of each of the heaviest firms", |it| it.bytes_per_s);
     page.counters("", &totals.protocol);
     page.counters("sender_", &totals.sender);
     page.counters("socket_", &totals.sockets);

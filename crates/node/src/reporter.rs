@@ -103,6 +103,7 @@ impl Reporter {
             sockets: SocketCounters { datagrams_dropped_by_kernel: dropped.into(), ..view.sockets.clone() },
             log: view.core.store().reader().stats(),
             api: link.counters(),
+            usage: Some(link.usage()),
         };
         let latest = self.totals.latest(view.now);
         if view.now >= self.span_end {

@@ -139,6 +139,9 @@ pub struct Totals {
     pub sockets: SocketCounters,
     pub log: evencast_store::Stats,
     pub api: evencast_api::Counters,
+    /// The firms that send the most. An earlier release gives none.
+    #[serde(default)]
+    pub usage: Option<Vec<evencast_api::Usage>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

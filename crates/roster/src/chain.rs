@@ -12,7 +12,7 @@ use crate::terms::{Fault, Founding, Terms};
 
 /// As JSON, with its signatures. It holds 4,000 admissions, each with all that can be said of its site.
 pub const MAX_AMENDMENT_BYTES: usize = 4 << 20;
-/// No earlier release can read a roster that names a provider.
+/// No earlier release can read a roster that names a provider or a share.
 const WIRE_OF_PROVIDERS: u8 = 5;
 /// Of all the old signers and all the new.
 const MOST_SIGNATURE_BYTES: usize = 2 * MAX_SIGNERS * 256;
@@ -204,11 +204,13 @@ impl Chain {
             return Err(Refusal::invalid(amendment.number, cause));
         }
         if before.wire().wire() < WIRE_OF_PROVIDERS
-            && let Some(place) =
-                amendment.change.iter().position(|it| matches!(it, Change::SetProvider { .. }))
+            && let Some(place) = amendment
+                .change
+                .iter()
+                .position(|it| matches!(it, Change::SetProvider { .. } | Change::SetShare { .. }))
         {
             let cause = format!(
-                "switch to wire {WIRE_OF_PROVIDERS} in one roster, and name providers in a later one"
+                "switch to wire {WIRE_OF_PROVIDERS} in one roster, and name providers or shares in a later one"
             );
             return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
         }

@@ -144,6 +144,8 @@ pub struct Roster {
     names_clerks: bool,
     committees: Vec<Committee>,
     firms: Firms,
+    /// By id, as far as the last member whose share is not 1.
+    shares: Vec<u16>,
     /// Each roster that has lengthened the auctions, with their new step in ms.
     longer_auctions: Vec<(u32, u16)>,
     tape: TapeRules,
@@ -201,6 +203,7 @@ impl Roster {
             names_clerks: false,
             committees: Vec::new(),
             firms: Firms::default(),
+            shares: Vec::new(),
             longer_auctions: Vec::new(),
             tape: TapeRules::default(),
             wire: WireSwitch::default(),
@@ -268,6 +271,21 @@ impl Roster {
     #[must_use]
     pub fn with_firms(self, firms: Firms) -> Self {
         Self { firms, ..self }
+    }
+
+    /// A later share of a member's replaces an earlier one.
+    #[must_use]
+    pub fn with_shares(mut self, shares: &[(NodeId, u16)]) -> Self {
+        for &(id, share) in shares {
+            self.shares.resize(self.shares.len().max(id.index() + 1), 1);
+            self.shares[id.index()] = share;
+        }
+        self
+    }
+
+    /// Under load, the busiest members are held to rates in proportion to their shares.
+    pub fn share(&self, id: NodeId) -> u16 {
+        self.shares.get(id.index()).copied().unwrap_or(1)
     }
 
     pub fn firms(&self) -> &Firms {

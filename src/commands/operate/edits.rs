@@ -102,6 +102,13 @@ pub enum Edit {
         #[arg(required = true)]
         members: Vec<String>,
     },
+    /// Set a member's share, which is 1 at first. Under load, the busiest are held to rates in proportion to theirs
+    Share {
+        /// A name or an id
+        member: String,
+        /// From 1 to 1000
+        share: u16,
+    },
     /// Go on with the tape although too few of its clerks are left to hand over
     ///
     /// Take the values from `evencast status` at the node that has the most blocks. Any later block is given up, with
@@ -266,6 +273,7 @@ impl Edit {
             }
             Self::Wire { .. } => bail!("only a signed roster can switch the wire"),
             Self::Firm { .. } => bail!("only a signed roster can name a firm"),
+            Self::Share { .. } => bail!("only a signed roster can set a share"),
             Self::Provider { .. } => bail!("only a signed roster can name a provider"),
             Self::RestartTape { .. } => bail!("only a signed roster can restart the tape"),
             Self::Lenders { members } => {

@@ -24,6 +24,9 @@ pub fn everything(venue: &Venue) -> String {
         let names: Vec<_> = nodes.filter_map(|id| Some(format!("{:?}", roster.member(id)?.name))).collect();
         settings.push(format!("firm {}: {}", firm[0].0, names.join(", ")));
     }
+    for Member { id, name, .. } in roster.members().filter(|it| roster.share(it.id) != 1) {
+        settings.push(format!("share of {name:?}: {}", roster.share(*id)));
+    }
     if !roster.lenders().is_empty() {
         let names = roster.lenders().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));
         settings.push(format!("lenders: {}", names.collect::<Vec<_>>().join(", ")));

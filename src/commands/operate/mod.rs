@@ -20,6 +20,7 @@ mod tape_restart;
 pub mod text;
 mod token;
 mod trial;
+mod usage;
 mod venue;
 mod wire_switch;
 
@@ -62,6 +63,8 @@ pub enum Command {
     Peers(peers::Args),
     /// Show how early or late each publisher's orders reach a node, and why
     Fairness(fairness::Args),
+    /// Show which firms send the most
+    Usage(usage::Args),
     /// Print a shell's completion script
     #[command(after_help = COMPLETIONS_HELP)]
     Completions { shell: clap_complete::Shell },
@@ -81,6 +84,7 @@ impl Command {
             Self::Token(args) => args.run()?,
             Self::Validate(args) => args.run()?,
             Self::Fairness(args) => args.run()?,
+            Self::Usage(args) => args.run()?,
             Self::Peers(args) => args.run()?,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

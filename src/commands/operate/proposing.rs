@@ -162,6 +162,11 @@ impl Open {
             self.changes.push(Change::ReplaceKey { id: member.id.0, key: (*key).into() });
             return Ok((self, format!("{:?} has only the new key; restart its node with it", member.name)));
         }
+        if let Edit::Share { member, share } = &edit {
+            let member = VenueEdit::open_draft(&draft)?.find(member).map_err(|it| anyhow!(it.cause))?;
+            self.changes.push(Change::SetShare { id: member.id.0, share: *share });
+            return Ok((self, format!("{:?} has a share of {share}", member.name)));
+        }
         if let Edit::Firm { members } = &edit {
             let draft = VenueEdit::open_draft(&draft)?;
             let id_of = |name: &String| draft.find(name).map(|it| it.id.0).map_err(|it| anyhow!(it.cause));

@@ -326,9 +326,10 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
             _ => {}
         }
         let concerned = match *change {
-            Change::Remove { id } | Change::Move { id, .. } | Change::ReplaceKey { id, .. } => {
-                roster.member(NodeId(id))
-            }
+            Change::Remove { id }
+            | Change::SetShare { id, .. }
+            | Change::Move { id, .. }
+            | Change::ReplaceKey { id, .. } => roster.member(NodeId(id)),
             _ => None,
         };
         let name = concerned.map(|member| format!(" (that is {:?})", member.name)).unwrap_or_default();

@@ -60,7 +60,7 @@ impl VenueFiles {
     fn is_of_the_founding(&self, edit: &Edit, venue: &Venue) -> anyhow::Result<bool> {
         let has_run_here = self.reader().is_some_and(|node| has_run(&node.data_dir));
         Ok(match edit {
-            Edit::Provider { .. } | Edit::Firm { .. } => false,
+            Edit::Provider { .. } | Edit::Firm { .. } | Edit::Share { .. } => false,
             _ if venue.chain.is_some() => venue.is_draft(),
             Edit::Signers { .. } => {
                 let advice = "name signers in a copy, as `--venue COPY` does";

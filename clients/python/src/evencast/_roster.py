@@ -41,6 +41,7 @@ _FIELDS = {
     "set_wire": ["wire", "from_block"],
     "set_tape": list(_TAPE),
     "set_lenders": ["ids"],
+    "set_share": ["id", "share"],
     "set_provider": ["key", "prefixes"],
 }
 _OPENING = '# Keep this line and the line "# end of venue file": they show that the file is whole.'

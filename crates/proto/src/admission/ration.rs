@@ -2,11 +2,11 @@
 //!
 //! While batches wait here, the flow that gets through is all that this host can take. The ration is the
 //! level at which the busiest publishers must be cut for the whole flow to fall a little below that. It is the
-//! same for every publisher whose batches wait alike, and those who send less than it give up nothing.
+//! same for each of a publisher's shares, wherever batches wait alike, and those who send less give up nothing.
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Roster};
 
 use super::cost;
 use super::tape_room::TapeRoom;
@@ -65,11 +65,31 @@ pub(crate) struct Rationer {
     strain: f32,
     /// The last time that the host was overloaded.
     strained: Instant,
-    /// Each flow's rate, the lowest first, and the sum of those before it. Empty while nothing is rationed.
-    ranked: Vec<(f32, f32)>,
+    /// By publisher, as the roster has them. One that is left out has 1.
+    shares: Vec<u16>,
+    /// The flows, the lowest for its share first. Empty while nothing is rationed.
+    ranked: Vec<Ranked>,
+}
+
+#[derive(Clone, Copy)]
+struct Ranked {
+    /// Its rate for each of its shares.
+    rate: f32,
+    share: f32,
+    /// The sums of the whole rates, and of the shares, of the flows before it.
+    before: (f32, f32),
 }
 
 impl Rationer {
+    pub fn follow_roster(&mut self, roster: &Roster) {
+        let last = roster.ids().iter().rfind(|&&id| roster.share(id) != 1);
+        self.shares = last.into_iter().flat_map(|it| 0..=it.0).map(|id| roster.share(NodeId(id))).collect();
+    }
+
+    fn share(&self, publisher: usize) -> f32 {
+        self.shares.get(publisher).map_or(1.0, |&it| it.into())
+    }
+
     /// Call it for each well-signed timed batch.
     pub fn handle_batch(&mut self, arrived: Instant, publisher: NodeId, batch_bytes: usize) {
         self.flows.reserve_exact((publisher.index() + 1).saturating_sub(self.flows.len()));
@@ -127,10 +147,19 @@ impl Rationer {
         self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
         self.ranked.clear();
         if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
-            self.ranked.extend(self.flows.iter().map(|flow| (flow.work_us / self.span, 0.0)));
-            self.ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-            let mut sum = 0.0;
-            self.ranked.iter_mut().for_each(|(rate, before)| (*before, sum) = (sum, sum + *rate));
+            for (publisher, flow) in self.flows.iter().enumerate() {
+                let share = self.share(publisher);
+                self.ranked.push(Ranked {
+                    rate: flow.work_us / self.span / share,
+                    share,
+                    before: (0.0, 0.0),
+                });
+            }
+            self.ranked.sort_unstable_by(|a, b| a.rate.total_cmp(&b.rate));
+            let mut sums = (0.0, 0.0);
+            for it in &mut self.ranked {
+                (it.before, sums) = (sums, (sums.0 + it.rate * it.share, sums.1 + it.share));
+            }
         }
         self.fade(1.0 - passed.div_duration_f32(FLOW_MEMORY));
     }
@@ -149,8 +178,11 @@ impl Rationer {
     }
 
     pub fn ration(&self, publisher: NodeId) -> Ration {
-        let Some(&(busiest, others)) = self.ranked.last() else { return Ration::UNLIMITED };
-        let (total, least) = (busiest + others, FEWEST_BATCHES * micros(cost::of_batch(0)));
+        let Some(&Ranked { rate: busiest, share, before }) = self.ranked.last() else {
+            return Ration::UNLIMITED;
+        };
+        let (shares, own_share) = (before.1 + share, self.share(publisher.index()));
+        let (total, least) = (busiest * share + before.0, FEWEST_BATCHES * micros(cost::of_batch(0)));
         if total < least / 2.0 {
             return Ration::UNLIMITED;
         }
@@ -161,16 +193,15 @@ impl Rationer {
         let through = total + self.repaired_us / self.span;
         let wanted = (through * (1.0 - cut + growth).max(LEAST_PART)).max(least);
         if wanted >= total {
-            return Ration((busiest * wanted / total) as u32);
+            return Ration((busiest * wanted / total * own_share) as u32);
         }
         // The flows from this place on are cut to one level.
-        let count = self.ranked.len();
-        let levels = self.ranked.iter().zip((1..=count).rev());
-        let mut levels = levels.map(|(&(rate, before), cut)| (rate, (wanted - before) / cut as f32));
+        let mut levels =
+            self.ranked.iter().map(|it| (it.rate, (wanted - it.before.0) / (shares - it.before.1)));
         let level = levels.find(|(rate, level)| level <= rate).map_or(busiest, |(_, level)| level);
         // While some send far more than their part, and perhaps heed no ration, the others keep a few even ones.
-        let even = total / count as f32;
-        Ration(level.max((3.0 * even).min(busiest - 2.0 * even)) as u32)
+        let even = total / shares;
+        Ration((level.max((3.0 * even).min(busiest - 2.0 * even)) * own_share) as u32)
     }
 }
 
@@ -274,5 +305,21 @@ mod tests {
         assert!((1220..1300).contains(&(rationer.ration(NodeId(2)).0 / BATCH_US)));
         play(&mut rationer, 9000..11_100, 0);
         assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
+    }
+
+    #[test]
+    fn publishers_that_must_give_way_are_cut_in_proportion_to_their_shares() {
+        let rations = |share| {
+            let mut rationer = Rationer { shares: vec![1, 1, share], ..Rationer::default() };
+            play(&mut rationer, 1000..3000, 120);
+            [1, 2].map(|it| rationer.ration(NodeId(it)).0 / BATCH_US)
+        };
+        // They send 200 and 1,000 batches a second, and the flow must fall by about 470.
+        let ([second, third], [cut, spared]) = (rations(1), rations(5));
+        assert!(second > 200 && third < 700, "{second} {third}");
+        assert!(cut < 200 && (5 * cut..=5 * (cut + 1)).contains(&spared), "{cut} {spared}");
+        assert!((cut + spared).abs_diff(200 + third) < 16, "as much gets through: {cut} {spared} {third}");
+        // The second now sends far more for each share, so it gives way first.
+        assert!(matches!(rations(20), [0..=99, 1000..=u32::MAX]));
     }
 }

@@ -1,0 +1,79 @@
+//! Which firms send the most, as this node's log shows it.
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use evencast_proto::batch::Batch;
+use evencast_types::{NodeId, Roster};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// So many of the heaviest are named.
+const MOST_NAMED: usize = 20;
+
+/// What one firm has sent in each second of the last few.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub firm: NodeId,
+    /// That of the member whose id the firm goes by. It is empty if that member has left.
+    pub name: String,
+    pub orders_per_s: f64,
+    pub batches_per_s: f64,
+    pub bytes_per_s: f64,
+    /// Its part of all the orders.
+    pub part: f64,
+    /// Its members' shares together. Under load, the busiest firms are held to rates in proportion to these.
+    pub share: u32,
+}
+
+pub struct Meter {
+    began: Instant,
+    /// Orders, batches and bytes since then, by publisher.
+    counts: FxHashMap<NodeId, [u64; 3]>,
+}
+
+impl Meter {
+    pub fn new(now: Instant) -> Self {
+        Self { began: now, counts: FxHashMap::default() }
+    }
+
+    pub fn count(&mut self, batch: &Batch) {
+        let [orders, batches, bytes] = self.counts.entry(batch.header().publisher).or_default();
+        *orders += u64::from(batch.header().count);
+        *batches += 1;
+        *bytes += batch.bytes().len() as u64;
+    }
+
+    /// The heaviest firms by their bytes, at the end of each window.
+    pub fn poll(&mut self, now: Instant, roster: &Roster) -> Option<Vec<Usage>> {
+        let seconds = Some(now - self.began).filter(|&it| it >= WINDOW)?.as_secs_f64();
+        self.began = now;
+        let (firm_of, mut firms) = (|id| roster.firms().of(id, roster.number()), FxHashMap::default());
+        for (publisher, counts) in self.counts.drain() {
+            let sums: &mut [u64; 3] = firms.entry(firm_of(publisher)).or_default();
+            *sums = std::array::from_fn(|at| sums[at] + counts[at]);
+        }
+        let all_orders = firms.values().map(|it| it[0]).sum::<u64>().max(1) as f64;
+        let mut firms = Vec::from_iter(firms);
+        firms.sort_unstable_by_key(|&(firm, [.., bytes])| (Reverse(bytes), firm));
+        let joined = roster.firms().joined(roster.number());
+        let usage = |(firm, counts): (NodeId, [u64; 3])| {
+            let members = joined.iter().filter(|it| it.0 == firm).map(|it| it.1).chain([firm]);
+            let [orders_per_s, batches_per_s, bytes_per_s] = counts.map(|it| it as f64 / seconds);
+            Usage {
+                firm,
+                name: roster.member(firm).map(|it| it.name.clone()).unwrap_or_default(),
+                orders_per_s,
+                batches_per_s,
+                bytes_per_s,
+                part: counts[0] as f64 / all_orders,
+                share: members
+                    .filter(|&id| roster.member(id).is_some())
+                    .map(|id| u32::from(roster.share(id)))
+                    .sum(),
+            }
+        };
+        Some(firms.into_iter().take(MOST_NAMED).map(usage).collect())
+    }
+}
