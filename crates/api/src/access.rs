@@ -36,8 +36,14 @@ impl Access {
         let publishers = 1 + tokens.iter().filter(|it| it.may_publish()).count() as u32;
         let credential = all_powerful(TokenHash::of(credential));
         let grant = |token: &Token| (token.sha256, Grant::new(token, tokens, publishers));
-        let gate = Arc::new(Gate(tokens.iter().chain([&credential]).map(grant).collect()));
+        let grants = tokens.iter().chain([&credential]).map(grant).collect();
+        let gate = Arc::new(Gate { grants, origins: self.gate.load().origins.clone() });
         self.gate.swap(Arc::clone(&gate)) != gate
+    }
+
+    /// The web pages that may connect. Those that have go on.
+    pub fn allow_origins(&self, origins: Vec<String>) {
+        self.gate.store(Arc::new(Gate { grants: self.gate.load().grants.clone(), origins }));
     }
 
     /// For new connections. Those that are open go on.
@@ -70,7 +76,7 @@ fn all_powerful(sha256: TokenHash) -> Token {
     Token::new("", EVERY_SCOPE, sha256, TokenLimits { writers, ..TokenLimits::default() })
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Grant {
     sender: Sender,
     scopes: Vec<Scope>,
@@ -93,20 +99,28 @@ impl Grant {
 
 /// Who is let in at one moment. Only hashes are compared, so the time that it takes tells nothing of a secret.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(crate) struct Gate(HashMap<TokenHash, Grant>);
+pub(crate) struct Gate {
+    grants: HashMap<TokenHash, Grant>,
+    origins: Vec<String>,
+}
 
 impl Gate {
     pub fn is_open(&self) -> bool {
-        self.0.is_empty()
+        self.grants.is_empty()
+    }
+
+    pub fn allows_origin(&self, origin: &str) -> bool {
+        self.origins.iter().any(|it| it.eq_ignore_ascii_case(origin))
     }
 
     pub fn admits(&self, sender: Sender) -> bool {
-        self.0.values().any(|it| it.sender == sender)
+        self.grants.values().any(|it| it.sender == sender)
     }
 
     /// Those that may open a stream, each with the most that it may have.
     pub fn streamers(&self) -> impl Iterator<Item = (Sender, usize)> {
-        let streaming = self.0.values().filter(|it| it.scopes.iter().any(|&scope| scope != Scope::Metrics));
+        let streaming =
+            self.grants.values().filter(|it| it.scopes.iter().any(|&scope| scope != Scope::Metrics));
         streaming.map(|it| (it.sender, it.most_streams))
     }
 
@@ -121,7 +135,7 @@ impl Gate {
     }
 
     fn pass_for(&self, shown: TokenHash) -> Pass {
-        let grant = self.0.get(&shown);
+        let grant = self.grants.get(&shown);
         let scopes = if self.is_open() { EVERY_SCOPE } else { grant.map_or(&[][..], |it| &it.scopes) };
         Pass {
             shown,

@@ -37,7 +37,7 @@ pub enum Route {
     Block(u64),
     /// The members in this roster, or else in the newest.
     Roster(Option<u32>),
-    /// With the value of `Sec-WebSocket-Accept`.
+    /// With the header lines that answer the handshake.
     Upgrade(String, Pass),
     /// Each has a status line and an explanation.
     Denied(&'static str, &'static str),
@@ -77,10 +77,10 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     // A proxy may have replaced the host that the client named.
     let origin = header("origin");
     let named = origin.and(header("x-forwarded-host")).unwrap_or(host);
-    if origin.is_some_and(|origin| !is_origin_of(origin, named)) {
+    if origin.is_some_and(|origin| !is_origin_of(origin, named) && !gate.allows_origin(origin)) {
         return Route::Denied(
             FORBIDDEN,
-            "The Origin header names another site than Host does, and web pages may not use this API. \
+            "The Origin header names another site than Host does, and api.allowed_origins does not list it. \
              Send no Origin, or have the proxy pass on Host or X-Forwarded-Host with its port.",
         );
     }
@@ -96,7 +96,11 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     let credential = authorization
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, credential)| credential);
-    let pass = gate.pass(credential.unwrap_or_default());
+    // A page can set no header but this one.
+    let protocols = || header("sec-websocket-protocol").unwrap_or_default().split(',').map(str::trim);
+    let of_page =
+        protocols().find_map(|it| String::from_utf8(hex::decode(it.strip_prefix("bearer.")?).ok()?).ok());
+    let pass = gate.pass(credential.or(of_page.as_deref()).unwrap_or_default());
     if !pass.is_known() {
         return Route::Denied(
             "401 Unauthorized",
@@ -117,7 +121,15 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match accept_key(request).filter(|_| header("host").is_some()) {
-            Some(key) if pass.denial(Reach::Nobodys).is_none() => return Route::Upgrade(key, pass),
+            Some(key) if pass.denial(Reach::Nobodys).is_none() => {
+                let protocol = protocols()
+                    .find(|&it| it == "evencast")
+                    .map(|it| format!("Sec-WebSocket-Protocol: {it}\r\n"));
+                return Route::Upgrade(
+                    format!("Sec-WebSocket-Accept: {key}\r\n{}", protocol.unwrap_or_default()),
+                    pass,
+                );
+            }
             Some(_) => Route::Denied(FORBIDDEN, "A stream needs a token with the scope `read` or `publish`."),
             None => Route::Mistaken(
                 "400 Bad Request",
@@ -210,10 +222,9 @@ pub fn respond_with_head(out: &mut Vec<u8>, status: &str, content_type: &str, bo
     );
 }
 
-pub fn switch_protocols(out: &mut Vec<u8>, accept: &str) {
+pub fn switch_protocols(out: &mut Vec<u8>, headers: &str) {
     let _ = write!(
         out,
-        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-         Sec-WebSocket-Accept: {accept}\r\n\r\n"
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n{headers}\r\n"
     );
 }

@@ -25,6 +25,9 @@ pub struct ApiConfig {
     /// Both are required if any listener speaks TLS.
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
+    /// The origins of the web pages that may open a stream, such as `https://desk.example`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_origins: Vec<String>,
     #[serde(rename = "token", skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<Token>,
 }
@@ -37,6 +40,7 @@ impl Default for ApiConfig {
             credential_file,
             tls_certificate_file,
             tls_key_file,
+            allowed_origins: Vec::new(),
             tokens,
         }
     }
@@ -78,6 +82,17 @@ impl ApiConfig {
     }
 }
 
+/// Whether a browser could send it.
+fn is_origin(text: &str) -> bool {
+    let (site, usual_port) = match text.split_once("://") {
+        Some(("http", site)) => (site, ":80"),
+        Some(("https", site)) => (site, ":443"),
+        _ => return false,
+    };
+    let is_plain = site.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_:[]".contains(&it));
+    is_plain && !site.is_empty() && !site.ends_with(usual_port)
+}
+
 /// Reads a credential or a token.
 pub fn read_credential(path: &Path) -> Result<String, FileError> {
     let text = file::read_secret(path)?;
@@ -105,6 +120,8 @@ pub(crate) struct WrittenApi {
     tls_key_file: Option<Spanned<PathBuf>>,
     #[serde(default)]
     token: Vec<Spanned<Token>>,
+    #[serde(default)]
+    allowed_origins: Vec<Spanned<String>>,
     /// Stored configs have it. A credential is now asked of every client.
     #[serde(default, rename = "credential_on_socket")]
     _credential_on_socket: bool,
@@ -119,12 +136,17 @@ impl WrittenApi {
                 "tokens need a credential_file in [api], since without one every client may do everything";
             return Err(source.error(token.span(), cause));
         }
+        if let Some(wrong) = self.allowed_origins.iter().find(|it| !is_origin(it.get_ref())) {
+            let cause = "an origin is a scheme, a host and any unusual port, as in https://desk.example or http://localhost:8000";
+            return Err(source.error(wrong.span(), cause));
+        }
         let place = |endpoint: Spanned<Endpoint>| source.endpoint_beside(endpoint.into_inner());
         Ok(ApiConfig {
             listen: self.listen.map_or(vec![default], |all| all.into_iter().map(place).collect()),
             credential_file: self.credential_file.map(|path| source.beside(path)),
             tls_certificate_file: self.tls_certificate_file.map(|path| source.beside(path.into_inner())),
             tls_key_file: self.tls_key_file.map(|path| source.beside(path.into_inner())),
+            allowed_origins: self.allowed_origins.into_iter().map(Spanned::into_inner).collect(),
             tokens: self.token.into_iter().map(Spanned::into_inner).collect(),
         })
     }

@@ -19,6 +19,7 @@ pub struct Reading {
     settings: BTreeMap<String, Value>,
     credential: Option<String>,
     tokens: Vec<Token>,
+    origins: Vec<String>,
     certificate: Result<Option<CertifiedKey>, FileError>,
 }
 
@@ -48,6 +49,7 @@ impl Reading {
             credential: api.credential()?,
             certificate: api.certificate(),
             tokens: api.tokens,
+            origins: api.allowed_origins,
         })
     }
 
@@ -82,8 +84,9 @@ pub struct ConfigWatch {
 
 impl ConfigWatch {
     pub fn open(path: &Path, read: fn(&Path) -> Result<Reading, FileError>) -> Result<Self, FileError> {
-        let Reading { settings, credential, tokens, certificate } = read(path)?;
+        let Reading { settings, credential, tokens, origins, certificate } = read(path)?;
         let access = Access::default();
+        access.allow_origins(origins);
         if let Some(credential) = &credential {
             access.admit_only(credential, &tokens);
         }
@@ -116,10 +119,11 @@ impl ConfigWatch {
     }
 
     fn take_up(&mut self) -> Option<String> {
-        let Reading { settings, credential, tokens, certificate } = match (self.read)(&self.path) {
+        let Reading { settings, credential, tokens, origins, certificate } = match (self.read)(&self.path) {
             Ok(reading) => reading,
             Err(error) => return Some(format!("the old config and credential stay, because {error}")),
         };
+        self.access.allow_origins(origins);
         let names: BTreeSet<_> = settings.keys().chain(self.settings.keys()).map(String::as_str).collect();
         let mut changed: Vec<_> =
             names.into_iter().filter(|&name| settings.get(name) != self.settings.get(name)).collect();

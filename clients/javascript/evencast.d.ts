@@ -1,0 +1,77 @@
+/** Times are nanoseconds since 1970 by the venue's clock. They and sequence numbers do not fit a `number`. */
+export interface TapeOrder {
+  publisher: number;
+  sequence: bigint;
+  /** 32 hex digits. */
+  id: string;
+  instant_ns: bigint;
+  /** Its time on the tape. That is its instant, unless it is late. */
+  time_ns: bigint;
+  late: boolean;
+  /** An engine must pass over an order that has this. */
+  void?: "expired" | "fenced" | "repeat" | "out_of_turn" | "too_many";
+  /** Where the block has no `changes`, only a writer's order may have this. */
+  firm?: number;
+  expires_ns?: bigint;
+  writer?: { name: string; number: bigint; turn: bigint } | { name: string; since: bigint; lease_ms: number; standby: boolean };
+  bytes: Uint8Array;
+  /** Its bytes, if they are UTF-8. */
+  text?: string;
+}
+
+export interface MemberChange {
+  member: number;
+  kind: "admitted" | "removed" | "barred" | "rekeyed" | "revoked" | "regrouped";
+  firm: number;
+}
+
+export interface Block {
+  number: number;
+  end_ns: bigint;
+  hash: string;
+  parent: string;
+  roster: number;
+  /** The writers whose leases ran out before the first of its orders. */
+  lapsed: { firm: number; name: string; number: bigint }[];
+  /** It is missing if the node cannot tell, as one of an earlier release cannot. */
+  changes?: MemberChange[];
+  orders: TapeOrder[];
+}
+
+export interface TapeOptions {
+  /** The first block. By default it is the next that the node gets. */
+  start?: number;
+  /** The hash of the block before `start`. A node that has another tape is then rejected. */
+  parent?: string;
+  /** Starts with the block that covers this time, in place of `start`. */
+  since_ns?: bigint;
+  /** The node sends only the orders that begin with one of these. */
+  prefixes?: string[];
+  /** The node's credential, or a token with the scope `read`. */
+  token?: string;
+  /** A node that says nothing for so long is left. The default is 3000. */
+  silenceLimitMs?: number;
+  /** For a runtime that has no such global. */
+  WebSocket?: typeof WebSocket;
+}
+
+/** No node will serve this reader, and connecting again would not help. */
+export class Rejected extends Error {}
+
+/** The next block is past the node's retention. */
+export class TooOld extends Rejected {
+  /** Where the node's tape begins. */
+  readonly first: number;
+}
+
+/** The same numbered blocks at every node, each once, across lost connections. */
+export class Tape implements AsyncIterable<Block> {
+  private constructor();
+  /** Each URL is a node's or an archive's, such as `ws://127.0.0.1:7411`. Only this first connection is not retried. */
+  static connect(urls: string | string[], options?: TapeOptions): Promise<Tape>;
+  /** The number of the next block. It serves as a `start` on any node. */
+  readonly cursor: number;
+  /** It ends once the tape is closed. Leaving the loop loses nothing, and does not close the tape. */
+  [Symbol.asyncIterator](): AsyncIterator<Block>;
+  close(): void;
+}

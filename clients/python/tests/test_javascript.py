@@ -1,0 +1,190 @@
+"""The JavaScript library, held against this one. Node runs it, and so does Chromium if installed."""
+
+import json
+import random
+import shutil
+import subprocess
+import sys
+import threading
+from contextlib import ExitStack
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.request import urlopen
+
+import pytest
+from secure import wait_until
+from test_engines import BOOK, read_until
+from venue import PATIENCE_S, Venue
+from websockets.exceptions import InvalidStatus
+from websockets.sync.client import connect
+
+from evencast import Publisher, Tape, Writer
+
+ROOT = Path(__file__).parents[3]
+IMPORTS = f"""
+import {{ Tape, Rejected }} from "{ROOT}/clients/javascript/evencast.js";
+import {{ Book }} from "{ROOT}/examples/book/book.js";
+const [urls, token] = [process.argv[1].split(","), process.argv[2]];
+const print = (it) => console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `${{it}}` : it)));
+"""
+READS_UNTIL_THE_END = """
+const [tape, book] = [await Tape.connect(urls, { start: 0, token }), new Book()];
+for await (const block of tape) {
+  const orders = block.orders.map((it) => [it.sequence, it.time_ns, it.firm, it.writer?.turn, [...it.bytes]]);
+  print([block.number, block.end_ns, block.hash, block.changes, orders, book.apply(block)]);
+  if (block.orders.some((it) => it.text === "end")) tape.close();
+}
+"""
+SELECTS_AND_IS_REFUSED = """
+const first = async (options) => {
+  const tape = await Tape.connect(urls, { token, ...options });
+  try {
+    for await (const block of tape) if (block.orders.length) return block.orders.map((it) => it.text);
+  } finally {
+    tape.close();
+  }
+};
+for (const options of [
+  { since_ns: 0n, prefixes: ["en"] }, { start: 1, parent: "0" },
+  { start: 0, token: "wrong" }, { since_ns: 5 },
+]) print(await first(options).catch((it) => it.constructor.name));
+"""
+
+
+def run_node(script: str, *arguments: str) -> "subprocess.Popen[str]":
+    command = [
+        "node",
+        "--no-warnings",
+        "--experimental-websocket",
+        "--input-type=module",
+        "-e",
+        IMPORTS + script,
+    ]
+    return subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE, text=True)
+
+
+def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
+    """Node 0 then asks for a token, and lets in the pages of that origin."""
+    venue.run("token add page --scope read,publish --config 0.toml")
+    config = venue.directory / "0.toml"
+    config.write_text(config.read_text().replace("[api]\n", f'[api]\nallowed_origins = ["{origin}"]\n'))
+    return (venue.directory / "page.token").read_text().strip()
+
+
+@pytest.mark.skipif(not shutil.which("node"), reason="it needs Node")
+def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover() -> None:
+    venue, draw = Venue(4), random.Random(1)
+    token, urls = with_token(venue), f"ws://{venue.tcp(0)},ws://{venue.tcp(1)}"
+    awkward = [b"\xff\0", b'"12345678901234567890\\', "caf\u00e9 \U0001f600".encode(), *[b"x" * 4000] * 60]
+    with venue, Publisher(venue.unix(2)) as publisher, run_node(READS_UNTIL_THE_END, urls, token) as reader:
+        assert reader.stdout
+        lines = [reader.stdout.readline()]
+        with Writer("maker", venue.unix(3), lease_s=60) as writer:
+            for count in range(200):
+                side, source = draw.choice([b"buy", b"sell"]), draw.choice([publisher, writer])
+                source.submit(b"%s %d at %d" % (side, draw.randint(1, 9), draw.randint(98, 102)))
+                if count == 100:
+                    source.publish(b"cancel all")
+                    venue.kill(0)
+        for order in awkward:
+            publisher.submit(order)
+        publisher.publish(b"end")
+        printed = [json.loads(it) for it in lines + reader.stdout.readlines()]
+        with Tape(venue.unix(1), start=0) as tape:
+            blocks = list(read_until(tape, lambda it: b"end" in [order.data for order in it.orders]))
+        command = [sys.executable, str(BOOK), str(venue.directory / "book.json"), "--api", venue.unix(1)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as book:
+            trades = [json.loads(line)["trades"] for _, line in zip(blocks, book.stdout or (), strict=False)]
+            book.kill()
+        assert any(trades) and len(printed) == len(blocks)
+        for block, made, got in zip(blocks, trades, printed, strict=True):
+            orders = [
+                [
+                    str(it.sequence),
+                    str(it.time_ns),
+                    it.firm,
+                    (turn := getattr(it.writer, "turn", None)) and str(turn),
+                    [*it.data],
+                ]
+                for it in block.orders
+            ]
+            assert got == [
+                block.number,
+                str(block.end_ns),
+                block.hash,
+                list(map(vars, block.changes or ())),
+                orders,
+                made,
+            ]
+        venue.start(0)
+        with run_node(SELECTS_AND_IS_REFUSED, f"ws://{venue.tcp(0)}", token) as other:
+            told = [json.loads(it) for it in other.stdout or ()]
+        assert told == [["end"], "Rejected", "Error", "TypeError"]
+
+
+def test_a_page_gets_in_only_from_an_origin_that_the_config_names_and_with_a_token() -> None:
+    venue = Venue(1)
+    token = with_token(venue)
+    venue.start(0)
+    with ExitStack() as stack:
+        stack.push(venue)
+
+        def enter(origin: str, shown: str) -> str | None:
+            protocols = ["evencast", f"bearer.{shown.encode().hex()}"]
+            with connect(f"ws://{venue.tcp(0)}/v1/stream", origin=origin, subprotocols=protocols) as socket:  # type: ignore[arg-type]
+                return socket.subprotocol
+
+        assert enter("https://desk.example", token) == "evencast"
+        for origin, shown, status in [
+            ("https://desk.example.evil", token, "403"),
+            ("http://desk.example", token, "403"),
+            ("https://desk.example", "wrong", "401"),
+        ]:
+            with pytest.raises(InvalidStatus, match=status):
+                enter(origin, shown)
+        config = venue.directory / "0.toml"
+        config.write_text(config.read_text().replace("desk.example", "desk.example/book"))
+        with pytest.raises(subprocess.CalledProcessError):
+            venue.run("validate --config 0.toml")
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="it needs Chromium")
+def test_the_page_shows_the_book_in_a_browser(tmp_path: Path) -> None:
+    server = ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=ROOT))
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    venue, origin = Venue(1), f"http://127.0.0.1:{server.server_port}"
+    token = with_token(venue, origin)
+    page = f"{origin}/examples/book/book.html#api=ws://{venue.tcp(0)}&token={token}"
+    # It may look up no name, so it reaches nothing beyond this host.
+    options = (
+        "--headless --no-sandbox --disable-background-networking --disable-component-update --no-first-run"
+    )
+    command = ["chromium", *options.split(), "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
+    command += ["--remote-debugging-port=0", f"--user-data-dir={tmp_path}", page]
+    with ExitStack() as stack:
+        stack.callback(server.shutdown)
+        stack.push(venue)
+        venue.start(0)
+        publisher = stack.enter_context(Publisher(venue.unix(0), credential=token))
+        browser = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        stack.callback(browser.terminate)
+        for order in b"sell 5 at 100", b"buy 2 at 101", b"buy 7 at 98":
+            publisher.publish(order, timeout_s=PATIENCE_S)
+        wait_until(lambda: (file := tmp_path / "DevToolsActivePort").exists() and bool(file.read_text()))
+        tabs = f"http://127.0.0.1:{(tmp_path / 'DevToolsActivePort').read_text().split()[0]}/json"
+
+        def shows_the_book() -> bool:
+            cells = "[...document.querySelectorAll('td')].map((it) => it.textContent).join(' ')"
+            for tab in (it for it in json.load(urlopen(tabs)) if it["url"].startswith(origin)):
+                with connect(tab["webSocketDebuggerUrl"]) as tools:
+                    tools.send(
+                        json.dumps({"id": 1, "method": "Runtime.evaluate", "params": {"expression": cells}})
+                    )
+                    shown = (
+                        json.loads(tools.recv()).get("result", {}).get("result", {}).get("value", "").split()
+                    )
+                    return shown[:4] + shown[5:] == ["98", "7", "100", "3", "100", "2"]
+            return False
+
+        wait_until(shows_the_book)
