@@ -38,7 +38,16 @@ export interface Block {
   orders: TapeOrder[];
 }
 
-export interface TapeOptions {
+export interface Options {
+  /** The node's credential, or a token with the scope `read`, or `publish` for a writer. */
+  token?: string;
+  /** A node that says nothing for so long is left. The default is 3000. */
+  silenceLimitMs?: number;
+  /** For a runtime that has no such global. */
+  WebSocket?: typeof WebSocket;
+}
+
+export interface TapeOptions extends Options {
   /** The first block. By default it is the next that the node gets. */
   start?: number;
   /** The hash of the block before `start`. A node that has another tape is then rejected. */
@@ -47,15 +56,9 @@ export interface TapeOptions {
   since_ns?: bigint;
   /** The node sends only the orders that begin with one of these. */
   prefixes?: string[];
-  /** The node's credential, or a token with the scope `read`. */
-  token?: string;
-  /** A node that says nothing for so long is left. The default is 3000. */
-  silenceLimitMs?: number;
-  /** For a runtime that has no such global. */
-  WebSocket?: typeof WebSocket;
 }
 
-/** No node will serve this reader, and connecting again would not help. */
+/** No node will serve this client, and connecting again would not help. */
 export class Rejected extends Error {}
 
 /** The next block is past the node's retention. */
@@ -73,5 +76,83 @@ export class Tape implements AsyncIterable<Block> {
   readonly cursor: number;
   /** It ends once the tape is closed. Leaving the loop loses nothing, and does not close the tape. */
   [Symbol.asyncIterator](): AsyncIterator<Block>;
+  close(): void;
+}
+
+/** An order as it lands, before the tape has it. A writer's empty orders only open it, or renew its lease. */
+export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void"> {
+  type: "order";
+  arrived_ns: bigint;
+  arrival: "on_time" | "late" | "repaired" | "replayed";
+  expired?: true;
+}
+
+/** docs/trading.md says what each means. After `abandoned`, undo that publisher's orders from `from` on. */
+export type Event =
+  | Order
+  | { type: "gap" | "abandoned"; publisher: number; from: bigint; to: bigint }
+  | { type: "restart"; publisher: number; next: bigint }
+  | { type: "key_replaced"; publisher: number; next: bigint; roster: number }
+  | { type: "fork"; publisher: number; equivocated: boolean; proof: string }
+  | { type: "silent"; publisher: number; quiet_ms: number }
+  | {
+      type: "health";
+      refusal: string | null;
+      fairness: "surveying" | "fair" | "degraded";
+      caught_up: boolean;
+      cut_off: boolean;
+      confirming: boolean;
+      disk_ok: boolean;
+    };
+
+/** One node's orders from now on. It cannot resume: the loop throws if the connection is lost. */
+export class Subscriber implements AsyncIterable<Event> {
+  private constructor();
+  static connect(url: string, options?: Options): Promise<Subscriber>;
+  [Symbol.asyncIterator](): AsyncIterator<Event>;
+  close(): void;
+}
+
+export interface WriterOptions extends Options {
+  /** The default is 1000. It lapses if the event loop is blocked for so long. */
+  leaseMs?: number;
+  /** Fences nobody, and waits until the name is free. */
+  standby?: boolean;
+  /** For the opening. The default is 30000, or no limit for a standby. */
+  timeoutMs?: number;
+}
+
+export interface OrderOptions {
+  /** How long to wait for the tape. The default is 30000. */
+  timeoutMs?: number;
+  /** The order counts only if its time on the tape is within this. */
+  expiresInMs?: number;
+}
+
+/** The order does not count, since it came too late. */
+export class Expired extends Error {}
+/** The order does not count, since the writer had lost its name or its lease. */
+export class Fenced extends Error {}
+/** The order never left, or the opening fenced nobody. */
+export class NotSent extends Error {}
+/** The order, or the opening, may count. The tape will show whether it does. */
+export class OutcomeUnknown extends Error {}
+
+/** The tape counts each of its orders once, in the order of the calls, through whichever node they went. */
+export class Writer {
+  private constructor();
+  /** Waits until the tape has given it the name, which fences the last holder. The URLs are of one firm's nodes. */
+  static open(name: string, urls: string | string[], options?: WriterOptions): Promise<Writer>;
+  readonly firm: number;
+  /** The block in which it opened. */
+  readonly number: number;
+  /** Why it takes no more orders. To go on, open another. */
+  readonly ended: string | null;
+  /** Resolves once the order counts, or rejects with one of the four errors above. */
+  submit(
+    order: string | Uint8Array,
+    options?: OrderOptions,
+  ): Promise<Pick<TapeOrder, "id" | "publisher" | "sequence" | "time_ns"> & { block: number }>;
+  /** Await your orders first, since the outcome of any open one is then unknown. */
   close(): void;
 }

@@ -2,7 +2,9 @@
 
 import json
 import random
+import re
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -19,11 +21,11 @@ from venue import PATIENCE_S, Venue
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
-from evencast import Publisher, Tape, Writer
+from evencast import Publisher, Tape, TapeOrder, Writer
 
 ROOT = Path(__file__).parents[3]
 IMPORTS = f"""
-import {{ Tape, Rejected }} from "{ROOT}/clients/javascript/evencast.js";
+import {{ Subscriber, Tape, Writer }} from "{ROOT}/clients/javascript/evencast.js";
 import {{ Book }} from "{ROOT}/examples/book/book.js";
 const [urls, token] = [process.argv[1].split(","), process.argv[2]];
 const print = (it) => console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `${{it}}` : it)));
@@ -50,6 +52,47 @@ for (const options of [
   { start: 0, token: "wrong" }, { since_ns: 5 },
 ]) print(await first(options).catch((it) => it.constructor.name));
 """
+WRITES_ACROSS_A_FAULT = """
+const long = { leaseMs: 60000, timeoutMs: 60000 };
+const [writer, live] = [await Writer.open("maker", urls, long), await Subscriber.connect(urls[1])];
+const submit = (from, to) => [...Array(to - from).keys()].map((it) => writer.submit(`${from + it}`, long));
+const receipts = submit(0, 1000);
+await receipts[0];
+receipts.push(...submit(1000, 1500));
+process.kill(...process.argv.slice(3).map(Number));
+receipts.push(...submit(1500, 2000));
+print((await Promise.all(receipts)).map((it) => [it.publisher, it.sequence, it.time_ns]));
+writer.close();
+const shown = [];
+for await (const event of live) {
+  if (event.type === "abandoned") print("abandoned");
+  if (event.text && shown.push(event.text) === 2000) live.close();
+}
+print(shown);
+"""
+IS_REFUSED_AND_FENCED = """
+const tell = async (attempt) => print(await attempt.then(() => "done", (it) => it.constructor.name));
+const long = { leaseMs: 60000, token };
+await tell(Writer.open("no spaces", urls));
+await tell(Writer.open("maker", urls[0], { token: "wrong" }));
+const old = await Writer.open("maker", urls[0], long);
+for (const attempt of [
+  () => old.submit("x".repeat(4097)), () => old.submit(5), () => old.submit("x", { timeoutMs: NaN }),
+  () => old.submit("stale", { expiresInMs: 1e-6 }), () => old.submit("brief", { expiresInMs: 10 }),
+  () => old.submit(new Uint8Array([255, 0])),
+  () => Writer.open("maker", urls[0], { ...long, standby: true, timeoutMs: 1000 }),
+  () => old.submit("still"),
+]) await tell(attempt());
+const next = await Writer.open("maker", urls[0], long);
+await tell(old.submit("fenced"));
+const brief = await Writer.open("other", urls[0], { token, leaseMs: 3000 });
+await brief.submit("before");
+Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5000);
+await tell(brief.submit("lapsed"));
+await next.submit("end");
+next.close();
+"""
+needs_node = pytest.mark.skipif(not shutil.which("node"), reason="it needs Node")
 
 
 def run_node(script: str, *arguments: str) -> "subprocess.Popen[str]":
@@ -72,10 +115,13 @@ def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
     return (venue.directory / "page.token").read_text().strip()
 
 
-@pytest.mark.skipif(not shutil.which("node"), reason="it needs Node")
-def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover() -> None:
+@needs_node
+def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     venue, draw = Venue(4), random.Random(1)
     token, urls = with_token(venue), f"ws://{venue.tcp(0)},ws://{venue.tcp(1)}"
+    monkeypatch.setattr("evencast.Publisher", partial(Publisher, credential=token))
     awkward = [b"\xff\0", b'"12345678901234567890\\', "caf\u00e9 \U0001f600".encode(), *[b"x" * 4000] * 60]
     with venue, Publisher(venue.unix(2)) as publisher, run_node(READS_UNTIL_THE_END, urls, token) as reader:
         assert reader.stdout
@@ -121,6 +167,54 @@ def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover() 
         with run_node(SELECTS_AND_IS_REFUSED, f"ws://{venue.tcp(0)}", token) as other:
             told = [json.loads(it) for it in other.stdout or ()]
         assert told == [["end"], "Rejected", "Error", "TypeError"]
+
+
+def standing_until(venue: Venue, node: int, last: bytes) -> list[TapeOrder]:
+    with Tape(venue.unix(node), start=0) as tape:
+        blocks = read_until(
+            tape, lambda it: any(order.data == last and not order.void for order in it.orders)
+        )
+        return [order for block in blocks for order in block.orders if order.data and not order.void]
+
+
+@needs_node
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_its_writer_moves_to_the_next_node_and_no_order_is_doubled_or_out_of_turn(fault: int) -> None:
+    venue, texts = Venue(4, rules={"max_orders_per_s": 2000}), list(map(str, range(2000)))
+    venue.name_firm(0, 1)
+    with venue:
+        urls, target = f"ws://{venue.tcp(0)},ws://{venue.tcp(1)}", str(venue.processes[0].pid)
+        with run_node(WRITES_ACROSS_A_FAULT, urls, "", target, str(int(fault))) as program:
+            receipts, *news, shown = map(json.loads, program.stdout or ())
+        taped = standing_until(venue, 2, b"1999")
+    assert [it.data.decode() for it in taped] == texts
+    assert receipts == [[it.publisher, str(it.sequence), str(it.time_ns)] for it in taped]
+    assert taped[-1].publisher == venue.ids[1]
+    assert news or sorted(shown) == sorted(texts)
+
+
+@needs_node
+def test_its_writer_tells_each_outcome_as_the_tape_has_it_and_the_readme_runs() -> None:
+    venue = Venue(1)
+    token, url = with_token(venue), f"ws://{venue.tcp(0)}"
+    [example] = re.findall(
+        r'from "evencast";(.*?)```', (ROOT / "clients/javascript/README.md").read_text(), re.S
+    )
+    with ExitStack() as stack:
+        stack.push(venue)
+        venue.start(0)
+        with run_node(IS_REFUSED_AND_FENCED, url, token) as program:
+            told = [json.loads(it) for it in program.stdout or ()]
+        with run_node(example, url, token) as program:
+            assert program.communicate()[0] == "sell 5 at 101\n"
+        with Tape(venue.unix(0), start=0, credential=token) as tape:
+            blocks = read_until(tape, lambda it: b"end" in [order.data for order in it.orders])
+            counted = [it.data for block in blocks for it in block.orders if it.data and not it.void]
+    # Whether so brief an order counts depends on the machine.
+    assert told.pop(6) in (["done"] if b"brief" in counted else ["Expired", "NotSent"])
+    assert told[:6] == ["TypeError", "Error", "RangeError", "TypeError", "RangeError", "NotSent"]
+    assert told[6:] == ["done", "NotSent", "done", "Fenced", "Fenced"]
+    assert [it for it in counted if it != b"brief"] == [b"\xff\0", b"still", b"before", b"end"]
 
 
 def test_a_page_gets_in_only_from_an_origin_that_the_config_names_and_with_a_token() -> None:
@@ -169,6 +263,7 @@ def test_the_page_shows_the_book_in_a_browser(tmp_path: Path) -> None:
         publisher = stack.enter_context(Publisher(venue.unix(0), credential=token))
         browser = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
         stack.callback(browser.terminate)
+        assert publisher.wait_ready(PATIENCE_S)
         for order in b"sell 5 at 100", b"buy 2 at 101", b"buy 7 at 98":
             publisher.publish(order, timeout_s=PATIENCE_S)
         wait_until(lambda: (file := tmp_path / "DevToolsActivePort").exists() and bool(file.read_text()))

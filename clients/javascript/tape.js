@@ -1,0 +1,135 @@
+import { Link, Rejected, checked, exact, order, pause } from "./link.js";
+
+const RETRY_MS = 250;
+// Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
+const MOST_IDLE_BEATS = 3;
+
+export class TooOld extends Rejected {
+  constructor(first) {
+    super(`the node's tape begins at block ${first}`);
+    this.first = first;
+  }
+}
+
+export class Tape {
+  #urls;
+  #options;
+  #link = null;
+  #at = 0;
+  #next;
+  #parent;
+  #isClosed = false;
+  #isReading = false;
+  // The nodes that have given a final answer since the last block.
+  #rejections = new Map();
+
+  static async connect(urls, options = {}) {
+    const tape = new Tape();
+    tape.#urls = checked(urls);
+    tape.#options = { prefixes: [], ...options };
+    check(tape.#options);
+    [tape.#next, tape.#parent] = [options.start, options.parent];
+    for (; ; tape.#at++) {
+      try {
+        await tape.#open();
+        return tape;
+      } catch (error) {
+        tape.#link?.close();
+        if (error instanceof TypeError || tape.#at + 1 === tape.#urls.length) throw error;
+      }
+    }
+  }
+
+  get cursor() {
+    return this.#next;
+  }
+
+  close() {
+    this.#isClosed = true;
+    this.#link?.close();
+  }
+
+  async *[Symbol.asyncIterator]() {
+    if (this.#isReading) throw new TypeError("another loop is reading this tape");
+    this.#isReading = true;
+    try {
+      while (!this.#isClosed) {
+        const block = await this.#read().catch((error) => this.#leave(error));
+        if (block && !this.#isClosed) {
+          [this.#next, this.#parent] = [block.number + 1, block.hash];
+          this.#rejections.clear();
+          yield block;
+        }
+      }
+    } finally {
+      this.#isReading = false;
+    }
+  }
+
+  async #open() {
+    const { since_ns, prefixes } = this.#options;
+    const since = this.#next === undefined && since_ns !== undefined ? `"since_ns":${since_ns},` : "";
+    const select = `{"type":"select",${since}"prefixes":${JSON.stringify(prefixes)}}`;
+    const requests = [...(since || prefixes.length ? [select] : []), JSON.stringify({ type: "tape", from: this.#next })];
+    this.#link = new Link(this.#urls[this.#at], requests, this.#options);
+    this.#next = Number((await this.#awaitMessage("taping")).next);
+  }
+
+  async #read() {
+    if (!this.#link) await this.#open();
+    const parts = [];
+    do {
+      const part = await this.#awaitMessage("block");
+      if (part.number !== this.#next || (this.#parent ?? part.parent) !== part.parent) {
+        throw new Rejected(`the node's block ${this.#next} does not follow the one before it`);
+      }
+      parts.push(part);
+    } while (parts.at(-1).more);
+    return joined(parts);
+  }
+
+  async #awaitMessage(type) {
+    for (let beats = 0; beats <= MOST_IDLE_BEATS || this.#urls.length === 1; ) {
+      const message = await this.#link.receive();
+      switch (message.type) {
+        case type:
+          return message;
+        case "heartbeat":
+          beats++;
+          break;
+        case "too_old":
+          throw new TooOld(message.first);
+        case "unreadable":
+          throw new Rejected(`the node cannot read block ${message.number}`);
+      }
+    }
+    throw new Error("the node gets no blocks");
+  }
+
+  /** Throws once every node has rejected this reader. */
+  async #leave(error) {
+    this.#link?.close();
+    this.#link = null;
+    if (error instanceof Rejected) this.#rejections.set(this.#at, error);
+    if (this.#rejections.size === this.#urls.length && error instanceof Rejected) throw error;
+    this.#at = (this.#at + 1) % this.#urls.length;
+    if (this.#at === 0 && !this.#isClosed) await pause(RETRY_MS);
+  }
+}
+
+function check({ start, since_ns, prefixes }) {
+  if (start !== undefined && !(Number.isSafeInteger(start) && start >= 0)) throw new TypeError("start is a block's number");
+  if (since_ns !== undefined && (typeof since_ns !== "bigint" || since_ns < 0n || start !== undefined)) {
+    throw new TypeError("since_ns is a bigint of nanoseconds since 1970, and takes the place of start");
+  }
+  if (!Array.isArray(prefixes) || !prefixes.every((it) => typeof it === "string")) {
+    throw new TypeError("prefixes is an array of strings");
+  }
+}
+
+function joined(parts) {
+  const { number, end_ns, hash, parent, roster, changes } = parts[0];
+  const all = (field) => parts.flatMap((it) => it[field] ?? []);
+  const lapsed = all("lapsed").map((it) => exact(it, "number"));
+  return { number, end_ns: BigInt(end_ns), hash, parent, roster, lapsed, changes, orders: all("orders").map(order) };
+}

@@ -1,0 +1,304 @@
+// The tape decides each order's outcome. crates/client/README.md has the rules that this follows.
+
+import { Link, Rejected, checked, encoder, hex, pause } from "./link.js";
+
+const MOST_ORDER_BYTES = 4096;
+const MOST_OPEN_TURNS = 4096;
+const RENEWAL = "ec1d7412ec1d7412".padStart(32, "0");
+const TIMEOUT_MS = 30_000;
+const OPENING_EXPIRY_MS = 10_000;
+const FIRST_PATIENCE_MS = 2000;
+const REST_MS = 100;
+const UNFIT = ["catching_up", "surveying", "cut_off", "disk", "barred", "read_only"];
+const FENCED = "the writer has been fenced, since its name was opened again";
+const LAPSED = "the writer's lease has lapsed";
+
+export class Expired extends Error {}
+export class Fenced extends Error {}
+export class NotSent extends Error {}
+export class OutcomeUnknown extends Error {}
+
+export class Writer {
+  firm;
+  number;
+  ended = null;
+  #urls;
+  #options;
+  #tag;
+  #mark = random(3);
+  #opening = { id: this.#newId(), by: Infinity, mayFence: false };
+  #next;
+  #parent;
+  #unsent = [];
+  // The turns after the last that the tape has shown.
+  #turns = [];
+  #settled = 0;
+  #beatAt = -Infinity;
+  #fruitlessMoves = 0;
+  #timer;
+  // What holds for one connection.
+  #link = null;
+
+  static async open(name, urls, options = {}) {
+    const { leaseMs = 1000, standby = false, timeoutMs = standby ? Infinity : TIMEOUT_MS } = options;
+    if (typeof name !== "string" || !/^[A-Za-z0-9._-]{1,24}$/.test(name)) {
+      throw new TypeError("a writer's name is 1 to 24 of the characters A-Z, a-z, 0-9, '.', '-' and '_'");
+    }
+    if (!(Number.isInteger(leaseMs) && leaseMs >= 100 && leaseMs <= 60_000)) throw new RangeError("leaseMs is from 100 to 60000");
+    const writer = new Writer();
+    [writer.#urls, writer.#options] = [checked(urls), options];
+    writer.#tag = { name, lease_ms: leaseMs, standby: Boolean(standby) };
+    writer.#opening.by = after("timeoutMs", timeoutMs);
+    const opened = new Promise((resolve, reject) => Object.assign(writer.#opening, { resolve, reject }));
+    writer.#timer = setInterval(() => writer.#tick(), writer.#beatMs / 10);
+    writer.#run();
+    await opened;
+    return writer;
+  }
+
+  async submit(data, { timeoutMs = TIMEOUT_MS, expiresInMs = Infinity } = {}) {
+    if (typeof data !== "string" && !(data instanceof Uint8Array)) throw new TypeError("an order is a string or a Uint8Array");
+    const bytes = typeof data === "string" ? encoder.encode(data) : data;
+    if (bytes.length > MOST_ORDER_BYTES) throw new RangeError(`an order has at most ${MOST_ORDER_BYTES} bytes`);
+    const [deadline, expiry] = [after("timeoutMs", timeoutMs), after("expiresInMs", expiresInMs)];
+    if (this.ended) throw new Fenced(this.ended);
+    const base64 = btoa(String.fromCharCode(...bytes));
+    return new Promise((resolve, reject) => {
+      this.#unsent.push({ id: this.#newId(), base64, deadline, expiry, wallOffset: Date.now() - now(), resolve, reject });
+      this.#send();
+    });
+  }
+
+  close() {
+    this.#giveUp("the writer is closed");
+  }
+
+  get #beatMs() {
+    return Math.min(this.#tag.lease_ms / 5, 1000);
+  }
+
+  #newId() {
+    return `${random(8)}${this.#mark}13ec1d7412`;
+  }
+
+  async #run() {
+    const rejected = new Set();
+    for (let at = 0; !this.ended; at = (at + 1) % this.#urls.length) {
+      const leaveAt = now() + FIRST_PATIENCE_MS * 2 ** Math.min(this.#fruitlessMoves++, 3);
+      try {
+        const socket = new Link(this.#urls[at], ['{"type":"steady"}'], this.#options);
+        this.#link = { socket, leaveAt, sent: 0, follows: false, skew: 0n, restUntil: 0, tooLate: 0 };
+        for (;;) {
+          const message = await socket.receive();
+          if (this.ended) return;
+          this.#handle(message);
+          this.#send();
+        }
+      } catch (error) {
+        const isLast = at + 1 === this.#urls.length;
+        if (error instanceof Rejected) rejected.add(at);
+        else rejected.delete(at);
+        const hasReachedNone = isLast && !this.#opening.hasReached;
+        if (rejected.size === this.#urls.length || hasReachedNone || error instanceof TypeError) {
+          this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(error.message) : error);
+          this.#giveUp(error.message);
+        }
+        this.#link?.socket.close();
+        this.#link = null;
+        if (isLast && !this.ended) await pause(REST_MS);
+      }
+    }
+  }
+
+  #handle(message) {
+    const link = this.#link;
+    switch (message.type) {
+      case "welcome":
+        [link.node, this.#opening.hasReached] = [message.node, true];
+        break;
+      case "health": {
+        const isFit = !message.cut_off && !UNFIT.includes(message.refusal);
+        if (!isFit) link.leaveAt = 0;
+        // A node that is catching up would have a new writer begin at an old block.
+        if (!link.isReading && (isFit || this.#next !== undefined)) {
+          const place = this.#next === undefined ? {} : { firm: this.firm, from: this.#next };
+          link.socket.send(JSON.stringify({ type: "writer", name: this.#tag.name, ...place }));
+          link.isReading = true;
+        }
+        break;
+      }
+      case "heartbeat":
+        link.heard = { at: now(), ns: BigInt(message.time_ns) };
+        break;
+      case "skew":
+        link.skew = BigInt(message.skew_ns);
+        break;
+      case "firm":
+        this.#tag.lease_ms = Math.max(this.#tag.lease_ms, 3 * message.auction_ms);
+        link.isOfFirm = (this.firm ??= message.firm) === message.firm;
+        if (!link.isOfFirm) throw new Rejected("the writer's nodes are not one firm's; `evencast venue firm` makes them so");
+        break;
+      case "taping":
+        this.#next = message.next;
+        break;
+      case "too_old":
+        return this.#giveUp(LAPSED);
+      case "unreadable":
+        throw new Error(`the node cannot read block ${message.number}`);
+      case "refused":
+        return this.#handleRefusal(message.reason);
+      case "block":
+        return this.#handleBlock(message);
+    }
+  }
+
+  /** The node refuses all that follow a refused order as out of turn. */
+  #handleRefusal(reason) {
+    const link = this.#link;
+    if (reason === "out_of_turn") return;
+    if (reason === "forbidden") throw new Rejected("the token may not publish, or may not be this writer");
+    [link.sent, link.follows] = [0, false];
+    link[reason === "expired" ? "tooLate" : "restUntil"] = now() + REST_MS;
+    if (UNFIT.includes(reason)) link.leaveAt = 0;
+  }
+
+  #handleBlock(block) {
+    if ((this.#parent ?? block.parent) !== block.parent) return this.#giveUp(LAPSED);
+    [this.#parent, this.#next] = block.more ? [block.parent, block.number] : [block.hash, block.number + 1];
+    if (block.lapsed?.some((it) => it.number === this.number)) return this.#end(LAPSED);
+    for (const order of block.orders) {
+      if (this.ended) return;
+      const { turn, number } = order.writer;
+      const isOwn = turn === undefined ? order.id === this.#opening.id : number === this.number;
+      if (this.number === undefined) {
+        if (isOwn && order.void === "too_many") this.#end("the firm has as many writers open as it may");
+        if (isOwn && !order.void) this.#opening.resolve((this.number = block.number));
+      } else if (turn === undefined) {
+        if (!order.void && block.number > this.number) this.#end(FENCED);
+      } else if (isOwn && turn === this.#settled + 1 && (order.void ?? "expired") === "expired") {
+        this.#settle(order, block.number);
+      }
+      if (isOwn && order.publisher === this.#link.node && this.#link.follows) {
+        [this.#link.leaveAt, this.#fruitlessMoves] = [now() + 3 * this.#beatMs, 0];
+      }
+    }
+  }
+
+  #settle({ id, publisher, sequence, time_ns, void: fault }, block) {
+    const turn = this.#turns[0];
+    // Another program of the firm's has used this writer's number, so the later turns are unknown.
+    if (!turn || (id !== turn.id && id !== standIn(turn.id))) return this.#giveUp(FENCED);
+    if (id === turn.id && !fault) turn.resolve?.({ id, publisher, sequence: BigInt(sequence), time_ns: BigInt(time_ns), block });
+    else turn.reject?.(new Expired("the order came too late to count"));
+    this.#turns.shift();
+    this.#settled++;
+  }
+
+  #tick() {
+    if (this.number === undefined && now() >= this.#opening.by) {
+      const cause = `the tape did not give this writer the name ${this.#tag.name} in time`;
+      this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(`${cause}, but may yet`) : new NotSent(cause));
+      return this.#end(cause);
+    }
+    for (const turn of this.#turns) {
+      if (!turn.reject || now() < turn.deadline) continue;
+      turn.reject(new OutcomeUnknown(`the tape has not shown order ${turn.id} in time`));
+      turn.resolve = turn.reject = undefined;
+    }
+    this.#unsent = this.#unsent.filter(isWorthATurn);
+    if (this.#urls.length > 1 && now() >= this.#link?.leaveAt) this.#link.socket.close();
+    this.#send();
+  }
+
+  #send() {
+    const link = this.#link;
+    if (this.ended || !link?.isOfFirm || !link.heard || this.#next === undefined || now() < link.restUntil) return;
+    if (this.number === undefined) return this.#sendOpening();
+    for (link.sent = Math.max(link.sent, this.#settled); link.sent - this.#settled < MOST_OPEN_TURNS; link.sent++) {
+      const turn = this.#turns[link.sent - this.#settled] ?? this.#newTurn();
+      if (!turn) break;
+      const tag = { name: this.#tag.name, number: this.number, turn: link.sent + 1 };
+      if (turn.id !== RENEWAL && isFresh(turn) && link.tooLate < turn.deadline) {
+        // An earlier attempt may have gone by a node whose clock was slower.
+        const expires = this.#atNode(turn.expiry, link.skew);
+        turn.expires = turn.expires < expires ? turn.expires : expires;
+        this.#publish(turn.id, turn.base64, tag, this.#atNode(turn.deadline), turn.expires);
+      } else {
+        this.#publish(standIn(turn.id), "", tag);
+      }
+    }
+  }
+
+  #newTurn() {
+    let turn;
+    do turn = this.#unsent.shift();
+    while (turn && !isWorthATurn(turn));
+    if (!turn && now() < this.#beatAt) return undefined;
+    this.#beatAt = now() + this.#beatMs;
+    this.#turns.push(turn ?? { id: RENEWAL });
+    return this.#turns.at(-1);
+  }
+
+  /** An opening cannot be taken back, so one that would fence another, and may give up, waits for a new block. */
+  #sendOpening() {
+    const [opening, { standby }] = [this.#opening, this.#tag];
+    if (!(standby || opening.by === Infinity || this.#parent) || (this.#link.follows && now() < this.#beatAt)) return;
+    [opening.mayFence, this.#beatAt] = [!standby, now() + this.#beatMs];
+    const expires = this.#atNode(Math.min(now() + OPENING_EXPIRY_MS, opening.by), this.#link.skew);
+    this.#publish(opening.id, "", { ...this.#tag, since: this.#next }, undefined, expires);
+  }
+
+  #publish(id, base64, writer, deadline_ns, expires_ns) {
+    const times = Object.entries({ deadline_ns, expires_ns }).map(([key, ns]) => (ns === undefined ? "" : `,"${key}":${ns}`));
+    this.#link.socket.send(`{"type":"terms","follows":${this.#link.follows},"writer":${JSON.stringify(writer)}${times.join("")}}`);
+    this.#link.socket.send(JSON.stringify({ type: "publish", id, base64 }));
+    this.#link.follows = true;
+  }
+
+  /** It errs early, since a heartbeat is read only after it was written. */
+  #atNode(moment, skew = 0n) {
+    const { at, ns } = this.#link.heard;
+    const aheadNs = Math.floor((moment - at) * 999_000);
+    return Number.isSafeInteger(aheadNs) ? ns + BigInt(aheadNs) + skew : undefined;
+  }
+
+  /** Ends it without the tape's word, so the orders that were sent are unknown. */
+  #giveUp(cause) {
+    this.#turns.forEach((it) => it.reject?.(new OutcomeUnknown(cause)));
+    this.#unsent.forEach((it) => it.reject(new NotSent(cause)));
+    this.#end(cause);
+  }
+
+  #end(cause) {
+    this.ended ??= cause;
+    this.#opening.reject(new Rejected(cause));
+    [...this.#turns.splice(0), ...this.#unsent.splice(0)].forEach((it) => it.reject?.(new Fenced(cause)));
+    clearInterval(this.#timer);
+    this.#link?.socket.close();
+  }
+}
+
+const now = () => performance.now();
+const random = (count) => hex(crypto.getRandomValues(new Uint8Array(count)));
+
+function after(option, ms) {
+  if (typeof ms !== "number" || !(ms > 0)) throw new RangeError(`${option} is a number of milliseconds above 0`);
+  return now() + ms;
+}
+
+const isFresh = (order) => now() < Math.min(order.deadline, order.expiry);
+
+/** Rejects it otherwise. */
+function isWorthATurn(order) {
+  // The monotonic clock stops while a host is suspended, and the wall clock does not. That counts whole milliseconds.
+  const slept = Date.now() - now() - order.wallOffset;
+  if (slept > 2) [order.deadline, order.expiry, order.wallOffset] = [order.deadline - slept, order.expiry - slept, order.wallOffset + slept];
+  if (isFresh(order)) return true;
+  order.reject(new NotSent("no node could take the order in time"));
+  return false;
+}
+
+/** The id of the empty turn in a stale order's place. Under the order's own id, it would pass for that order. */
+function standIn(id) {
+  return id === RENEWAL ? id : (parseInt(id[0], 16) ^ 8).toString(16) + id.slice(1);
+}
