@@ -79,40 +79,6 @@ export class Tape implements AsyncIterable<Block> {
   close(): void;
 }
 
-/** An order as it lands, before the tape has it. A writer's empty orders only open it, or renew its lease. */
-export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void"> {
-  type: "order";
-  arrived_ns: bigint;
-  arrival: "on_time" | "late" | "repaired" | "replayed";
-  expired?: true;
-}
-
-/** docs/trading.md says what each means. After `abandoned`, undo that publisher's orders from `from` on. */
-export type Event =
-  | Order
-  | { type: "gap" | "abandoned"; publisher: number; from: bigint; to: bigint }
-  | { type: "restart"; publisher: number; next: bigint }
-  | { type: "key_replaced"; publisher: number; next: bigint; roster: number }
-  | { type: "fork"; publisher: number; equivocated: boolean; proof: string }
-  | { type: "silent"; publisher: number; quiet_ms: number }
-  | {
-      type: "health";
-      refusal: string | null;
-      fairness: "surveying" | "fair" | "degraded";
-      caught_up: boolean;
-      cut_off: boolean;
-      confirming: boolean;
-      disk_ok: boolean;
-    };
-
-/** One node's orders from now on. It cannot resume: the loop throws if the connection is lost. */
-export class Subscriber implements AsyncIterable<Event> {
-  private constructor();
-  static connect(url: string, options?: Options): Promise<Subscriber>;
-  [Symbol.asyncIterator](): AsyncIterator<Event>;
-  close(): void;
-}
-
 export interface WriterOptions extends Options {
   /** The default is 1000. It lapses if the event loop is blocked for so long. */
   leaseMs?: number;

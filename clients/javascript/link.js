@@ -82,7 +82,7 @@ export const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 export function order({ base64, ...it }) {
   it.bytes = base64 === undefined ? encoder.encode(it.text) : Uint8Array.from(atob(base64), (it) => it.charCodeAt(0));
   if (it.writer) exact(it.writer, "number", "turn", "since");
-  return exact(it, "sequence", "instant_ns", "time_ns", "arrived_ns", "expires_ns");
+  return exact(it, "sequence", "instant_ns", "time_ns", "expires_ns");
 }
 
 export function exact(object, ...fields) {
