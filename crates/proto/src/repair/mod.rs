@@ -17,6 +17,7 @@ mod famine;
 mod lag;
 mod live;
 mod roster_check;
+mod scout;
 mod search;
 mod serve;
 mod spacer;
