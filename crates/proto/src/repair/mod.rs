@@ -17,7 +17,6 @@ mod famine;
 mod lag;
 mod live;
 mod roster_check;
-mod scout;
 mod search;
 mod serve;
 mod spacer;

@@ -7,7 +7,6 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::relay::locality::METRO_RTT;
-use crate::repair::scout::Scout;
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::DIGEST_EVERY;
@@ -43,9 +42,8 @@ pub(crate) struct Neighbours {
     /// The best by `rank`, best first.
     near: Vec<((u32, u64), NodeId)>,
     feeders: SmallVec<[Feeder; FEEDERS]>,
-    scout: Scout,
-    /// The peers that were last asked for digests.
-    followed: SmallVec<[NodeId; FEEDERS + 1]>,
+    /// The feeders that were last asked for digests.
+    followed: SmallVec<[NodeId; FEEDERS]>,
     shunned: Vec<(NodeId, Instant)>,
     followers: Vec<Follower>,
     moved: Vec<NodeId>,
@@ -61,7 +59,6 @@ impl Neighbours {
         Self {
             near: Vec::new(),
             feeders: SmallVec::new(),
-            scout: Scout::default(),
             followed: SmallVec::new(),
             shunned: Vec::new(),
             followers: Vec::new(),
@@ -124,11 +121,9 @@ impl Neighbours {
         self.followers.retain(|follower| follower.id != peer);
     }
 
-    /// False if `peer` is neither a feeder nor the scout.
+    /// False if `peer` is not a feeder.
     pub fn handle_digest(&mut self, now: Instant, peer: NodeId, heads: &[Head]) -> bool {
-        let Some(feeder) = self.feeders.iter_mut().find(|feeder| feeder.id == peer) else {
-            return self.scout.peer == Some(peer);
-        };
+        let Some(feeder) = self.feeders.iter_mut().find(|feeder| feeder.id == peer) else { return false };
         // Its copy may have come first, and been mentioned already, so any news is enough.
         if !heads.is_empty() {
             feeder.owes_since = None;
@@ -226,13 +221,11 @@ impl Neighbours {
             }
         }
         // Each change of feeder would otherwise add a stream of digests, for seconds.
-        self.scout.review(now, context);
-        let scout = self.scout.peer.filter(|&peer| self.feeders().all(|id| id != peer));
-        let followed = self.feeders().chain(scout).collect();
-        let before = std::mem::replace(&mut self.followed, followed);
+        let feeders = self.feeders().collect();
+        let before = std::mem::replace(&mut self.followed, feeders);
         context.send_to_all(before.into_iter().filter(|id| !self.followed.contains(id)), &Frame::Unfollow {});
         let rest_ms = (context.rest() / 2).as_millis() as u8;
-        context.send_to_all(self.followed.iter().copied(), &Frame::Follow { rest_ms });
+        context.send_to_all(self.feeders(), &Frame::Follow { rest_ms });
     }
 }
 

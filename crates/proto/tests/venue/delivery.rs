@@ -220,19 +220,3 @@ fn a_remote_node_keeps_up_with_a_busy_publisher_through_steady_loss() {
     // Two seconds of flow, of which the way to node 3 and one repair there take a quarter.
     assert!((1..4).all(|node| orders.len() - net.handed_over(node, 0).len() < 8000));
 }
-
-#[test]
-fn cities_that_a_dying_publisher_left_out_hear_of_its_last_batch_from_those_that_have_it() {
-    // Forty cities of four, 2 ms apart, and one of forty beyond them.
-    let mut net = Net::new(200, 5);
-    net.places_us = (0..200).map(|node| (node / 4).min(40) * 2_000).collect();
-    let mut net = net.started();
-    net.run(ms(1500));
-    net.passes = Box::new(|from, to| from != 0 || to >= 160);
-    let orders = net.publish(0, 1, 100, ms(90));
-    net.kill(0);
-    net.run(ms(2000));
-    net.assert_everyone_has(0, &orders);
-    let slowest = (1..200).map(|node| net.lags(node)[0]).max().unwrap();
-    assert!(slowest < ms(300), "{slowest:?}");
-}
